@@ -1,0 +1,25 @@
+package io.intervalkv.protocol;
+
+/** Why an attempt did not commit. The ordinals are part of the wire and log formats. */
+public enum AbortReason {
+  /** A key that the transaction read was overwritten before the transaction could be ordered. */
+  STALE_READ,
+  /**
+   * Another undecided transaction held a key that this one writes for longer than the wait limit.
+   */
+  WRITE_CONFLICT,
+  /** Each shard accepted the transaction, but their version intervals have no common version. */
+  DISJOINT_INTERVALS,
+  /** Recovery or an outcome query reached a shard before the commit request did. */
+  ABORTED_BY_RECOVERY,
+  /** The attempt is older than a shard accepts. */
+  TRANSACTION_TOO_OLD,
+  /** A shard had too much pending work. */
+  OVERLOADED,
+  /** A shard was unavailable before the commit request was sent to any shard. */
+  SHARD_UNAVAILABLE,
+  /** The session version is far ahead of a shard's clock. */
+  FUTURE_VERSION,
+  /** The abort is recorded, but its reason is not. */
+  UNSPECIFIED
+}

@@ -1,0 +1,31 @@
+package io.intervalkv.protocol;
+
+import java.util.concurrent.TimeUnit;
+
+/** Size and time limits that clients and servers both enforce. */
+public final class Limits {
+  /** Applies to the sum of the namespace (in UTF-8), the partition key and the sort key. */
+  public static final int MAX_KEY_BYTES = 4 * 1024;
+
+  public static final int MAX_VALUE_BYTES = 4 * 1024 * 1024;
+
+  /** Applies to the sum of the distinct keys that were read or written and the written values. */
+  public static final int MAX_TRANSACTION_BYTES = 16 * 1024 * 1024;
+
+  /** Applies to the distinct keys that were read or written. */
+  public static final int MAX_TRANSACTION_KEY_COUNT = 10_000;
+
+  public static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Holds the largest transaction, its encoding overhead and a log entry's other commands. */
+  public static final int MAX_FRAME_BYTES = 20 * 1024 * 1024;
+
+  private Limits() {}
+
+  /** Throws {@link LimitExceededException} if {@code actual} is above {@code limit}. */
+  public static void checkLimit(String quantity, long actual, long limit) {
+    if (actual > limit) {
+      throw new LimitExceededException(quantity, actual, limit);
+    }
+  }
+}

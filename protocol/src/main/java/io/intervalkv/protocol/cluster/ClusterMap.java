@@ -1,0 +1,137 @@
+package io.intervalkv.protocol.cluster;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The immutable membership and shard map of one epoch. */
+public final class ClusterMap implements Encodable {
+  /** The Raft group that holds this map. Its hash range is empty. Data shard ids start at 1. */
+  public static final int METADATA_SHARD_ID = 0;
+
+  private final long clusterId;
+  private final long epoch;
+  private final List<NodeInfo> nodes;
+  private final ShardInfo metadataShard;
+  private final List<ShardInfo> dataShards;
+  private final long[] rangeStarts;
+  private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
+  private final Map<Integer, ShardInfo> shardsById = new HashMap<>();
+
+  /**
+   * @param clusterId random and not 0
+   * @param dataShards in range order, covering the hash space without gaps
+   */
+  public ClusterMap(
+      long clusterId,
+      long epoch,
+      List<NodeInfo> nodes,
+      ShardInfo metadataShard,
+      List<ShardInfo> dataShards) {
+    this.clusterId = clusterId;
+    this.epoch = epoch;
+    this.nodes = List.copyOf(nodes);
+    this.metadataShard = metadataShard;
+    this.dataShards = List.copyOf(dataShards);
+    this.rangeStarts = dataShards.stream().mapToLong(shard -> shard.range().start()).toArray();
+    nodes.forEach(node -> nodesById.put(node.nodeId(), node));
+    indexShard(metadataShard);
+    long expectedStart = 0;
+    for (ShardInfo shard : dataShards) {
+      if (shard.range().start() != expectedStart || shard.range().end() <= expectedStart) {
+        throw new IllegalArgumentException(
+            shard + " must have a non-empty range that starts at " + expectedStart);
+      }
+      expectedStart = shard.range().end();
+      indexShard(shard);
+    }
+    if (expectedStart != HashRange.SPACE_SIZE) {
+      throw new IllegalArgumentException("shard ranges end at " + expectedStart + ", not at 2^32");
+    }
+  }
+
+  private void indexShard(ShardInfo shard) {
+    if (shardsById.put(shard.shardId(), shard) != null || shard.replicas().isEmpty()) {
+      throw new IllegalArgumentException(shard + " has a duplicate id or no replica");
+    }
+    for (int endpoint : shard.replicas()) {
+      if (Endpoints.getLoopIndex(endpoint) >= getNode(Endpoints.getNodeId(endpoint)).loopCount()) {
+        throw new IllegalArgumentException(Endpoints.formatEndpoint(endpoint) + " does not exist");
+      }
+    }
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public List<NodeInfo> getNodes() {
+    return nodes;
+  }
+
+  public ShardInfo getMetadataShard() {
+    return metadataShard;
+  }
+
+  public List<ShardInfo> getDataShards() {
+    return dataShards;
+  }
+
+  public NodeInfo getNode(int nodeId) {
+    NodeInfo node = nodesById.get(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("unknown nodeId=" + nodeId);
+    }
+    return node;
+  }
+
+  public boolean hasShard(int shardId) {
+    return shardsById.containsKey(shardId);
+  }
+
+  /** Returns a data shard or the metadata shard. */
+  public ShardInfo getShard(int shardId) {
+    ShardInfo shard = shardsById.get(shardId);
+    if (shard == null) {
+      throw new IllegalArgumentException("unknown shardId=" + shardId);
+    }
+    return shard;
+  }
+
+  /** Returns the data shard that owns {@code hashPosition}. */
+  public ShardInfo findShard(int hashPosition) {
+    int index = Arrays.binarySearch(rangeStarts, Integer.toUnsignedLong(hashPosition));
+    return dataShards.get(index >= 0 ? index : -index - 2);
+  }
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(clusterId);
+    writer.writeVarLong(epoch);
+    writer.writeList(nodes);
+    metadataShard.encode(writer);
+    writer.writeList(dataShards);
+  }
+
+  public static ClusterMap decode(BinaryReader reader) {
+    try {
+      return new ClusterMap(
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readList(NodeInfo::decode),
+          ShardInfo.decode(reader),
+          reader.readList(ShardInfo::decode));
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
+    }
+  }
+}

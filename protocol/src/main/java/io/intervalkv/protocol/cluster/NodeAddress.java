@@ -1,0 +1,52 @@
+package io.intervalkv.protocol.cluster;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.List;
+
+/** A host name or IP address, and a TCP port. */
+public record NodeAddress(String host, int port) implements Encodable {
+  private static final int MAX_PORT = 65_535;
+
+  /** Parses {@code host:port}. An IPv6 address is written in brackets. */
+  public static NodeAddress parse(String text) {
+    String trimmed = text.strip();
+    if (trimmed.matches("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):\\d{1,5}")) {
+      int separatorIndex = trimmed.lastIndexOf(':');
+      int port = Integer.parseInt(trimmed.substring(separatorIndex + 1));
+      if (port >= 1 && port <= MAX_PORT) {
+        return new NodeAddress(
+            trimmed.substring(0, separatorIndex).replaceAll("[\\[\\]]", ""), port);
+      }
+    }
+    throw new IllegalArgumentException(
+        "address \"" + text + "\" is not host:port with a port from 1 to " + MAX_PORT);
+  }
+
+  /** Parses a comma-separated list of addresses. */
+  public static List<NodeAddress> parseList(String text) {
+    return Arrays.stream(text.split(",", -1)).map(NodeAddress::parse).toList();
+  }
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeString(host);
+    writer.writeVarLong(port);
+  }
+
+  public static NodeAddress decode(BinaryReader reader) {
+    NodeAddress address = new NodeAddress(reader.readString(), reader.readVarInt());
+    if (address.port > MAX_PORT) {
+      throw new MalformedDataException("port " + address.port + " exceeds " + MAX_PORT);
+    }
+    return address;
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

@@ -1,0 +1,22 @@
+package io.intervalkv.protocol.cluster;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/** A member of the cluster. Node ids start at 1 and are never reused. */
+public record NodeInfo(int nodeId, NodeAddress address, String zone, int loopCount)
+    implements Encodable {
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeVarLong(nodeId);
+    address.encode(writer);
+    writer.writeString(zone);
+    writer.writeVarLong(loopCount);
+  }
+
+  public static NodeInfo decode(BinaryReader reader) {
+    return new NodeInfo(
+        reader.readVarInt(), NodeAddress.decode(reader), reader.readString(), reader.readVarInt());
+  }
+}

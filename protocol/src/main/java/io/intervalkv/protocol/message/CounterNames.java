@@ -1,0 +1,20 @@
+package io.intervalkv.protocol.message;
+
+/** Names in {@link NodeStatus#counters} that tools depend on. */
+public final class CounterNames {
+  /** User and system CPU time of the process. */
+  public static final String CPU_MICROS = "cpu_micros";
+
+  /** Socket writes. One write is one packet, unless it exceeds the path's segment size. */
+  public static final String PACKETS_SENT = "packets_sent";
+
+  public static final String BYTES_SENT = "bytes_sent";
+
+  /** Calls of {@code fdatasync} on write-ahead logs. */
+  public static final String LOG_SYNCS = "log_syncs";
+
+  /** Elections that a replica of this node won, including leadership transfers. */
+  public static final String ELECTIONS_WON = "elections_won";
+
+  private CounterNames() {}
+}

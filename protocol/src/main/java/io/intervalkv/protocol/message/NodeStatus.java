@@ -1,0 +1,40 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The state of one node.
+ *
+ * @param counters totals since the process started, by name; {@link CounterNames} lists the names
+ *     that tools depend on
+ */
+public record NodeStatus(int nodeId, List<ReplicaStatus> replicas, Map<String, Long> counters)
+    implements Encodable {
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeVarLong(nodeId);
+    writer.writeList(replicas);
+    writer.writeVarLong(counters.size());
+    new TreeMap<>(counters)
+        .forEach(
+            (name, value) -> {
+              writer.writeString(name);
+              writer.writeVarLong(value);
+            });
+  }
+
+  public static NodeStatus decode(BinaryReader reader) {
+    int nodeId = reader.readVarInt();
+    List<ReplicaStatus> replicas = reader.readList(ReplicaStatus::decode);
+    Map<String, Long> counters = new TreeMap<>();
+    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+      counters.put(reader.readString(), reader.readVarLong());
+    }
+    return new NodeStatus(nodeId, replicas, counters);
+  }
+}

@@ -1,0 +1,56 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/**
+ * The state of one replica.
+ *
+ * @param undecidedCount votes in the applied log that have no decision
+ * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
+ *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
+ */
+public record ReplicaStatus(
+    int shardId,
+    Role role,
+    long term,
+    long commitIndex,
+    long appliedIndex,
+    int undecidedCount,
+    long maxUndecidedMillis)
+    implements Encodable {
+  /** The ordinals are part of the wire format. */
+  public enum Role {
+    /** Serves requests. */
+    LEADER,
+    /** Votes, and is in contact with a leader. */
+    FOLLOWER,
+    /** Votes, but knows no serving leader. */
+    CANDIDATE,
+    /** Does not vote until it has caught up. */
+    RECOVERING
+  }
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeVarLong(shardId);
+    writer.writeEnum(role);
+    writer.writeVarLong(term);
+    writer.writeVarLong(commitIndex);
+    writer.writeVarLong(appliedIndex);
+    writer.writeVarLong(undecidedCount);
+    writer.writeVarLong(maxUndecidedMillis);
+  }
+
+  public static ReplicaStatus decode(BinaryReader reader) {
+    return new ReplicaStatus(
+        reader.readVarInt(),
+        reader.readEnum(Role.values()),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarLong());
+  }
+}

@@ -1,0 +1,98 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.List;
+
+/** A node's answer to a {@link Request}. */
+public sealed interface Reply extends Encodable {
+  /** The node's newest cluster map. */
+  record MapReply(ClusterMap map) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(0);
+      map.encode(writer);
+    }
+  }
+
+  /** The state of the node that was asked. */
+  record StatusReply(NodeStatus status) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(1);
+      status.encode(writer);
+    }
+  }
+
+  /**
+   * Results for a non-empty prefix of the requested keys, in their order. The prefix is shorter
+   * than the request if the values are large; the client requests the remaining keys again.
+   */
+  record ReadReply(List<ReadResult> results) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(2);
+      writer.writeList(results);
+    }
+  }
+
+  /** A participant's state, which is always committed in its log. */
+  record StateReply(ParticipantState state) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(3);
+      state.encode(writer);
+    }
+  }
+
+  /**
+   * Each attempt created before {@code watermarkMicros} is resolved on all shards. 0 if unknown.
+   */
+  record WatermarkReply(long watermarkMicros) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(4);
+      writer.writeLong(watermarkMicros);
+    }
+  }
+
+  /**
+   * The request was not served.
+   *
+   * @param leaderHint for {@link ErrorCode#NOT_LEADER} the leader's endpoint if it is known,
+   *     otherwise {@link Endpoints#NONE}
+   */
+  record Failure(ErrorCode code, int leaderHint, String message) implements Reply {
+    public Failure(ErrorCode code, String message) {
+      this(code, Endpoints.NONE, message);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(5);
+      writer.writeEnum(code);
+      writer.writeVarLong(leaderHint);
+      writer.writeString(message);
+    }
+  }
+
+  static Reply decode(BinaryReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 -> new MapReply(ClusterMap.decode(reader));
+      case 1 -> new StatusReply(NodeStatus.decode(reader));
+      case 2 -> new ReadReply(reader.readList(ReadResult::decode));
+      case 3 -> new StateReply(ParticipantState.decode(reader));
+      case 4 -> new WatermarkReply(reader.readNonNegativeLong());
+      case 5 ->
+          new Failure(
+              reader.readEnum(ErrorCode.values()), reader.readVarInt(), reader.readString());
+      default -> throw new MalformedDataException("unknown reply type " + type);
+    };
+  }
+}

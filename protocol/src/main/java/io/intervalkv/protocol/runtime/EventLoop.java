@@ -1,0 +1,32 @@
+package io.intervalkv.protocol.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The thread, clocks and randomness of deterministic code. All methods except {@link #execute} must
+ * be called on the loop's thread. The simulator supplies its own implementation.
+ */
+public interface EventLoop {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Has no effect if it has run. */
+    void cancel();
+  }
+
+  /** Returns a time that never decreases. Its origin is arbitrary, but it is positive. */
+  long getMonotonicNanos();
+
+  /** Returns this machine's time since the Unix epoch, which may be wrong and may jump. */
+  long getWallClockMicros();
+
+  RandomGenerator getRandom();
+
+  /**
+   * Runs {@code task} on the loop, after earlier tasks and after the input that is being processed.
+   * Batching relies on that order. May be called from any thread.
+   */
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
+  Timer schedule(long delayNanos, Runnable task);
+}

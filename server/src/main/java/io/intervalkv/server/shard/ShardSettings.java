@@ -1,0 +1,40 @@
+package io.intervalkv.server.shard;
+
+import java.time.Duration;
+
+/**
+ * Retention periods and timeouts of a shard. No safety property depends on them.
+ *
+ * @param versionRetention how long superseded rows stay readable
+ * @param prepareRetention how long after its creation an id can still be prepared
+ * @param outcomeRetention how long the home shard answers outcome queries
+ * @param resolvedOutcomeRetention the same, for outcomes that a resolver set
+ * @param maintenanceInterval how often a leader logs the above bounds and reports to the metadata
+ *     shard
+ * @param maxClockLead how far a version or an id may be ahead of the cluster time
+ * @param recoveryDelay how long a vote stays undecided before its leader resolves it
+ * @param recentOutcomeCount how many outcomes a leader keeps in memory, to avoid disk lookups
+ * @param maxCachedValueBytes the size of the largest value that a leader caches
+ */
+public record ShardSettings(
+    Duration versionRetention,
+    Duration prepareRetention,
+    Duration outcomeRetention,
+    Duration resolvedOutcomeRetention,
+    Duration maintenanceInterval,
+    Duration maxClockLead,
+    Duration recoveryDelay,
+    int recentOutcomeCount,
+    int maxCachedValueBytes) {
+  public static final ShardSettings DEFAULT =
+      new ShardSettings(
+          Duration.ofSeconds(40),
+          Duration.ofSeconds(60),
+          Duration.ofHours(24),
+          Duration.ofDays(30),
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(10),
+          Duration.ofMillis(500),
+          8192,
+          16 * 1024);
+}

@@ -1,0 +1,21 @@
+package io.intervalkv.server.statemachine;
+
+import io.intervalkv.protocol.message.Request;
+
+/** Serves requests during one term of leadership. No method is called after {@link #stop}. */
+public interface LeaderService {
+  void handleRequest(Request request, Responder responder);
+
+  /** Reports that the connection which {@link Responder#getConnectionId} identifies has closed. */
+  void handleConnectionClosed(long connectionId);
+
+  /** See {@link ReplicaStatus#maxUndecidedMillis}. */
+  long getMaxUndecidedMillis();
+
+  /**
+   * Ends the term. It is called before any entry of a later term is applied, and never from within
+   * a call that the service makes. The caller answers the unanswered requests with {@code
+   * NOT_LEADER}, and ignores later calls to their responders.
+   */
+  void stop();
+}

@@ -1,0 +1,35 @@
+package io.intervalkv.server.statemachine;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.routing.ShardRequester;
+
+/** What an event loop provides to the state machines of its replicas. */
+public interface LoopContext {
+  EventLoop getEventLoop();
+
+  ClusterMap getClusterMap();
+
+  ShardRequester getRequester();
+
+  /**
+   * Returns the lower median of the wall clocks of this node and its peers, so that one wrong clock
+   * has no effect. The result is at least each time passed to {@link #observeLoggedTime}.
+   */
+  long getClusterMicros();
+
+  /**
+   * Reports a cluster time from an applied log entry. If the wall clocks are behind it, the cluster
+   * time continues from it, slightly slower than real time, until they catch up.
+   */
+  void observeLoggedTime(long micros);
+
+  /** Returns the smoothed network round trip to the slowest responsive peer. */
+  long getRoundTripNanos();
+
+  /** Returns the memory that each leader on this loop may use to cache rows at present. */
+  long getRowCacheBytesPerLeader();
+
+  /** Counts an event, for the node's status and the simulator's coverage report. */
+  void countEvent(String counterName);
+}

@@ -1,0 +1,16 @@
+package io.intervalkv.server.statemachine;
+
+/**
+ * The application of one Raft group, confined to its event loop. An instance starts from a {@link
+ * ShardState.MemoryImage}, and is replaced when a snapshot is installed.
+ */
+public interface StateMachine {
+  /** Applies the payload of the committed command entry at {@code index}, in log order. */
+  void applyCommand(long index, byte[] payload);
+
+  /** Called once this replica leads and has applied an entry of its own term. */
+  LeaderService startLeading(Proposer proposer);
+
+  /** Returns the count of votes in the applied log that have no decision. */
+  int getUndecidedCount();
+}

@@ -1,0 +1,83 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.Encodable;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one shard on one replica, confined to its event loop.
+ *
+ * <p>Mutations accumulate in memory and are written in the background, in atomic batches that end
+ * at log entry boundaries. The stored state is therefore always the exact state at one applied
+ * position. Reads see only <em>written</em> batches. Callbacks run on the event loop, never during
+ * a call to this interface.
+ */
+public interface ShardState {
+  /** The value that {@link #putOutcome} stores for an abort. */
+  long ABORTED = 0;
+
+  /** The result of {@link #findOutcome} if no record exists. */
+  long NO_OUTCOME = -1;
+
+  /**
+   * The part of the state that a state machine keeps in memory, as of startup or of an installed
+   * snapshot.
+   *
+   * @param header the last argument of {@link #putHeader}, or null if it was never called
+   * @param votes the records of {@link #putVote} that were not removed, in a deterministic order
+   */
+  record MemoryImage(byte @Nullable [] header, List<byte[]> votes) {}
+
+  /**
+   * Adds a version of {@code key}.
+   *
+   * @param value null for a tombstone
+   * @param previousVersion the version of the row or tombstone that this one supersedes, or 0.
+   *     Garbage collection deletes exactly that row, and this one if it is a tombstone, once {@link
+   *     #setGcVersion} reaches {@code version}.
+   */
+  void putRow(Key key, long version, byte @Nullable [] value, long previousVersion);
+
+  /** Stores an undecided vote. It is encoded only if it is not removed within the same batch. */
+  void putVote(AttemptId id, Encodable vote);
+
+  void removeVote(AttemptId id);
+
+  /** Records a commit version or {@link #ABORTED}. Called at most once per id. */
+  void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version);
+
+  /** Replaces the state machine's scalar fields. {@code header} is immutable and encoded later. */
+  void putHeader(Encodable header);
+
+  /** Permits the deletion of rows that no read at or above {@code gcVersion} can return. */
+  void setGcVersion(long gcVersion);
+
+  /** Permits the deletion of the records of ids that were created before {@code creationMicros}. */
+  void dropOutcomesBefore(OutcomeClass outcomeClass, long creationMicros);
+
+  /** Returns the index of the last log entry whose mutations reads can see. */
+  long getWrittenIndex();
+
+  /**
+   * Writes the mutations of all applied entries without the usual delay, then runs {@code
+   * callback}.
+   */
+  void runAfterWritten(Runnable callback);
+
+  /**
+   * Looks up rows. The result has one element per query. A value is loaded if it is at most {@code
+   * maxValueBytes} long and fits into what earlier values left of {@code maxTotalBytes}.
+   */
+  void readRows(
+      List<RowQuery> queries,
+      int maxValueBytes,
+      int maxTotalBytes,
+      Consumer<List<StoredRow>> callback);
+
+  /** Finds the record of {@code id}: a commit version, {@link #ABORTED} or {@link #NO_OUTCOME}. */
+  void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback);
+}

@@ -1,0 +1,21 @@
+package io.intervalkv.transport;
+
+import io.intervalkv.protocol.codec.Encodable;
+
+/**
+ * A bidirectional stream of frames, confined to one event loop. Users must tolerate lost,
+ * duplicated and reordered frames: reconnects cause all three, and the simulator injects them.
+ */
+public interface Connection {
+  /**
+   * Encodes {@code frame} at once. All frames of one loop iteration share one socket write. Frames
+   * are queued during the handshake, and discarded once the connection is closed.
+   */
+  void send(Encodable frame);
+
+  /** Returns the bytes that were sent but that the socket has not accepted yet. */
+  long getQueuedBytes();
+
+  /** Closes the connection. The local listener is not notified. */
+  void close();
+}

@@ -1,0 +1,19 @@
+package io.intervalkv.transport;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+
+/** Receives a connection's events on its event loop, never during a call to the connection. */
+public interface ConnectionListener {
+  /**
+   * Handles one frame, which is valid only during the call. A {@link MalformedDataException} from
+   * this method closes the connection, and the other side is told the message.
+   */
+  void handleFrame(BinaryReader frame);
+
+  /**
+   * Reports that the connection failed, was refused, or was closed by the other side.
+   *
+   * @param isRefused whether the other side refused it with the reason in {@code reason}
+   */
+  void handleClose(String reason, boolean isRefused);
+}

@@ -1,0 +1,27 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+
+/** Delivers requests to shard leaders. Confined to one event loop. */
+public interface ShardRequester {
+  /** Receives exactly one result, never during the call that sent the request. */
+  interface ReplyHandler {
+    /**
+     * Handles the reply. Failures that a repetition can cure ({@code NOT_LEADER}, {@code
+     * WRONG_SHARD}, {@code OVERLOADED}) are retried and never arrive here.
+     */
+    void handleReply(Reply reply);
+
+    /** Reports that the deadline passed. The request may or may not have been served. */
+    void handleTimeout(String lastError);
+  }
+
+  /**
+   * Sends {@code request}, and repeats it until a leader answers or the monotonic deadline passes.
+   */
+  void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler);
+
+  /** Sends a request that has no reply to the presumed leader, once. */
+  void sendOneWay(int shardId, Request request);
+}
