@@ -1,0 +1,59 @@
+package io.intervalkv.raft;
+
+/**
+ * The environment of one {@link RaftReplica}. All calls occur on the replica's thread, and none
+ * during its constructor.
+ *
+ * <p>{@link #applyEntry} and the {@code on...} notifications may call any method of the replica.
+ * They are never nested, and run only during {@link RaftReplica#tick}, {@link
+ * RaftReplica#handleMessage}, {@link RaftReplica#offerSnapshot} or a deferred task. The other
+ * methods may call only the replica's accessors, unless they state otherwise.
+ */
+public interface RaftHost {
+  /** Sends {@code message} asynchronously, or drops it. */
+  void sendMessage(int memberId, RaftMessage message);
+
+  /** Returns whether the connection to {@code memberId} can take more entries. */
+  boolean canSendEntries(int memberId);
+
+  /** Returns the duration without a message after which {@code memberId} is suspected. */
+  long getElectionTimeoutNanos(int memberId);
+
+  /**
+   * Runs {@code task} after the current batch of events, never during this call. The replica sends
+   * one append per follower, and one acknowledgement, for all events that precede the task.
+   */
+  void deferTask(Runnable task);
+
+  /**
+   * Applies the next committed entry, of any type.
+   *
+   * @return false if {@code entry} was not applied; it is offered again after {@link
+   *     RaftReplica#resumeApplying} or any later event
+   */
+  boolean applyEntry(LogEntry entry);
+
+  /** Reports a change of role, term or leader. {@code leaderId} is 0 if no leader is known. */
+  void onRoleChanged(RaftRole role, long term, int leaderId);
+
+  /** Reports that this replica leads, has applied its whole inherited log and accepts proposals. */
+  void onLeaderReady();
+
+  /**
+   * Ends the period that {@link #onLeaderReady} began, before any entry of a later term is applied.
+   * An aborted leadership transfer also reports this, followed by {@link #onLeaderReady} once all
+   * earlier proposals are applied. Thus a period accepts no proposal after it has refused one.
+   */
+  void onLeadershipLost();
+
+  /** Reports that a leader has brought this replica out of recovery mode, durably. */
+  void onRecoveryFinished();
+
+  /**
+   * Starts to stream the state machine to {@code memberId}, replacing any earlier transfer to it.
+   * The host must answer, during this call or later, with {@link
+   * RaftReplica#finishSnapshotTransfer} or {@link RaftReplica#failSnapshotTransfer}, unless the
+   * replica stops leading first.
+   */
+  void startSnapshotTransfer(int memberId);
+}

@@ -1,0 +1,84 @@
+package io.intervalkv.raft;
+
+import java.util.List;
+
+/**
+ * A message between two members of one group. The transport supplies the group and the sender, and
+ * may lose, duplicate or reorder messages.
+ *
+ * <p>The {@code recoveryToken} of a response is 0, or the sender's random token while it is in
+ * recovery mode. A response with a token counts toward no quorum.
+ */
+public sealed interface RaftMessage {
+  long term();
+
+  /** Returns whether the message detects failures or elects, and must not queue behind entries. */
+  default boolean isControl() {
+    return !(this instanceof AppendRequest
+        || this instanceof AppendResponse
+        || this instanceof AppendRejection);
+  }
+
+  /**
+   * Replicates consecutive {@code entries}, which may be empty, from {@code previousIndex + 1}.
+   *
+   * @param epoch changes when the leader rewinds, so that it can ignore obsolete rejections
+   */
+  record AppendRequest(
+      long term,
+      long epoch,
+      long previousIndex,
+      long previousTerm,
+      long commitIndex,
+      List<LogEntry> entries)
+      implements RaftMessage {}
+
+  /** Reports that the sender's log is durable and equals the leader's up to {@code matchIndex}. */
+  record AppendResponse(long term, long recoveryToken, long matchIndex) implements RaftMessage {}
+
+  /**
+   * Reports that the sender could not verify an {@link AppendRequest} against its log.
+   *
+   * @param rejectedIndex the request's {@code previousIndex}
+   * @param hintIndex the entry of the sender, with {@code hintTerm}, that is most likely to match
+   * @param commitIndex the sender's commit index
+   */
+  record AppendRejection(
+      long term,
+      long recoveryToken,
+      long epoch,
+      long rejectedIndex,
+      long hintIndex,
+      long hintTerm,
+      long commitIndex)
+      implements RaftMessage {}
+
+  /**
+   * Asserts leadership.
+   *
+   * @param recoveryToken 0, or the token of a receiver that may leave recovery mode once it durably
+   *     holds the leader's log up to {@code recoveryIndex}
+   */
+  record Heartbeat(long term, long commitIndex, long recoveryToken, long recoveryIndex)
+      implements RaftMessage {}
+
+  /**
+   * Answers a {@link Heartbeat} without waiting for the disk.
+   *
+   * @param matchIndex as in {@link AppendResponse}
+   * @param isSnapshotRequired whether the sender's state machine is unusable
+   */
+  record HeartbeatResponse(
+      long term, long recoveryToken, long matchIndex, boolean isSnapshotRequired)
+      implements RaftMessage {}
+
+  /** Requests a vote in {@code term}. A pre-vote changes no state on the receiver. */
+  record VoteRequest(long term, long lastIndex, long lastTerm, boolean isPreVote)
+      implements RaftMessage {}
+
+  /** Carries the request's term if {@code isGranted}, and otherwise the sender's term. */
+  record VoteResponse(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+
+  /** Tells the target of a leadership transfer to start an election without a pre-vote. */
+  record TimeoutNow(long term) implements RaftMessage {}
+}
