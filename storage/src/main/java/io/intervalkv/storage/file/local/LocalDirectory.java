@@ -1,0 +1,109 @@
+package io.intervalkv.storage.file.local;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the local file system. */
+public final class LocalDirectory implements StorageDirectory {
+  private final Path path;
+
+  private LocalDirectory(Path path) {
+    this.path = path;
+  }
+
+  /** Opens {@code path}, durably creating it and any missing parent directories. */
+  public static LocalDirectory openDirectory(Path path) {
+    Path absolutePath = path.toAbsolutePath();
+    Path parent = absolutePath.getParent();
+    if (parent != null && !Files.isDirectory(absolutePath)) {
+      LocalDirectory parentDirectory = openDirectory(parent);
+      try {
+        Files.createDirectories(absolutePath);
+      } catch (IOException exception) {
+        throw createFailure("create the directory", absolutePath, exception);
+      }
+      parentDirectory.syncDirectory();
+    }
+    return new LocalDirectory(absolutePath);
+  }
+
+  @Override
+  public List<String> listFiles() {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException exception) {
+      throw createFailure("list", path, exception);
+    }
+  }
+
+  @Override
+  public StorageFile createFile(String name) {
+    Path file = path.resolve(name);
+    try {
+      Files.deleteIfExists(file);
+      return new LocalFile(file, FileChannel.open(file, CREATE_NEW, READ, WRITE));
+    } catch (IOException exception) {
+      throw createFailure("create", file, exception);
+    }
+  }
+
+  @Override
+  public StorageFile openFile(String name) {
+    Path file = path.resolve(name);
+    try {
+      return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+    } catch (IOException exception) {
+      throw createFailure("open", file, exception);
+    }
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) {
+    Path source = path.resolve(sourceName);
+    try {
+      Files.move(source, path.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw createFailure("rename", source, exception);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    Path file = path.resolve(name);
+    try {
+      Files.delete(file);
+    } catch (IOException exception) {
+      throw createFailure("delete", file, exception);
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    } catch (IOException exception) {
+      throw createFailure("sync", path, exception);
+    }
+  }
+
+  @Override
+  public String describeFile(String name) {
+    return path.resolve(name).toString();
+  }
+
+  static StorageIoException createFailure(String operation, Path path, IOException cause) {
+    return new StorageIoException("cannot " + operation + " " + path + ": " + cause, cause);
+  }
+}
