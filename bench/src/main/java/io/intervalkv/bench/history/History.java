@@ -1,0 +1,48 @@
+package io.intervalkv.bench.history;
+
+import io.intervalkv.bench.history.TransactionRecord.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The input of {@link HistoryChecker}: everything that clients observed, added in any order. It
+ * takes about 100 bytes per transaction, 32 per read and 16 per write. Not thread-safe.
+ */
+public final class History {
+  record OutcomeReport(Outcome outcome, long commitVersion) {}
+
+  record TokenSource(long sessionId, long time) {}
+
+  final List<PackedTransaction> transactions = new ArrayList<>();
+  final Map<Long, List<OutcomeReport>> reportsByTransaction = new HashMap<>();
+  final Map<Long, TokenSource> tokensByTransaction = new HashMap<>();
+
+  public void addTransaction(TransactionRecord transaction) {
+    transactions.add(new PackedTransaction(transaction));
+  }
+
+  /**
+   * Adds the answer to an outcome query. It settles an {@link Outcome#UNKNOWN} attempt, and must
+   * agree with every other answer.
+   *
+   * @param commitVersion 0 if the attempt did not commit
+   */
+  public void addOutcomeReport(long transactionId, long commitVersion) {
+    reportsByTransaction
+        .computeIfAbsent(transactionId, _ -> new ArrayList<>(1))
+        .add(
+            new OutcomeReport(
+                commitVersion > 0 ? Outcome.COMMITTED : Outcome.NOT_COMMITTED, commitVersion));
+  }
+
+  /** Declares that a transaction began with a token that was taken after {@code tokenTime}. */
+  public void addSessionToken(long transactionId, long sourceSessionId, long tokenTime) {
+    tokensByTransaction.put(transactionId, new TokenSource(sourceSessionId, tokenTime));
+  }
+
+  public int getTransactionCount() {
+    return transactions.size();
+  }
+}

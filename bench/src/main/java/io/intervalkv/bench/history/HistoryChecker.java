@@ -1,0 +1,286 @@
+package io.intervalkv.bench.history;
+
+import static io.intervalkv.bench.history.TransactionRecord.ABSENT;
+
+import io.intervalkv.bench.history.History.OutcomeReport;
+import io.intervalkv.bench.history.History.TokenSource;
+import io.intervalkv.bench.history.SessionOrder.Bound;
+import io.intervalkv.bench.history.TransactionRecord.Outcome;
+import io.intervalkv.bench.history.TransactionRecord.Read;
+import io.intervalkv.bench.history.TransactionRecord.Write;
+import io.intervalkv.bench.history.Violation.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+
+/**
+ * Checks a {@link History} for every {@link Violation.Kind} in O(n log n) time.
+ *
+ * <p>The commit versions claim a serial order, so no search is needed. A transaction that did not
+ * commit is assigned the lowest version that its reads and its session allow, which constrains the
+ * session's later transactions least.
+ */
+public final class HistoryChecker {
+  /** Later violations are usually consequences of the first ones, and are not reported. */
+  public static final int MAX_VIOLATION_COUNT = 1000;
+
+  /**
+   * What the checker may assume.
+   *
+   * @param hasGlobalClock whether times of different sessions are comparable, which the check for
+   *     stale reads requires
+   * @param maxInitialVersion each key may have one row at or below this version, and below its
+   *     recorded writes, that was written before the history; 0 for a database that started empty
+   * @param keyFormatter names a key in violations
+   */
+  public record Options(
+      boolean hasGlobalClock, long maxInitialVersion, LongFunction<String> keyFormatter) {
+    public static final Options DEFAULT = new Options(true, 0, Long::toString);
+  }
+
+  private final History history;
+  private final Options options;
+  private final Map<Long, KeyHistory> keyHistories = new HashMap<>();
+  private final Set<Write> unknownWrites = new HashSet<>();
+  private final SessionOrder sessionOrder = new SessionOrder();
+  private final List<Violation> violations = new ArrayList<>();
+
+  private HistoryChecker(History history, Options options) {
+    this.history = history;
+    this.options = options;
+  }
+
+  /** Returns the violations in {@code history}; an empty list if it is valid. */
+  public static List<Violation> findViolations(History history, Options options) {
+    HistoryChecker checker = new HistoryChecker(history, options);
+    List<PackedTransaction> transactions = new ArrayList<>(history.transactions);
+    transactions.forEach(checker::settleOutcome);
+    transactions.sort(Comparator.comparingLong(transaction -> transaction.commitVersion));
+    transactions.forEach(checker::indexWrites);
+    checker.keyHistories.values().forEach(KeyHistory::propagateAcknowledgements);
+    transactions.sort(Comparator.comparingLong(transaction -> transaction.startTime));
+    if (options.maxInitialVersion > 0) {
+      transactions.forEach(checker::inferInitialRows);
+    }
+    transactions.forEach(checker::checkTransaction);
+    return checker.violations;
+  }
+
+  private void settleOutcome(PackedTransaction transaction) {
+    for (OutcomeReport report :
+        history.reportsByTransaction.getOrDefault(transaction.id, List.of())) {
+      if (transaction.outcome == Outcome.UNKNOWN) {
+        transaction.outcome = report.outcome();
+        transaction.commitVersion = report.commitVersion();
+      } else if (transaction.commitVersion != report.commitVersion()) {
+        addViolation(
+            Kind.OUTCOME_CHANGED,
+            "%s was reported as %s, and as %s with commitVersion=%d"
+                .formatted(
+                    transaction, transaction.outcome, report.outcome(), report.commitVersion()));
+      }
+    }
+  }
+
+  private void indexWrites(PackedTransaction transaction) {
+    if (transaction.outcome == Outcome.UNKNOWN) {
+      unknownWrites.addAll(transaction.unpackWrites());
+    }
+    if (transaction.outcome != Outcome.COMMITTED) {
+      return;
+    }
+    for (Write write : transaction.unpackWrites()) {
+      KeyHistory key = getKeyHistory(write.key());
+      int index = key.findIndex(transaction.commitVersion);
+      if (key.getVersion(index) == transaction.commitVersion) {
+        addViolation(
+            Kind.DUPLICATE_VERSION,
+            "%s wrote key %s, which also has %s"
+                .formatted(
+                    transaction,
+                    options.keyFormatter.apply(write.key()),
+                    key.describeWrite(index)));
+      } else {
+        key.appendWrite(transaction, write.valueId());
+      }
+    }
+  }
+
+  private void inferInitialRows(PackedTransaction transaction) {
+    for (Read read : transaction.unpackReads()) {
+      if (read.writeVersion() <= options.maxInitialVersion && !isPossibleUnknownWrite(read)) {
+        getKeyHistory(read.key()).inferInitialRow(read.writeVersion(), read.valueId());
+      }
+    }
+  }
+
+  /** A read whose value exists in the key's history. */
+  private record MatchedRead(Read read, KeyHistory key) {
+    long findValidVersion(long minVersion) {
+      return key.findValidVersion(read.writeVersion(), minVersion);
+    }
+  }
+
+  private void checkTransaction(PackedTransaction transaction) {
+    List<MatchedRead> reads = matchReads(transaction);
+    long freshVersion = options.hasGlobalClock ? checkFreshness(transaction, reads) : 0;
+    Bound bound = getSessionBound(transaction);
+    boolean isCommitted = transaction.outcome == Outcome.COMMITTED;
+    if (isCommitted) {
+      checkCommittedTransaction(transaction, reads, bound);
+    }
+    if (isCommitted && transaction.acknowledgementTime != TransactionRecord.NEVER) {
+      sessionOrder.addBound(
+          transaction.sessionId,
+          transaction.endTime,
+          new Bound(transaction.commitVersion, transaction.id));
+    } else if (!reads.isEmpty()) {
+      // A session that did not learn the commit version is bound only by what it read.
+      checkCommonVersion(transaction, reads, bound, freshVersion);
+    }
+  }
+
+  private List<MatchedRead> matchReads(PackedTransaction transaction) {
+    List<MatchedRead> reads = new ArrayList<>();
+    for (Read read : transaction.unpackReads()) {
+      KeyHistory key = getKeyHistory(read.key());
+      int index = key.findIndex(read.writeVersion());
+      boolean isMatched =
+          read.writeVersion() == 0
+              ? read.valueId() == ABSENT && !isPossibleUnknownWrite(read)
+              : key.getVersion(index) == read.writeVersion()
+                  && key.getValueId(index) == read.valueId();
+      if (isMatched) {
+        reads.add(new MatchedRead(read, key));
+      } else if (!isPossibleUnknownWrite(read)) {
+        addViolation(
+            Kind.UNCOMMITTED_READ,
+            "%s read %s, which no committed transaction wrote"
+                .formatted(transaction, describeRead(read)));
+      }
+    }
+    return reads;
+  }
+
+  /** Returns the highest version of a write that was acknowledged before a read of its key. */
+  private long checkFreshness(PackedTransaction transaction, List<MatchedRead> reads) {
+    long freshVersion = 0;
+    for (MatchedRead match : reads) {
+      int index = match.key.findAcknowledgedIndex(match.read.startTime());
+      if (index < 0) {
+        continue;
+      }
+      if (match.findValidVersion(match.key.getVersion(index)) == Long.MAX_VALUE) {
+        addViolation(
+            Kind.STALE_READ,
+            "%s read %s after %s was acknowledged"
+                .formatted(transaction, describeRead(match.read), match.key.describeWrite(index)));
+      } else {
+        freshVersion = Math.max(freshVersion, match.key.getVersion(index));
+      }
+    }
+    return freshVersion;
+  }
+
+  private Bound getSessionBound(PackedTransaction transaction) {
+    Bound bound = sessionOrder.getBound(transaction.sessionId, transaction.startTime);
+    TokenSource token = history.tokensByTransaction.get(transaction.id);
+    Bound tokenBound =
+        token == null ? Bound.NONE : sessionOrder.getBound(token.sessionId(), token.time());
+    return tokenBound.version() > bound.version() ? tokenBound : bound;
+  }
+
+  private void checkCommittedTransaction(
+      PackedTransaction transaction, List<MatchedRead> reads, Bound bound) {
+    long commitVersion = transaction.commitVersion;
+    for (MatchedRead match : reads) {
+      // Transactions that share a version have no order, so another one's write of this key at
+      // commitVersion is a conflict too.
+      int index = match.key.findIndex(commitVersion);
+      boolean isWrittenAtCommit = match.key.getVersion(index) == commitVersion;
+      boolean isOwnWrite =
+          isWrittenAtCommit && index >= 0 && match.key.getWriterId(index) == transaction.id;
+      if ((isWrittenAtCommit && !isOwnWrite)
+          || match.findValidVersion(commitVersion - 1) != commitVersion - 1) {
+        addViolation(
+            Kind.NOT_SERIALIZABLE,
+            "%s read %s, but it is ordered after %s"
+                .formatted(
+                    transaction,
+                    describeRead(match.read),
+                    match.key.describeWrite(isOwnWrite ? index - 1 : index)));
+      }
+    }
+    if (commitVersion <= bound.version()) {
+      addViolation(
+          Kind.SESSION_ORDER, "%s started after %s".formatted(transaction, describeBound(bound)));
+    }
+  }
+
+  private void checkCommonVersion(
+      PackedTransaction transaction, List<MatchedRead> reads, Bound bound, long freshVersion) {
+    long version = findCommonVersion(reads, Math.max(freshVersion, bound.version()));
+    if (version != Long.MAX_VALUE) {
+      sessionOrder.addBound(
+          transaction.sessionId, transaction.endTime, new Bound(version, transaction.id));
+      return;
+    }
+    String prefix =
+        transaction + " read " + reads.stream().map(match -> describeRead(match.read)).toList();
+    if (findCommonVersion(reads, 0) == Long.MAX_VALUE) {
+      addViolation(Kind.INCONSISTENT_READS, prefix + ", which have no common version");
+    } else if (findCommonVersion(reads, bound.version()) == Long.MAX_VALUE) {
+      addViolation(Kind.SESSION_ORDER, prefix + " after " + describeBound(bound));
+    } else {
+      addViolation(
+          Kind.STALE_READ,
+          prefix + " after version " + freshVersion + " of one of these keys was acknowledged");
+    }
+  }
+
+  /** Returns the lowest version from {@code minVersion} at which all reads are valid. */
+  private static long findCommonVersion(List<MatchedRead> reads, long minVersion) {
+    long version = minVersion;
+    long previousVersion;
+    do {
+      previousVersion = version;
+      for (MatchedRead match : reads) {
+        version = match.findValidVersion(version);
+      }
+    } while (version != previousVersion && version != Long.MAX_VALUE);
+    return version;
+  }
+
+  private boolean isPossibleUnknownWrite(Read read) {
+    return !unknownWrites.isEmpty()
+        && unknownWrites.contains(new Write(read.key(), read.valueId()));
+  }
+
+  private KeyHistory getKeyHistory(long key) {
+    return keyHistories.computeIfAbsent(key, _ -> new KeyHistory());
+  }
+
+  private String describeRead(Read read) {
+    return "key %s (%s, writeVersion=%d)"
+        .formatted(
+            options.keyFormatter.apply(read.key()),
+            read.valueId() == ABSENT ? "absent" : "valueId=" + read.valueId(),
+            read.writeVersion());
+  }
+
+  private static String describeBound(Bound bound) {
+    return "its session had reached version %d in transaction %d"
+        .formatted(bound.version(), bound.transactionId());
+  }
+
+  private void addViolation(Kind kind, String message) {
+    if (violations.size() < MAX_VIOLATION_COUNT) {
+      violations.add(new Violation(kind, message));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.intervalkv.bench.history;
+
+import io.intervalkv.bench.history.TransactionRecord.Outcome;
+import io.intervalkv.bench.history.TransactionRecord.Read;
+import io.intervalkv.bench.history.TransactionRecord.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link TransactionRecord} without an object per read and write, for large histories. */
+final class PackedTransaction {
+  private static final int READ_FIELD_COUNT = 4;
+  private static final int WRITE_FIELD_COUNT = 2;
+
+  final long id;
+  final long sessionId;
+  final long startTime;
+  final long endTime;
+  private final long[] readFields;
+  private final long[] writeFields;
+  Outcome outcome;
+  long commitVersion;
+
+  /** The time at which the commit was acknowledged, or {@link TransactionRecord#NEVER}. */
+  final long acknowledgementTime;
+
+  PackedTransaction(TransactionRecord record) {
+    id = record.id();
+    sessionId = record.sessionId();
+    startTime = record.startTime();
+    endTime = record.endTime();
+    outcome = record.outcome();
+    commitVersion = record.commitVersion();
+    acknowledgementTime = outcome == Outcome.COMMITTED ? endTime : TransactionRecord.NEVER;
+    readFields = new long[record.reads().size() * READ_FIELD_COUNT];
+    int offset = 0;
+    for (Read read : record.reads()) {
+      readFields[offset++] = read.key();
+      readFields[offset++] = read.writeVersion();
+      readFields[offset++] = read.valueId();
+      readFields[offset++] = Math.max(startTime, read.startTime());
+    }
+    writeFields = new long[record.writes().size() * WRITE_FIELD_COUNT];
+    offset = 0;
+    for (Write write : record.writes()) {
+      writeFields[offset++] = write.key();
+      writeFields[offset++] = write.valueId();
+    }
+  }
+
+  List<Read> unpackReads() {
+    List<Read> reads = new ArrayList<>(readFields.length / READ_FIELD_COUNT);
+    for (int offset = 0; offset < readFields.length; offset += READ_FIELD_COUNT) {
+      reads.add(
+          new Read(
+              readFields[offset],
+              readFields[offset + 1],
+              readFields[offset + 2],
+              readFields[offset + 3]));
+    }
+    return reads;
+  }
+
+  List<Write> unpackWrites() {
+    List<Write> writes = new ArrayList<>(writeFields.length / WRITE_FIELD_COUNT);
+    for (int offset = 0; offset < writeFields.length; offset += WRITE_FIELD_COUNT) {
+      writes.add(new Write(writeFields[offset], writeFields[offset + 1]));
+    }
+    return writes;
+  }
+
+  @Override
+  public String toString() {
+    return "transaction " + id + (commitVersion > 0 ? " (committed at " + commitVersion + ")" : "");
+  }
+}

@@ -1,0 +1,27 @@
+package io.intervalkv.bench.history;
+
+/** A broken guarantee. {@code message} names the transactions and keys. */
+public record Violation(Kind kind, String message) {
+  /** The guarantee that was broken. */
+  public enum Kind {
+    /** No committed transaction wrote the returned value at the returned version. */
+    UNCOMMITTED_READ,
+    /** Two writes of one key share a version. */
+    DUPLICATE_VERSION,
+    /** A committed transaction read something other than the latest write below its version. */
+    NOT_SERIALIZABLE,
+    /** The reads of one transaction have no common version. */
+    INCONSISTENT_READS,
+    /** A transaction is ordered before one that its session had finished. */
+    SESSION_ORDER,
+    /** A read missed a commit that was acknowledged before it started. */
+    STALE_READ,
+    /** Two reports of one attempt's outcome differ. */
+    OUTCOME_CHANGED
+  }
+
+  @Override
+  public String toString() {
+    return kind + ": " + message;
+  }
+}
