@@ -30,7 +30,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Arrays in records are deliberate: values are byte strings that are never copied. -->
     <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.checks>
-    <nullaway.checks>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.intervalkv -XepOpt:NullAway:JSpecifyMode=true</nullaway.checks>
+    <nullaway.checks>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.intervalkv -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</nullaway.checks>
   </properties>
 
   <dependencyManagement>

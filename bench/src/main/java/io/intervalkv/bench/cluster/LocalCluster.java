@@ -1,0 +1,212 @@
+package io.intervalkv.bench.cluster;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of node processes on this machine. Node {@code i}, from 1, has the directory {@code
+ * node<i>} with {@code data/}, {@code pid} and {@code node.log}. The nodes run the {@code server}
+ * command, so the class path must include the cli module. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final LocalClusterSettings settings;
+  private final List<NodeProcess> nodes;
+  private final boolean isTemporary;
+  private final Thread shutdownHook = new Thread(this::deleteCluster, "local-cluster-cleanup");
+
+  private LocalCluster(Path directory, LocalClusterSettings settings, boolean isTemporary) {
+    this.directory = directory;
+    this.settings = settings;
+    this.isTemporary = isTemporary;
+    this.nodes =
+        IntStream.rangeClosed(1, settings.nodeCount())
+            .mapToObj(number -> new NodeProcess(directory, settings, number, isTemporary))
+            .toList();
+  }
+
+  /**
+   * Starts a temporary cluster on free ports. See {@link #startTemporary(LocalClusterSettings)}.
+   */
+  public static LocalCluster startTemporary(int nodeCount, int shardCount) {
+    return startTemporary(LocalClusterSettings.createWithFreePorts(nodeCount, shardCount));
+  }
+
+  /**
+   * Starts a cluster in a new directory under {@code java.io.tmpdir}, and waits until it serves.
+   * {@link #close} and the shutdown of this JVM kill its nodes and delete the directory.
+   */
+  public static LocalCluster startTemporary(LocalClusterSettings settings) {
+    LocalCluster cluster;
+    try {
+      cluster =
+          new LocalCluster(Files.createTempDirectory("intervalkv-").toRealPath(), settings, true);
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot create a directory: " + exception, exception);
+    }
+    Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+    try {
+      cluster.start();
+      return cluster;
+    } catch (RuntimeException exception) {
+      cluster.close();
+      throw exception;
+    }
+  }
+
+  /** Opens or creates the cluster in {@code directory}. Its nodes outlive this JVM. */
+  public static LocalCluster open(Path directory, LocalClusterSettings settings) {
+    try {
+      Files.createDirectories(directory);
+      return new LocalCluster(directory.toRealPath(), settings, false);
+    } catch (IOException exception) {
+      throw new LocalClusterException(
+          "cannot create the directory " + directory + ": " + exception, exception);
+    }
+  }
+
+  /**
+   * Starts the nodes that do not run, and waits until all shards serve and all replicas vote. After
+   * a failure, the nodes that this call started are stopped again.
+   */
+  public void start() {
+    runWithDirectoryLock(
+        () -> {
+          List<NodeProcess> missingNodes = nodes.stream().filter(n -> !n.isRunning()).toList();
+          // Otherwise another cluster on these ports could pass for this one.
+          missingNodes.forEach(LocalCluster::checkPortIsFree);
+          storeSettings();
+          try {
+            missingNodes.forEach(NodeProcess::start);
+            waitUntilServing();
+          } catch (RuntimeException exception) {
+            missingNodes.forEach(NodeProcess::stop);
+            throw exception;
+          }
+        });
+  }
+
+  /**
+   * Waits until all shards serve and all replicas vote, which needs every node to run.
+   *
+   * @throws LocalClusterException if a node exits, or after 120 s
+   */
+  public void waitUntilServing() {
+    try (ReadinessProbe probe = new ReadinessProbe(getConnectString())) {
+      boolean isServing =
+          Polling.waitUntil(
+              () -> {
+                nodes.forEach(NodeProcess::checkNotExited);
+                return probe.isReady();
+              },
+              START_TIMEOUT);
+      if (!isServing) {
+        throw new LocalClusterException(
+            "the cluster in %s is not ready after %d s: %s"
+                .formatted(directory, START_TIMEOUT.toSeconds(), probe.getLastProblem()));
+      }
+    }
+  }
+
+  /** Stops all nodes. Their data stays. */
+  public void stop() {
+    runWithDirectoryLock(() -> nodes.parallelStream().forEach(NodeProcess::stop));
+  }
+
+  /** Returns the addresses of all nodes, separated by commas. */
+  public String getConnectString() {
+    return settings.getConnectString();
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public List<NodeProcess> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the node at {@code address}. A cluster map gives the address of a node id. */
+  public NodeProcess getNode(NodeAddress address) {
+    return nodes.stream()
+        .filter(node -> node.getAddress().equals(address))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("no local node has address " + address));
+  }
+
+  /** Deletes a temporary cluster. Has no effect on any other. */
+  @Override
+  public void close() {
+    if (isTemporary) {
+      deleteCluster();
+      try {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      } catch (IllegalStateException ignored) {
+        // The JVM is shutting down, and the hook finds nothing to delete.
+      }
+    }
+  }
+
+  private void deleteCluster() {
+    synchronized (shutdownHook) {
+      nodes.forEach(NodeProcess::retire);
+      if (!Files.exists(directory)) {
+        return;
+      }
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.deleteIfExists(path);
+        }
+      } catch (IOException exception) {
+        throw new LocalClusterException("cannot delete " + directory + ": " + exception, exception);
+      }
+    }
+  }
+
+  private void storeSettings() {
+    Optional<LocalClusterSettings> storedSettings = LocalClusterSettings.load(directory);
+    if (storedSettings.isEmpty()) {
+      try {
+        settings.store(directory);
+      } catch (IOException exception) {
+        throw new LocalClusterException(
+            "cannot write to " + directory + ": " + exception, exception);
+      }
+    } else if (!storedSettings.get().equals(settings)) {
+      throw new LocalClusterException(
+          directory + " holds a cluster with " + storedSettings.get() + ", not " + settings);
+    }
+  }
+
+  private static void checkPortIsFree(NodeProcess node) {
+    try {
+      LoopbackPorts.checkFree(node.getAddress().port());
+    } catch (IOException exception) {
+      throw new LocalClusterException(
+          "cannot listen on " + node.getAddress() + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Excludes concurrent commands, which would overwrite each other's pid files. */
+  private synchronized void runWithDirectoryLock(Runnable action) {
+    Path lockFile = directory.resolve("cluster.lock");
+    try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock()) {
+      action.run();
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot lock " + lockFile + ": " + exception, exception);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.intervalkv.bench.cluster;
+
+/** A local cluster could not be started, stopped or signaled. The message names the cause. */
+public final class LocalClusterException extends RuntimeException {
+  LocalClusterException(String message) {
+    super(message);
+  }
+
+  LocalClusterException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,131 @@
+package io.intervalkv.bench.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.io.Reader;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The parameters that are fixed when a local cluster is created.
+ *
+ * @param basePort the port of node 1; node {@code i} listens on {@code basePort + i - 1}
+ * @param loopCount the event loops of each node
+ */
+public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, int loopCount) {
+  public static final int DEFAULT_NODE_COUNT = 3;
+  public static final int DEFAULT_SHARD_COUNT = 12;
+  public static final int DEFAULT_BASE_PORT = 7400;
+
+  private static final String FILE_NAME = "cluster.properties";
+  private static final int MAX_NODE_COUNT = 100;
+  private static final int MAX_SHARD_COUNT = 4096;
+  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+  private static final int ZONE_COUNT = 3;
+
+  public LocalClusterSettings {
+    checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    checkRange("shard count", shardCount, MAX_SHARD_COUNT);
+    checkRange("base port", basePort, 65_536 - nodeCount);
+    checkRange("loop count", loopCount, Endpoints.MAX_LOOP_COUNT);
+  }
+
+  /** Returns settings whose event loops use about half of this machine's cores. */
+  public static LocalClusterSettings create(int nodeCount, int shardCount, int basePort) {
+    checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    int loopCount = Runtime.getRuntime().availableProcessors() / (2 * nodeCount);
+    return new LocalClusterSettings(
+        nodeCount, shardCount, basePort, Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT));
+  }
+
+  /** Returns default settings with ports that are free now. */
+  public static LocalClusterSettings createWithFreePorts(int nodeCount, int shardCount) {
+    checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    return create(nodeCount, shardCount, LoopbackPorts.findFreeRange(nodeCount));
+  }
+
+  public LocalClusterSettings withLoopCount(int newLoopCount) {
+    return new LocalClusterSettings(nodeCount, shardCount, basePort, newLoopCount);
+  }
+
+  /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
+  public static Optional<LocalClusterSettings> load(Path directory) {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try (Reader reader = Files.newBufferedReader(file)) {
+      Properties properties = new Properties();
+      properties.load(reader);
+      return Optional.of(
+          new LocalClusterSettings(
+              Integer.parseInt(properties.getProperty("nodes")),
+              Integer.parseInt(properties.getProperty("shards")),
+              Integer.parseInt(properties.getProperty("base-port")),
+              Integer.parseInt(properties.getProperty("loops"))));
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new LocalClusterException("cannot read " + file + ": " + exception, exception);
+    }
+  }
+
+  void store(Path directory) throws IOException {
+    Path partialFile = directory.resolve(FILE_NAME + ".partial");
+    String text =
+        "nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\n"
+            .formatted(nodeCount, shardCount, basePort, loopCount);
+    Files.writeString(
+        partialFile,
+        text,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(partialFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the address of the node with this number, which starts at 1. */
+  NodeAddress getAddress(int nodeNumber) {
+    return new NodeAddress(LoopbackPorts.HOST, basePort + nodeNumber - 1);
+  }
+
+  String getConnectString() {
+    return IntStream.rangeClosed(1, nodeCount)
+        .mapToObj(nodeNumber -> getAddress(nodeNumber).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Returns the flags of the {@code server} command, except those that name files or processes. */
+  List<String> createServerFlags(int nodeNumber) {
+    return List.of(
+        "--listen=" + getAddress(nodeNumber),
+        "--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1),
+        "--initial-nodes=" + getConnectString(),
+        "--shards=" + shardCount,
+        "--replicas=" + (nodeCount < ZONE_COUNT ? 1 : ZONE_COUNT),
+        "--loops=" + loopCount,
+        "--memory-mib=" + getHeapMebibytes() / 2);
+  }
+
+  /** Divides a third of this machine's memory among the heaps of the nodes. */
+  long getHeapMebibytes() {
+    long totalMebibytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return Math.clamp(totalMebibytes / (3L * nodeCount), 512, 8192);
+  }
+
+  private static void checkRange(String name, int value, int maxValue) {
+    if (value < 1 || value > maxValue) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", but must be from 1 to " + maxValue);
+    }
+  }
+}

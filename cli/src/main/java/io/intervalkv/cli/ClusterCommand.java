@@ -1,0 +1,98 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "cluster",
+    description = "Start or stop a cluster on this machine.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+final class ClusterCommand {
+  @Command(
+      name = "start",
+      sortOptions = false,
+      description = {
+        "Start the nodes that do not run, wait until all shards serve, and print the connect"
+            + " string. An existing cluster keeps the settings that it was created with."
+      })
+  static final class Start implements Runnable {
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "D",
+        description = "Directory of the nodes' data, pid files and logs.")
+    Path directory;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Node count. Default: 3.")
+    @Nullable Integer nodeCount;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Shard count. Default: 12.")
+    @Nullable Integer shardCount;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "Port of node 1; the other nodes use the next ports. Default: 7400.")
+    @Nullable Integer basePort;
+
+    @Option(
+        names = "--loops",
+        paramLabel = "N",
+        description = "Event loops per node. Default: a share of this machine's cores.")
+    @Nullable Integer loopCount;
+
+    @Override
+    public void run() {
+      LocalClusterSettings settings =
+          LocalClusterSettings.load(directory).orElseGet(this::createSettings);
+      checkUnchanged("--nodes", nodeCount, settings.nodeCount());
+      checkUnchanged("--shards", shardCount, settings.shardCount());
+      checkUnchanged("--base-port", basePort, settings.basePort());
+      checkUnchanged("--loops", loopCount, settings.loopCount());
+      LocalCluster cluster = LocalCluster.open(directory, settings);
+      cluster.start();
+      System.out.println(cluster.getConnectString());
+    }
+
+    private LocalClusterSettings createSettings() {
+      LocalClusterSettings settings =
+          LocalClusterSettings.create(
+              Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
+              Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
+              Objects.requireNonNullElse(basePort, LocalClusterSettings.DEFAULT_BASE_PORT));
+      return loopCount == null ? settings : settings.withLoopCount(loopCount);
+    }
+
+    private void checkUnchanged(String flag, @Nullable Integer requestedValue, int storedValue) {
+      if (requestedValue != null && requestedValue != storedValue) {
+        throw new IllegalArgumentException(
+            "%s is %d, but the cluster in %s was created with %d"
+                .formatted(flag, requestedValue, directory, storedValue));
+      }
+    }
+  }
+
+  @Command(name = "stop", description = "Stop the nodes. Their data stays.")
+  static final class Stop implements Runnable {
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "D",
+        description = "Directory that was given to 'cluster start'.")
+    Path directory;
+
+    @Override
+    public void run() {
+      LocalClusterSettings settings =
+          LocalClusterSettings.load(directory)
+              .orElseThrow(() -> new IllegalArgumentException(directory + " holds no cluster"));
+      LocalCluster.open(directory, settings).stop();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.intervalkv.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code intervalkv} command. A subcommand returns an {@link ExitCode}, or throws. */
+@Command(
+    name = "intervalkv",
+    description = "A sharded, replicated, serializable key-value store.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterCommand.class,
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help.")
+  boolean isHelpRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    int exitCode;
+    try {
+      exitCode = createCommandLine().execute(arguments);
+    } catch (Error error) {
+      // The JVM's code for an uncaught error is 1, which means that a key is absent.
+      exitCode = ErrorReporter.reportFailure(error);
+    }
+    System.exit(exitCode);
+  }
+
+  private static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        // A key or a value that starts with "@" is not the name of an argument file.
+        .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, _, _) -> ErrorReporter.reportFailure(exception));
+  }
+}
