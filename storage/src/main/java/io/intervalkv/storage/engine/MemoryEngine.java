@@ -1,0 +1,156 @@
+package io.intervalkv.storage.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A deterministic engine for simulation. One instance models one disk across restarts. */
+public final class MemoryEngine implements StorageEngine {
+  private final List<EngineBatch> unflushedBatches = new ArrayList<>();
+  private Content flushedContent = new Content();
+  private Content currentContent = new Content();
+
+  /** Keeps a random prefix of the unflushed batches. The engine remains usable. */
+  public synchronized void crash(RandomGenerator random) {
+    int retainedCount = random.nextInt(unflushedBatches.size() + 1);
+    unflushedBatches.subList(retainedCount, unflushedBatches.size()).clear();
+    flush();
+    currentContent = flushedContent.copy();
+  }
+
+  /** Returns an independent engine with the same flushed and unflushed batches. */
+  public synchronized MemoryEngine copy() {
+    MemoryEngine copy = new MemoryEngine();
+    copy.unflushedBatches.addAll(unflushedBatches);
+    copy.flushedContent = flushedContent.copy();
+    copy.currentContent = currentContent.copy();
+    return copy;
+  }
+
+  @Override
+  public synchronized void write(EngineBatch batch) {
+    currentContent.applyBatch(batch);
+    unflushedBatches.add(batch);
+  }
+
+  @Override
+  public synchronized byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+    return currentContent.get(keySpace, key);
+  }
+
+  @Override
+  public synchronized EngineCursor openCursor(KeySpace keySpace) {
+    return currentContent.openCursor(keySpace);
+  }
+
+  @Override
+  public EngineCursor openRowLookupCursor() {
+    return openCursor(KeySpace.ROWS);
+  }
+
+  @Override
+  public synchronized EngineSnapshot openSnapshot() {
+    return currentContent.copy();
+  }
+
+  @Override
+  public synchronized void flush() {
+    unflushedBatches.forEach(flushedContent::applyBatch);
+    unflushedBatches.clear();
+  }
+
+  /** Has no effect: the content stays available for the next simulated process. */
+  @Override
+  public void close() {}
+
+  private final class Content implements EngineSnapshot {
+    private final Map<KeySpace, NavigableMap<byte[], byte[]>> entriesByKeySpace =
+        new EnumMap<>(KeySpace.class);
+
+    NavigableMap<byte[], byte[]> getEntries(KeySpace keySpace) {
+      return entriesByKeySpace.computeIfAbsent(
+          keySpace, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    Content copy() {
+      Content copy = new Content();
+      entriesByKeySpace.forEach((keySpace, entries) -> copy.getEntries(keySpace).putAll(entries));
+      return copy;
+    }
+
+    void applyBatch(EngineBatch batch) {
+      for (EngineBatch.Operation operation : batch.getOperations()) {
+        switch (operation) {
+          case EngineBatch.Put put -> getEntries(put.keySpace()).put(put.key(), put.value());
+          case EngineBatch.Delete delete -> getEntries(delete.keySpace()).remove(delete.key());
+          case EngineBatch.DeleteRange range ->
+              getEntries(range.keySpace()).subMap(range.startKey(), range.endKey()).clear();
+        }
+      }
+    }
+
+    @Override
+    public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+      return getEntries(keySpace).get(key);
+    }
+
+    @Override
+    public EngineCursor openCursor(KeySpace keySpace) {
+      return new Cursor(getEntries(keySpace));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class Cursor implements EngineCursor {
+    private final NavigableMap<byte[], byte[]> entries;
+    private byte[] endKey = new byte[0];
+    private Map.@Nullable Entry<byte[], byte[]> currentEntry;
+
+    Cursor(NavigableMap<byte[], byte[]> entries) {
+      this.entries = entries;
+    }
+
+    @Override
+    public boolean seek(byte[] startKey, byte[] endKey) {
+      this.endKey = endKey;
+      synchronized (MemoryEngine.this) {
+        return moveToEntry(entries.ceilingEntry(startKey));
+      }
+    }
+
+    @Override
+    public boolean next() {
+      synchronized (MemoryEngine.this) {
+        return moveToEntry(entries.higherEntry(getKey()));
+      }
+    }
+
+    private boolean moveToEntry(Map.@Nullable Entry<byte[], byte[]> entry) {
+      boolean isInRange = entry != null && Arrays.compareUnsigned(entry.getKey(), endKey) < 0;
+      currentEntry = isInRange ? entry : null;
+      return isInRange;
+    }
+
+    @Override
+    public byte[] getKey() {
+      return Objects.requireNonNull(currentEntry).getKey();
+    }
+
+    @Override
+    public byte[] getValue() {
+      return Objects.requireNonNull(currentEntry).getValue();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

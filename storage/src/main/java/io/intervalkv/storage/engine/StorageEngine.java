@@ -1,0 +1,33 @@
+package io.intervalkv.storage.engine;
+
+/**
+ * A blocking, thread-safe, ordered key-value store without a log of its own. After a crash, its
+ * content is the result of a prefix of the written batches that includes all flushed ones.
+ */
+public interface StorageEngine extends EngineReader, AutoCloseable {
+  int MAX_KEY_BYTES = 10 * 1024;
+
+  /** The length of the key prefix that bloom filters of {@link KeySpace#ROWS} cover. */
+  int ROW_PREFIX_BYTES = 8;
+
+  /** Applies the operations of {@code batch} atomically and in order. */
+  void write(EngineBatch batch);
+
+  /**
+   * Opens a cursor on {@link KeySpace#ROWS} that uses bloom filters. The {@code startKey} and
+   * {@code endKey} of each seek must share their first {@link #ROW_PREFIX_BYTES} bytes.
+   */
+  EngineCursor openRowLookupCursor();
+
+  EngineSnapshot openSnapshot();
+
+  /** Makes all batches durable that were written before the call. */
+  void flush();
+
+  /**
+   * Releases all resources, including open snapshots. It does not flush. No other call may be in
+   * progress, and no cursor may be open.
+   */
+  @Override
+  void close();
+}

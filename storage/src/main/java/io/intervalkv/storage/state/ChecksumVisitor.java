@@ -1,0 +1,77 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.zip.CRC32C;
+
+/**
+ * Sums the hashes of a replica's logical items. It omits everything that garbage collection may
+ * have deleted, and a sum does not depend on how batches grouped the outcome records.
+ */
+final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
+  private final RetentionBounds bounds;
+  private final CRC32C crc = new CRC32C();
+  private long checksum;
+
+  /** The last visited row that was its key's newest at or below the gc version. */
+  private byte[] baseRowKey = new byte[0];
+
+  ChecksumVisitor(RetentionBounds bounds) {
+    this.bounds = bounds;
+  }
+
+  long getChecksum() {
+    return checksum;
+  }
+
+  @Override
+  public void visitEntry(KeySpace keySpace, byte[] key, byte[] value) {
+    switch (keySpace) {
+      case METADATA -> {
+        if (ReplicaKeys.getType(key) != ReplicaKeys.GC_QUEUE) {
+          addItem(key, value);
+        }
+      }
+      case ROWS -> visitRow(key, value);
+      case OUTCOMES -> visitOutcomes(key, value);
+    }
+  }
+
+  private void visitRow(byte[] key, byte[] value) {
+    if (RowFormat.getVersion(key) > bounds.gcVersion()) {
+      addItem(key, value);
+    } else if (!RowFormat.hasSameUserKey(key, baseRowKey)) {
+      baseRowKey = key;
+      if (!RowFormat.isTombstone(value)) {
+        addItem(key, value);
+      }
+    }
+  }
+
+  private void visitOutcomes(byte[] key, byte[] value) {
+    OutcomeClass outcomeClass = OutcomeFormat.getOutcomeClass(key);
+    OutcomeFormat.visitRecords(
+        key,
+        value,
+        (id, version) -> {
+          if (id.creationMicros() >= bounds.getOutcomeMicros(outcomeClass)) {
+            BinaryWriter writer = new BinaryWriter();
+            writer.writeEnum(outcomeClass);
+            writer.writeLong(version);
+            addItem(id.encodeToBytes(), writer.toByteArray());
+          }
+        });
+  }
+
+  private void addItem(byte[] key, byte[] value) {
+    crc.reset();
+    crc.update(key);
+    long keyHash = crc.getValue();
+    crc.update(value);
+    // The SplitMix64 finalizer keeps the linear differences of CRCs from cancelling in the sum.
+    long hash = (keyHash << Integer.SIZE) | crc.getValue();
+    hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+    hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+    checksum += hash ^ (hash >>> 31);
+  }
+}

@@ -1,0 +1,54 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.KeySpace;
+
+/** Encodes a snapshot chunk: the format version, then engine entries. */
+final class ChunkFormat {
+  /** Bounds the key space byte and the two lengths of an entry. */
+  static final int MAX_ENTRY_OVERHEAD_BYTES = 8;
+
+  private static final KeySpace[] KEY_SPACES = KeySpace.values();
+
+  private ChunkFormat() {}
+
+  static SnapshotChunk readChunk(ReplicaScanner scanner, int targetBytes) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeVarLong(StateStore.FORMAT_VERSION);
+    boolean isLast =
+        scanner.scanEntries(
+            targetBytes,
+            (keySpace, key, value) -> {
+              writer.writeEnum(keySpace);
+              writer.writeBytes(key);
+              writer.writeBytes(value);
+            });
+    return new SnapshotChunk(writer.toByteArray(), isLast);
+  }
+
+  /** Throws {@link MalformedDataException} unless all entries belong to the replica. */
+  static EngineBatch decodeChunk(byte[] chunk, ReplicaKeys keys) {
+    BinaryReader reader = new BinaryReader(chunk);
+    int formatVersion = reader.readVarInt();
+    if (formatVersion != StateStore.FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "snapshot chunk has format version %d, but this program supports version %d"
+              .formatted(formatVersion, StateStore.FORMAT_VERSION));
+    }
+    EngineBatch batch = new EngineBatch();
+    while (reader.hasRemaining()) {
+      KeySpace keySpace = reader.readEnum(KEY_SPACES);
+      byte[] key = reader.readBytes();
+      if (!keys.isSnapshotKey(keySpace, key)) {
+        throw new MalformedDataException(
+            "snapshot chunk has a %s key that does not belong to shardId=%d with %s"
+                .formatted(keySpace, keys.shardId(), keys.hashRange()));
+      }
+      batch.put(keySpace, key, reader.readBytes());
+    }
+    return batch;
+  }
+}

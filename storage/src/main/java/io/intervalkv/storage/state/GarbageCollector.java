@@ -1,0 +1,125 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Deletes the superseded rows and expired outcome records of one replica. Runs in writer tasks.
+ *
+ * <p>Each batch appends one queue record with the rows that it makes deletable. Records are
+ * consumed whole and in log order. In any other order, a tombstone could be deleted before an older
+ * row of its key, which would then be visible again.
+ */
+final class GarbageCollector {
+  /** Bounds a step beyond its share for new rows. A step ends at a queue record boundary. */
+  private static final int BASE_STEP_ROW_COUNT = 2048;
+
+  /** About 17 s of creation time. Each range tombstone slows lookups until it is compacted. */
+  private static final long MIN_DROPPED_BUCKET_COUNT = 256;
+
+  private static final long EMPTY_QUEUE = -1;
+
+  private final ReplicaKeys keys;
+  private final Map<OutcomeClass, Long> droppedBuckets = new EnumMap<>(OutcomeClass.class);
+
+  /** Seeks start here, so that they do not traverse the tombstones of consumed records. */
+  private long nextQueueIndex;
+
+  /** A lower bound of the gc version that the first record needs, or {@link #EMPTY_QUEUE}. */
+  private long headVersion;
+
+  private final BinaryWriter recordWriter = new BinaryWriter();
+  private long recordVersion;
+  private long appendedRowCount;
+
+  GarbageCollector(ReplicaKeys keys) {
+    this.keys = keys;
+  }
+
+  /** Adds the rows that {@code row} makes deletable to the current record. */
+  void addRow(byte[] userKey, Mutation.PutRow row) {
+    if (row.previousVersion() != 0) {
+      addDeletableRow(userKey, row.previousVersion(), row.version());
+    }
+    if (row.value() == null) {
+      addDeletableRow(userKey, row.version(), row.version());
+    }
+  }
+
+  private void addDeletableRow(byte[] userKey, long rowVersion, long requiredGcVersion) {
+    recordWriter.writeBytes(RowFormat.encodeRowKey(userKey, rowVersion));
+    recordVersion = Math.max(recordVersion, requiredGcVersion);
+    appendedRowCount++;
+  }
+
+  /** Appends the current record to the queue, unless it is empty. */
+  void finishRecord(long appliedIndex, EngineBatch batch) {
+    if (recordWriter.getSize() == 0) {
+      return;
+    }
+    recordWriter.writeLong(recordVersion);
+    byte[] key = keys.createKey(ReplicaKeys.GC_QUEUE, appliedIndex);
+    batch.put(KeySpace.METADATA, key, recordWriter.toByteArray());
+    if (headVersion == EMPTY_QUEUE) {
+      headVersion = recordVersion;
+    }
+    recordWriter.clear();
+    recordVersion = 0;
+  }
+
+  /** Adds a bounded number of deletions to {@code batch}. All finished records must be written. */
+  void collectGarbage(EngineReader reader, RetentionBounds bounds, EngineBatch batch) {
+    // Deleting twice as many rows as were queued lets a backlog shrink at any write rate.
+    long maxRowCount = BASE_STEP_ROW_COUNT + 2 * appendedRowCount;
+    appendedRowCount = 0;
+    if (hasDeletableRows(bounds)) {
+      consumeQueue(reader, bounds.gcVersion(), maxRowCount, batch);
+    }
+    for (OutcomeClass outcomeClass : OutcomeClass.values()) {
+      long bucket = OutcomeFormat.getBucket(bounds.getOutcomeMicros(outcomeClass));
+      if (bucket - droppedBuckets.getOrDefault(outcomeClass, 0L) >= MIN_DROPPED_BUCKET_COUNT) {
+        batch.deleteRange(
+            KeySpace.OUTCOMES,
+            OutcomeFormat.createKey(keys, outcomeClass, 0, 0),
+            OutcomeFormat.createKey(keys, outcomeClass, bucket, 0));
+        droppedBuckets.put(outcomeClass, bucket);
+      }
+    }
+  }
+
+  boolean hasDeletableRows(RetentionBounds bounds) {
+    return headVersion != EMPTY_QUEUE && headVersion <= bounds.gcVersion();
+  }
+
+  private void consumeQueue(
+      EngineReader reader, long gcVersion, long maxRowCount, EngineBatch batch) {
+    long rowCount = 0;
+    try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
+      byte[] startKey = keys.createKey(ReplicaKeys.GC_QUEUE, nextQueueIndex);
+      byte[] endKey = keys.createKey(ReplicaKeys.GC_QUEUE + 1);
+      for (boolean isValid = cursor.seek(startKey, endKey); isValid; isValid = cursor.next()) {
+        byte[] queueRecord = cursor.getValue();
+        int rowKeyBytes = queueRecord.length - Long.BYTES;
+        headVersion = new BinaryReader(queueRecord, rowKeyBytes, Long.BYTES).readLong();
+        if (headVersion > gcVersion || rowCount >= maxRowCount) {
+          return;
+        }
+        BinaryReader rowKeyReader = new BinaryReader(queueRecord, 0, rowKeyBytes);
+        while (rowKeyReader.hasRemaining()) {
+          batch.delete(KeySpace.ROWS, rowKeyReader.readBytes());
+          rowCount++;
+        }
+        byte[] queueKey = cursor.getKey();
+        batch.delete(KeySpace.METADATA, queueKey);
+        nextQueueIndex = ReplicaKeys.getFirstField(queueKey) + 1;
+      }
+    }
+    headVersion = EMPTY_QUEUE;
+  }
+}

@@ -1,0 +1,20 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.Encodable;
+import org.jspecify.annotations.Nullable;
+
+/** A buffered call to {@link ShardState}. The writer thread encodes it. */
+sealed interface Mutation {
+  record PutRow(Key key, long version, byte @Nullable [] value, long previousVersion)
+      implements Mutation {}
+
+  record PutVote(AttemptId id, Encodable vote) implements Mutation {}
+
+  record RemoveVote(AttemptId id) implements Mutation {}
+
+  record PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) implements Mutation {}
+
+  record PutHeader(Encodable header) implements Mutation {}
+}

@@ -1,0 +1,91 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Packs outcome records into entries of {@link KeySpace#OUTCOMES}. An entry holds the records of
+ * one shard, class, creation-time bucket and batch, as described in docs/state-format.md.
+ */
+final class OutcomeFormat {
+  /** A bucket spans 65.536 ms, so that the time within it fits into two bytes. */
+  private static final int BUCKET_BITS = 16;
+
+  private static final OutcomeClass[] OUTCOME_CLASSES = OutcomeClass.values();
+
+  private OutcomeFormat() {}
+
+  static long getBucket(long creationMicros) {
+    return creationMicros >>> BUCKET_BITS;
+  }
+
+  /** With {@code appliedIndex} 0, the result is the lower bound of the bucket's keys. */
+  @SuppressWarnings("EnumOrdinal")
+  static byte[] createKey(
+      ReplicaKeys keys, OutcomeClass outcomeClass, long bucket, long appliedIndex) {
+    return keys.createKey(outcomeClass.ordinal(), bucket, appliedIndex);
+  }
+
+  static OutcomeClass getOutcomeClass(byte[] key) {
+    return OUTCOME_CLASSES[ReplicaKeys.getType(key)];
+  }
+
+  static void appendRecord(BinaryWriter writer, AttemptId id, long version) {
+    writer.writeByte((int) (id.creationMicros() >>> Byte.SIZE));
+    writer.writeByte((int) id.creationMicros());
+    writer.writeLong(id.nonce());
+    writer.writeInt(id.homePosition());
+    // Versions follow the clock, so the zigzag-encoded difference is short. 0 denotes an abort.
+    long difference = version - id.creationMicros();
+    long zigzag = (difference << 1) ^ (difference >> (Long.SIZE - 1));
+    writer.writeVarLong(version == ShardState.ABORTED ? 0 : zigzag + 1);
+  }
+
+  /** Passes the id and the version of each record in an entry to {@code visitor}. */
+  static void visitRecords(byte[] key, byte[] value, ObjLongConsumer<AttemptId> visitor) {
+    long bucketMicros = ReplicaKeys.getFirstField(key) << BUCKET_BITS;
+    BinaryReader reader = new BinaryReader(value);
+    while (reader.hasRemaining()) {
+      long creationMicros =
+          bucketMicros | ((long) reader.readByte() << Byte.SIZE) | reader.readByte();
+      AttemptId id = new AttemptId(creationMicros, reader.readLong(), reader.readInt());
+      long code = reader.readVarLong();
+      long zigzag = code - 1;
+      long difference = (zigzag >>> 1) ^ -(zigzag & 1);
+      visitor.accept(id, code == 0 ? ShardState.ABORTED : creationMicros + difference);
+    }
+  }
+
+  static long findOutcome(
+      EngineReader reader, ReplicaKeys keys, AttemptId id, List<OutcomeClass> outcomeClasses) {
+    long bucket = getBucket(id.creationMicros());
+    List<Long> versions = new ArrayList<>(1);
+    try (EngineCursor cursor = reader.openCursor(KeySpace.OUTCOMES)) {
+      for (OutcomeClass outcomeClass : outcomeClasses) {
+        byte[] startKey = createKey(keys, outcomeClass, bucket, 0);
+        byte[] endKey = createKey(keys, outcomeClass, bucket + 1, 0);
+        for (boolean isValid = cursor.seek(startKey, endKey); isValid; isValid = cursor.next()) {
+          visitRecords(
+              cursor.getKey(),
+              cursor.getValue(),
+              (recordId, version) -> {
+                if (recordId.equals(id)) {
+                  versions.add(version);
+                }
+              });
+          if (!versions.isEmpty()) {
+            return versions.getFirst();
+          }
+        }
+      }
+    }
+    return ShardState.NO_OUTCOME;
+  }
+}

@@ -1,0 +1,51 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the reads that one loop iteration issues in a single executor task, on a shared cursor. */
+final class ReadScheduler {
+  interface Read {
+    /** Runs on a reader thread, and returns the action that completes the read on the loop. */
+    Runnable executeRead(EngineCursor rowCursor);
+  }
+
+  private final EventLoop loop;
+  private final StorageEngine engine;
+  private final BlockingExecutor executor;
+  private List<Read> queuedReads = new ArrayList<>();
+
+  ReadScheduler(EventLoop loop, StorageEngine engine, BlockingExecutor executor) {
+    this.loop = loop;
+    this.engine = engine;
+    this.executor = executor;
+  }
+
+  void scheduleRead(Read read) {
+    if (queuedReads.isEmpty()) {
+      loop.execute(this::submitReads);
+    }
+    queuedReads.add(read);
+  }
+
+  private void submitReads() {
+    List<Read> reads = queuedReads;
+    queuedReads = new ArrayList<>();
+    executor.submit(() -> executeReads(reads), completions -> completions.forEach(Runnable::run));
+  }
+
+  private List<Runnable> executeReads(List<Read> reads) {
+    List<Runnable> completions = new ArrayList<>(reads.size());
+    // A cursor that is reused from an earlier task would miss the batches written since then.
+    try (EngineCursor rowCursor = engine.openRowLookupCursor()) {
+      for (Read read : reads) {
+        completions.add(read.executeRead(rowCursor));
+      }
+    }
+    return completions;
+  }
+}

@@ -1,0 +1,408 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica in a {@link StateStore}: the {@link ShardState} of its state machine, and the
+ * operations of its host. Confined to the event loop.
+ *
+ * <p>{@link #beginInstall} and {@link #delete} cancel the callbacks of all earlier reads, {@link
+ * #runAfterWritten} calls and install steps, whose results would describe discarded data.
+ */
+public final class ReplicaState implements ShardState {
+  /** Approximates the heap use of a buffered mutation, apart from a row's key and value. */
+  private static final int MUTATION_OVERHEAD_BYTES = 128;
+
+  private static final int CHECKSUM_STEP_BYTES = 4 << 20;
+
+  /**
+   * READY and FINISHING become INSTALLING by {@link #beginInstall}; so does INTERRUPTED, which only
+   * occurs at startup. INSTALLING becomes FINISHING by {@link #finishInstall}, and READY after the
+   * flush. Every phase can become DELETED, which is final.
+   */
+  private enum Phase {
+    READY,
+    INTERRUPTED,
+    INSTALLING,
+    FINISHING,
+    DELETED
+  }
+
+  /** Keeps the data that a read may return from being deleted before the read executes. */
+  private static final class ReadPin {
+    final RetentionBounds bounds;
+    boolean isReleased;
+
+    ReadPin(RetentionBounds bounds) {
+      this.bounds = bounds;
+    }
+  }
+
+  private final StateStore store;
+  private final WriteScheduler writeScheduler;
+  private final ReplicaKeys keys;
+  private final ReplicaStorage storage;
+  private final ArrayDeque<ReadPin> readPins = new ArrayDeque<>();
+  private Phase phase;
+
+  /** Incremented when the data is discarded, to cancel callbacks. */
+  private int generation;
+
+  private List<Mutation> mutations = new ArrayList<>();
+
+  /** The length of the prefix of {@link #mutations} that belongs to completely applied entries. */
+  private int appliedMutationCount;
+
+  private long unappliedBytes;
+  private RetentionBounds bounds;
+  private RetentionBounds appliedBounds;
+  private @Nullable AppliedPosition appliedPosition;
+  private long writtenIndex;
+  private long flushedIndex;
+
+  ReplicaState(
+      StateStore store,
+      ReplicaKeys keys,
+      ReplicaStorage storage,
+      ReplicaStorage.LoadedState loaded) {
+    this.store = store;
+    this.writeScheduler = store.getWriteScheduler();
+    this.keys = keys;
+    this.storage = storage;
+    restoreState(loaded);
+  }
+
+  private void restoreState(ReplicaStorage.LoadedState loaded) {
+    phase = loaded.isInstallInterrupted() ? Phase.INTERRUPTED : Phase.READY;
+    bounds = loaded.bounds();
+    appliedBounds = bounds;
+    appliedPosition = loaded.position();
+    writtenIndex = getAppliedIndex();
+    flushedIndex = writtenIndex;
+  }
+
+  @Override
+  public void putRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
+    if (previousVersion < 0
+        || previousVersion >= version
+        || !keys.hashRange().contains(key.getHashPosition())) {
+      throw new InvariantViolationError(
+          "invalid row for %s: key=%s, version=%d, previousVersion=%d"
+              .formatted(keys, key, version, previousVersion));
+    }
+    addMutation(new Mutation.PutRow(key, version, value, previousVersion));
+    unappliedBytes += key.getSizeBytes() + (value == null ? 0 : value.length);
+  }
+
+  @Override
+  public void putVote(AttemptId id, Encodable vote) {
+    addMutation(new Mutation.PutVote(id, vote));
+  }
+
+  @Override
+  public void removeVote(AttemptId id) {
+    addMutation(new Mutation.RemoveVote(id));
+  }
+
+  @Override
+  public void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version) {
+    addMutation(new Mutation.PutOutcome(outcomeClass, id, version));
+  }
+
+  @Override
+  public void putHeader(Encodable header) {
+    addMutation(new Mutation.PutHeader(header));
+  }
+
+  private void addMutation(Mutation mutation) {
+    requirePhase(Phase.READY);
+    mutations.add(mutation);
+    unappliedBytes += MUTATION_OVERHEAD_BYTES;
+  }
+
+  @Override
+  public void setGcVersion(long gcVersion) {
+    requirePhase(Phase.READY);
+    bounds = bounds.raiseGcVersion(gcVersion);
+  }
+
+  @Override
+  public void dropOutcomesBefore(OutcomeClass outcomeClass, long creationMicros) {
+    requirePhase(Phase.READY);
+    bounds = bounds.raiseOutcomeMicros(outcomeClass, creationMicros);
+  }
+
+  /** Ends the log entry at {@code position}. Only the mutations of ended entries are written. */
+  public void markApplied(LogPosition position, Membership membership) {
+    requirePhase(Phase.READY);
+    // Queue records and outcome entries are keyed by index: a repeated one would overwrite them.
+    if (appliedPosition != null && position.index() <= getAppliedIndex()) {
+      throw new InvariantViolationError(
+          "shardId=%d applies index=%d after appliedIndex=%d"
+              .formatted(keys.shardId(), position.index(), getAppliedIndex()));
+    }
+    appliedPosition = new AppliedPosition(position, membership);
+    appliedMutationCount = mutations.size();
+    appliedBounds = bounds;
+    writeScheduler.markDirty(this, unappliedBytes);
+    unappliedBytes = 0;
+  }
+
+  private long getAppliedIndex() {
+    return appliedPosition == null ? 0 : appliedPosition.position().index();
+  }
+
+  @Override
+  public long getWrittenIndex() {
+    return writtenIndex;
+  }
+
+  /** Returns an index that the stored position is at or above after any crash. */
+  public long getFlushedIndex() {
+    return flushedIndex;
+  }
+
+  @Override
+  public void runAfterWritten(Runnable callback) {
+    requirePhase(Phase.READY);
+    writeScheduler.runAfterWritten(bindToGeneration(callback));
+  }
+
+  @Override
+  public void readRows(
+      List<RowQuery> queries,
+      int maxValueBytes,
+      int maxTotalBytes,
+      Consumer<List<StoredRow>> callback) {
+    scheduleRead(cursor -> lookUpRows(cursor, queries, maxValueBytes, maxTotalBytes), callback);
+  }
+
+  private static List<StoredRow> lookUpRows(
+      EngineCursor cursor, List<RowQuery> queries, int maxValueBytes, int maxTotalBytes) {
+    List<StoredRow> rows = new ArrayList<>(queries.size());
+    int remainingBytes = maxTotalBytes;
+    for (RowQuery query : queries) {
+      StoredRow row = RowFormat.readRow(cursor, query, Math.min(maxValueBytes, remainingBytes));
+      if (row.value() != null) {
+        remainingBytes -= row.valueLength();
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  @Override
+  public void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback) {
+    this.<Long>scheduleRead(
+        _ -> OutcomeFormat.findOutcome(store.getEngine(), keys, id, outcomeClasses),
+        callback::accept);
+  }
+
+  private <T> void scheduleRead(Function<EngineCursor, T> lookup, Consumer<T> callback) {
+    requirePhase(Phase.READY);
+    int readGeneration = generation;
+    ReadPin pin = new ReadPin(appliedBounds);
+    readPins.addLast(pin);
+    ReadScheduler.Read read =
+        cursor -> {
+          T result = lookup.apply(cursor);
+          return () -> {
+            releasePin(pin);
+            if (generation == readGeneration) {
+              callback.accept(result);
+            }
+          };
+        };
+    store.getReadScheduler().scheduleRead(read);
+  }
+
+  private void releasePin(ReadPin pin) {
+    pin.isReleased = true;
+    while (!readPins.isEmpty() && readPins.getFirst().isReleased) {
+      readPins.removeFirst();
+    }
+  }
+
+  /**
+   * Opens a snapshot at the position of the last {@link #markApplied} or install, which must exist.
+   * {@code callback} always runs, and must eventually close the reader.
+   */
+  public void openSnapshot(Consumer<SnapshotReader> callback) {
+    requirePhase(Phase.READY);
+    AppliedPosition position = requireAppliedPosition();
+    writeScheduler.sealBatch();
+    writeScheduler.<ReplicaScanner>submitTask(
+        0,
+        () -> new ReplicaScanner(store.getEngine().openSnapshot(), keys),
+        scanner ->
+            callback.accept(new SnapshotReader(store.getBackgroundExecutor(), scanner, position)));
+  }
+
+  /**
+   * Computes a checksum at the position of the last {@link #markApplied} or install, which must
+   * exist. Replicas of a shard have equal checksums at equal indexes. {@code callback} always runs.
+   */
+  public void computeChecksum(Consumer<ReplicaChecksum> callback) {
+    ChecksumVisitor visitor = new ChecksumVisitor(appliedBounds);
+    openSnapshot(reader -> continueChecksum(reader, visitor, callback));
+  }
+
+  private static void continueChecksum(
+      SnapshotReader reader, ChecksumVisitor visitor, Consumer<ReplicaChecksum> callback) {
+    reader.runScanStep(
+        scanner -> scanner.scanEntries(CHECKSUM_STEP_BYTES, visitor),
+        isComplete -> {
+          if (isComplete) {
+            reader.close();
+            long appliedIndex = reader.getPosition().position().index();
+            callback.accept(new ReplicaChecksum(appliedIndex, visitor.getChecksum()));
+          } else {
+            continueChecksum(reader, visitor, callback);
+          }
+        });
+  }
+
+  /**
+   * Discards this replica's data, including that of an unfinished install. Chunks may follow at
+   * once. The {@link ShardState} methods must not be called until {@link #finishInstall} completes.
+   */
+  public void beginInstall() {
+    discardData(Phase.INSTALLING);
+    writeScheduler.submitTask(0, storage::beginInstall, () -> {});
+  }
+
+  /**
+   * Writes the next {@link SnapshotChunk#data}, then runs {@code callback}.
+   *
+   * @throws MalformedDataException if {@code chunk} is invalid or belongs to another shard; nothing
+   *     is written then
+   */
+  public void writeSnapshotChunk(byte[] chunk, Runnable callback) {
+    requirePhase(Phase.INSTALLING);
+    EngineBatch batch = ChunkFormat.decodeChunk(chunk, keys);
+    writeScheduler.submitTask(
+        chunk.length, () -> store.getEngine().write(batch), bindToGeneration(callback));
+  }
+
+  /** Follows the last chunk. {@code callback} runs once the snapshot is durable and usable. */
+  public void finishInstall(AppliedPosition position, Consumer<MemoryImage> callback) {
+    requirePhase(Phase.INSTALLING);
+    phase = Phase.FINISHING;
+    int installGeneration = generation;
+    writeScheduler.<ReplicaStorage.LoadedState>submitTask(
+        0,
+        () -> storage.finishInstall(position),
+        loaded ->
+            store.flush(
+                () -> {
+                  if (generation == installGeneration) {
+                    restoreState(loaded);
+                    callback.accept(loaded.memoryImage());
+                  }
+                }));
+  }
+
+  /** Deletes this replica durably. Once {@code callback} runs, the shard may be opened again. */
+  public void delete(Runnable callback) {
+    discardData(Phase.DELETED);
+    Runnable completion =
+        () -> {
+          store.removeReplica(keys.shardId());
+          callback.run();
+        };
+    writeScheduler.submitTask(0, storage::deleteReplica, () -> store.flush(completion));
+  }
+
+  private void discardData(Phase newPhase) {
+    if (phase == Phase.DELETED) {
+      throw new InvariantViolationError("shardId=" + keys.shardId() + " is deleted");
+    }
+    phase = newPhase;
+    generation++;
+    mutations = new ArrayList<>();
+    appliedMutationCount = 0;
+    unappliedBytes = 0;
+    readPins.clear();
+    writeScheduler.excludeReplica(this);
+  }
+
+  /** Removes the mutations of the applied entries from the buffer. */
+  ReplicaBatch sealBatch() {
+    List<Mutation> sealedMutations = mutations;
+    List<Mutation> unapplied = sealedMutations.subList(appliedMutationCount, mutations.size());
+    mutations = new ArrayList<>(unapplied);
+    unapplied.clear();
+    appliedMutationCount = 0;
+    RetentionBounds deletionBounds =
+        readPins.isEmpty() ? appliedBounds : readPins.getFirst().bounds;
+    return new ReplicaBatch(
+        requireAppliedPosition(), sealedMutations, appliedBounds, deletionBounds);
+  }
+
+  void completeBatch(int batchGeneration, long index, boolean hasGarbage) {
+    if (generation == batchGeneration) {
+      writtenIndex = index;
+      if (hasGarbage) {
+        writeScheduler.markDirty(this, 0);
+      }
+    }
+  }
+
+  /** Returns the action that records the completion of an engine flush that starts now. */
+  Runnable prepareFlush() {
+    long index = writtenIndex;
+    return phase == Phase.READY
+        ? bindToGeneration(() -> flushedIndex = Math.max(flushedIndex, index))
+        : () -> {};
+  }
+
+  private Runnable bindToGeneration(Runnable callback) {
+    int boundGeneration = generation;
+    return () -> {
+      if (generation == boundGeneration) {
+        callback.run();
+      }
+    };
+  }
+
+  private AppliedPosition requireAppliedPosition() {
+    if (appliedPosition == null) {
+      throw new InvariantViolationError("shardId=" + keys.shardId() + " has no applied position");
+    }
+    return appliedPosition;
+  }
+
+  private void requirePhase(Phase expectedPhase) {
+    if (phase != expectedPhase) {
+      throw new InvariantViolationError(
+          "shardId=%d is in phase %s, expected %s".formatted(keys.shardId(), phase, expectedPhase));
+    }
+  }
+
+  int getGeneration() {
+    return generation;
+  }
+
+  ReplicaKeys getKeys() {
+    return keys;
+  }
+
+  ReplicaStorage getStorage() {
+    return storage;
+  }
+}

@@ -1,0 +1,128 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the entries of {@link KeySpace#ROWS}, as described in docs/state-format.md. A row key is
+ * an encoded user key followed by a descending version. No encoded user key is a prefix of another.
+ */
+final class RowFormat {
+  /** Is greater than every row key: a namespace length never starts with two 0xFF bytes. */
+  static final byte[] END_KEY = {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1};
+
+  /** Covers the prefix, two lengths, the sort key's terminator and the version. */
+  static final int MIN_KEY_BYTES = StorageEngine.ROW_PREFIX_BYTES + 4 + Long.BYTES;
+
+  private static final byte KIND_TOMBSTONE = 0;
+  private static final byte KIND_BYTES = 1;
+  private static final int DEFAULT_NAMESPACE_HASH = computeNamespaceHash(Key.DEFAULT_NAMESPACE);
+
+  private RowFormat() {}
+
+  static byte[] encodeUserKey(Key key) {
+    BinaryWriter writer = new BinaryWriter(key.getSizeBytes() + MIN_KEY_BYTES);
+    boolean isDefault = key.getNamespace().equals(Key.DEFAULT_NAMESPACE);
+    writer.writeInt(isDefault ? DEFAULT_NAMESPACE_HASH : computeNamespaceHash(key.getNamespace()));
+    writer.writeInt(key.getHashPosition());
+    writer.writeString(isDefault ? "" : key.getNamespace());
+    writer.writeBytes(key.getPartition());
+    for (byte sortByte : key.getSort()) {
+      writer.writeByte(sortByte);
+      if (sortByte == 0) {
+        writer.writeByte(0xFF);
+      }
+    }
+    writer.writeByte(0);
+    writer.writeByte(1);
+    return writer.toByteArray();
+  }
+
+  private static int computeNamespaceHash(String namespace) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(namespace.getBytes(StandardCharsets.UTF_8));
+    return (int) checksum.getValue();
+  }
+
+  /** With version 0, which no row has, the result is the exclusive end of the key's rows. */
+  static byte[] encodeRowKey(byte[] userKey, long version) {
+    return ByteBuffer.allocate(userKey.length + Long.BYTES)
+        .put(userKey)
+        .putLong(Long.MAX_VALUE - version)
+        .array();
+  }
+
+  /** Returns the lower bound of the rows at the unsigned {@code hashPosition}. */
+  static byte[] encodePrefix(int namespaceHash, long hashPosition) {
+    ByteBuffer buffer = ByteBuffer.allocate(StorageEngine.ROW_PREFIX_BYTES);
+    return buffer.putInt(namespaceHash).putInt((int) hashPosition).array();
+  }
+
+  /** Returns the keys of the non-empty {@code hashRange} in the namespaces with this hash. */
+  static KeyRange createKeyRange(int namespaceHash, HashRange hashRange) {
+    byte[] endKey = END_KEY.clone();
+    ByteBuffer.wrap(endKey).put(encodePrefix(namespaceHash, hashRange.end() - 1));
+    return new KeyRange(KeySpace.ROWS, encodePrefix(namespaceHash, hashRange.start()), endKey);
+  }
+
+  static int getNamespaceHash(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getInt(0);
+  }
+
+  static int getHashPosition(byte[] rowKey) {
+    return ByteBuffer.wrap(rowKey).getInt(Integer.BYTES);
+  }
+
+  static long getVersion(byte[] rowKey) {
+    return Long.MAX_VALUE - ByteBuffer.wrap(rowKey).getLong(rowKey.length - Long.BYTES);
+  }
+
+  static boolean hasSameUserKey(byte[] firstRowKey, byte[] secondRowKey) {
+    int length = firstRowKey.length - Long.BYTES;
+    return firstRowKey.length == secondRowKey.length
+        && Arrays.equals(firstRowKey, 0, length, secondRowKey, 0, length);
+  }
+
+  static byte[] encodeValue(byte @Nullable [] value) {
+    if (value == null) {
+      return new byte[] {KIND_TOMBSTONE};
+    }
+    return ByteBuffer.allocate(1 + value.length).put(KIND_BYTES).put(value).array();
+  }
+
+  static boolean isTombstone(byte[] rowValue) {
+    return switch (rowValue[0]) {
+      case KIND_TOMBSTONE -> true;
+      case KIND_BYTES -> false;
+      default -> throw new InvariantViolationError("unknown row kind " + rowValue[0]);
+    };
+  }
+
+  /** Looks up one row, and includes its value if that has at most {@code maxValueBytes}. */
+  static StoredRow readRow(EngineCursor cursor, RowQuery query, int maxValueBytes) {
+    byte[] userKey = encodeUserKey(query.key());
+    if (query.maxVersion() <= 0
+        || !cursor.seek(encodeRowKey(userKey, query.maxVersion()), encodeRowKey(userKey, 0))) {
+      return StoredRow.NONE;
+    }
+    long version = getVersion(cursor.getKey());
+    byte[] rowValue = cursor.getValue();
+    if (isTombstone(rowValue)) {
+      return StoredRow.create(version, null);
+    }
+    int valueLength = rowValue.length - 1;
+    return valueLength <= maxValueBytes
+        ? StoredRow.create(version, Arrays.copyOfRange(rowValue, 1, rowValue.length))
+        : new StoredRow(version, valueLength, null);
+  }
+}

@@ -1,0 +1,143 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The applied state of all replicas of one event loop, in one engine. Apart from {@link #open} and
+ * {@link #openReplica}, calls are confined to the loop and do not block. The owner closes the
+ * engine after it has stopped the loop and the executors.
+ */
+public final class StateStore {
+  public static final int FORMAT_VERSION = 1;
+
+  /** Is shorter than, and therefore distinct from, the keys of every replica. */
+  static final byte[] FORMAT_VERSION_KEY = {0};
+
+  private final StorageEngine engine;
+  private final BlockingExecutor backgroundExecutor;
+  private final StateStoreSettings settings;
+  private final WriteScheduler writeScheduler;
+  private final ReadScheduler readScheduler;
+  private final Map<Integer, ReplicaState> replicas = new LinkedHashMap<>();
+
+  private StateStore(
+      EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
+    this.engine = engine;
+    this.backgroundExecutor = executors.backgroundExecutor();
+    this.settings = settings;
+    this.writeScheduler = new WriteScheduler(loop, engine, executors.writeExecutor(), settings);
+    this.readScheduler = new ReadScheduler(loop, engine, executors.readExecutor());
+  }
+
+  /** Checks the format version of a newly opened engine, or stores it in an empty one. Blocks. */
+  public static StateStore open(
+      EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
+    byte[] storedVersion = engine.get(KeySpace.METADATA, FORMAT_VERSION_KEY);
+    if (storedVersion == null) {
+      // No flush is needed: whichever batches survive a crash include this first one.
+      BinaryWriter writer = new BinaryWriter();
+      writer.writeInt(FORMAT_VERSION);
+      EngineBatch batch = new EngineBatch();
+      batch.put(KeySpace.METADATA, FORMAT_VERSION_KEY, writer.toByteArray());
+      engine.write(batch);
+    } else {
+      int formatVersion = new BinaryReader(storedVersion).readInt();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new MalformedDataException("state store has format version " + formatVersion);
+      }
+    }
+    return new StateStore(loop, engine, executors, settings);
+  }
+
+  /**
+   * Opens a replica, which is empty if it was never written. Blocks for a few engine reads. Call it
+   * on the loop, or before the loop uses this store.
+   *
+   * @param hashRange the hash positions of the shard's rows, disjoint from those of other replicas
+   */
+  public RecoveredReplica openReplica(int shardId, HashRange hashRange) {
+    ReplicaKeys keys = new ReplicaKeys(shardId, hashRange);
+    for (ReplicaState replica : replicas.values()) {
+      ReplicaKeys openKeys = replica.getKeys();
+      long overlapStart = Math.max(hashRange.start(), openKeys.hashRange().start());
+      long overlapEnd = Math.min(hashRange.end(), openKeys.hashRange().end());
+      if (openKeys.shardId() == shardId || overlapStart < overlapEnd) {
+        throw new InvariantViolationError(keys + " overlaps the open replica " + openKeys);
+      }
+    }
+    ReplicaStorage storage = new ReplicaStorage(engine, keys);
+    ReplicaStorage.LoadedState loaded = storage.loadState();
+    ReplicaState replica = new ReplicaState(this, keys, storage, loaded);
+    replicas.put(shardId, replica);
+    return new RecoveredReplica(
+        replica, loaded.position(), loaded.memoryImage(), loaded.isInstallInterrupted());
+  }
+
+  /** Returns an estimate of the memory held by mutations and chunks that are not yet written. */
+  public long getPendingBytes() {
+    return writeScheduler.getPendingBytes();
+  }
+
+  /** Returns whether the host must pause applying entries until the writer has caught up. */
+  public boolean isBackpressureActive() {
+    return getPendingBytes() > settings.maxPendingBytes();
+  }
+
+  /** Writes the applied entries of all replicas without the usual delay, then runs the callback. */
+  public void runAfterWritten(Runnable callback) {
+    writeScheduler.runAfterWritten(callback);
+  }
+
+  /**
+   * Makes all applied entries durable, advances {@link ReplicaState#getFlushedIndex}, and then runs
+   * {@code callback}.
+   */
+  public void flush(Runnable callback) {
+    runAfterWritten(
+        () -> {
+          List<Runnable> completions =
+              replicas.values().stream().map(ReplicaState::prepareFlush).toList();
+          backgroundExecutor.submit(
+              () -> {
+                engine.flush();
+                return true;
+              },
+              _ -> {
+                completions.forEach(Runnable::run);
+                callback.run();
+              });
+        });
+  }
+
+  void removeReplica(int shardId) {
+    replicas.remove(shardId);
+  }
+
+  StorageEngine getEngine() {
+    return engine;
+  }
+
+  BlockingExecutor getBackgroundExecutor() {
+    return backgroundExecutor;
+  }
+
+  WriteScheduler getWriteScheduler() {
+    return writeScheduler;
+  }
+
+  ReadScheduler getReadScheduler() {
+    return readScheduler;
+  }
+}
