@@ -1,0 +1,315 @@
+package io.intervalkv.server.formation;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a node its cluster: from its own disk, from another initial node, or by creating it. Runs
+ * on loop 0.
+ *
+ * <p>An unformatted node polls all initial nodes, and adopts a cluster that any of them reports.
+ * Only the <em>founder</em>, node 1, creates a cluster. Three rules prevent a second cluster while
+ * any node holds the first, also if the founder has lost its disk:
+ *
+ * <ol>
+ *   <li>A node reports only durable state, and does not answer while it stores a cluster.
+ *   <li>A node that tells the founder that it is unformatted starts a new round, and so ignores
+ *       clusters in reports that were already in flight.
+ *   <li>The founder needs two consecutive rounds in which all nodes are unformatted and keep their
+ *       disk ids. All of them were then unformatted at one instant, between the rounds.
+ * </ol>
+ */
+public final class ClusterFormation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
+  private static final int FOUNDER_NODE_ID = 1;
+  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long POLL_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long FIRST_LOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_QUEUED_BYTES = 1 << 20;
+  private static final Handshake HANDSHAKE =
+      new Handshake(Handshake.Purpose.BOOTSTRAP, 0, Endpoints.NONE, Endpoints.NONE);
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final NodeRecordStore store;
+  private final ClusterSettings settings;
+  private final NodeInfo localNode;
+  private final Consumer<NodeRecord> onJoined;
+  private final List<PolledNode> polledNodes = new ArrayList<>();
+
+  /** Null while the record is loaded or stored. */
+  private @Nullable NodeRecord durableRecord;
+
+  private long roundId;
+  private List<Long> previousRoundDiskIds = List.of();
+  private long nextLogNanos;
+
+  /**
+   * @param onJoined receives the durable record once it holds a cluster
+   */
+  public ClusterFormation(
+      EventLoop loop,
+      Connector connector,
+      NodeRecordStore store,
+      ClusterSettings settings,
+      NodeInfo localNode,
+      Consumer<NodeRecord> onJoined) {
+    this.loop = loop;
+    this.connector = connector;
+    this.store = store;
+    this.settings = settings;
+    this.localNode = localNode;
+    this.onJoined = onJoined;
+  }
+
+  /** Starts formation. A contradiction throws {@link NodeStartupException} on the loop. */
+  public void start() {
+    store.loadRecord(
+        storedRecord ->
+            storedRecord.ifPresentOrElse(
+                this::resumeFrom,
+                () -> storeRecord(NodeRecord.createUnformatted(loop.getRandom().nextLong()))));
+  }
+
+  /**
+   * Checks that a node with these settings may use the directory that holds {@code record}.
+   *
+   * @throws NodeStartupException if they contradict the record
+   */
+  public static void verifyRecord(NodeRecord record, ClusterSettings settings, NodeInfo localNode) {
+    if (record.founding() != null) {
+      verifyMembership(
+          "the data directory", record.founding(), record.nodeId(), settings, localNode);
+    }
+  }
+
+  private static void verifyMembership(
+      String source,
+      FoundingRecord founding,
+      int nodeId,
+      ClusterSettings settings,
+      NodeInfo localNode) {
+    if (!founding.settings().equals(settings)) {
+      throw new NodeStartupException(
+          "%s belongs to cluster %016x with %s, but this node was started with %s"
+              .formatted(source, founding.map().getClusterId(), founding.settings(), settings));
+    }
+    NodeInfo member = founding.map().getNode(nodeId);
+    if (!member.equals(localNode)) {
+      throw new NodeStartupException(
+          "%s records node %d with %s, but this node was started with %s"
+              .formatted(source, nodeId, describeNode(member), describeNode(localNode)));
+    }
+  }
+
+  private static String describeNode(NodeInfo node) {
+    return "address %s, zone \"%s\", loop count %d"
+        .formatted(node.address(), node.zone(), node.loopCount());
+  }
+
+  /** Serves the polls of a {@link Handshake.Purpose#BOOTSTRAP} connection. */
+  public ConnectionListener acceptConnection(Connection connection) {
+    return new ConnectionListener() {
+      @Override
+      public void handleFrame(BinaryReader frame) {
+        answerPoll(FormationPoll.decode(frame), connection);
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {}
+    };
+  }
+
+  private void answerPoll(FormationPoll poll, Connection connection) {
+    NodeRecord record = durableRecord;
+    if (record == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      return;
+    }
+    if (record.founding() == null
+        && settings.findNodeId(poll.sender()) == FOUNDER_NODE_ID
+        && localNode.nodeId() != FOUNDER_NODE_ID) {
+      roundId = loop.getRandom().nextLong();
+    }
+    connection.send(
+        new FormationReport(
+            poll.roundId(), record.diskId(), localNode, settings, record.founding()));
+  }
+
+  private void storeRecord(NodeRecord record) {
+    durableRecord = null;
+    polledNodes.forEach(PolledNode::disconnect);
+    polledNodes.clear();
+    store.saveRecord(record, () -> resumeFrom(record));
+  }
+
+  private void resumeFrom(NodeRecord record) {
+    verifyRecord(record, settings, localNode);
+    durableRecord = record;
+    if (record.founding() != null) {
+      onJoined.accept(record);
+      return;
+    }
+    for (NodeAddress address : settings.initialNodes()) {
+      if (!address.equals(localNode.address())) {
+        polledNodes.add(new PolledNode(address));
+      }
+    }
+    if (polledNodes.isEmpty()) {
+      createCluster(record, List.of(localNode), List.of(record.diskId()));
+      return;
+    }
+    roundId = loop.getRandom().nextLong();
+    nextLogNanos = loop.getMonotonicNanos() + FIRST_LOG_DELAY_NANOS;
+    pollPeriodically();
+  }
+
+  private void pollPeriodically() {
+    if (polledNodes.isEmpty()) {
+      return;
+    }
+    polledNodes.forEach(PolledNode::sendPoll);
+    if (loop.getMonotonicNanos() >= nextLogNanos) {
+      nextLogNanos = loop.getMonotonicNanos() + LOG_INTERVAL_NANOS;
+      LOGGER.info("Cluster formation is waiting for {}", describeObstacles());
+    }
+    loop.schedule(
+        Math.max(MIN_POLL_INTERVAL_NANOS, polledNodes.size() * POLL_INTERVAL_PER_NODE_NANOS),
+        this::pollPeriodically);
+  }
+
+  private String describeObstacles() {
+    String obstacles =
+        polledNodes.stream()
+            .filter(node -> node.obstacle != null)
+            .map(node -> node.address + " (" + node.obstacle + ")")
+            .collect(Collectors.joining(", "));
+    return obstacles.isEmpty()
+        ? settings.initialNodes().getFirst() + " to create the cluster"
+        : obstacles;
+  }
+
+  private void handleReport(PolledNode source, FormationReport report) {
+    NodeRecord record = durableRecord;
+    if (record == null || record.founding() != null) {
+      return;
+    }
+    FoundingRecord founding = report.founding();
+    if (founding != null) {
+      if (report.roundId() == roundId) {
+        verifyMembership(
+            "the node at " + source.address, founding, localNode.nodeId(), settings, localNode);
+        storeRecord(record.joinCluster(founding, localNode.nodeId()));
+      }
+      return;
+    }
+    source.obstacle = findMismatch(source.address, report);
+    if (report.roundId() == roundId && localNode.nodeId() == FOUNDER_NODE_ID) {
+      source.roundReport = source.obstacle == null ? report : null;
+      completeRound(record);
+    }
+  }
+
+  private @Nullable String findMismatch(NodeAddress address, FormationReport report) {
+    if (!report.settings().equals(settings)) {
+      return "it has " + report.settings() + ", but this node has " + settings;
+    }
+    if (!report.node().address().equals(address)
+        || report.node().nodeId() != settings.findNodeId(address)) {
+      return "it advertises the address " + report.node().address();
+    }
+    return null;
+  }
+
+  /** Ends the founder's round if all nodes have reported that they are unformatted. */
+  private void completeRound(NodeRecord record) {
+    List<NodeInfo> nodes = new ArrayList<>(List.of(localNode));
+    List<Long> diskIds = new ArrayList<>(List.of(record.diskId()));
+    for (PolledNode node : polledNodes) {
+      if (node.roundReport == null) {
+        return;
+      }
+      nodes.add(node.roundReport.node());
+      diskIds.add(node.roundReport.diskId());
+    }
+    if (diskIds.equals(previousRoundDiskIds)) {
+      createCluster(record, nodes, diskIds);
+      return;
+    }
+    previousRoundDiskIds = diskIds;
+    roundId = loop.getRandom().nextLong();
+    for (PolledNode node : polledNodes) {
+      node.roundReport = null;
+      node.sendPoll();
+    }
+  }
+
+  private void createCluster(NodeRecord record, List<NodeInfo> nodes, List<Long> diskIds) {
+    long clusterId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    ClusterMap map =
+        Placement.createMap(clusterId, nodes, settings.shardCount(), settings.replicationFactor());
+    LOGGER.info("Creating cluster {} with {}", HexFormat.of().toHexDigits(clusterId), settings);
+    storeRecord(record.joinCluster(new FoundingRecord(settings, map, diskIds), FOUNDER_NODE_ID));
+  }
+
+  /** The connection to another initial node, and what it has reported. */
+  private final class PolledNode implements ConnectionListener {
+    private final NodeAddress address;
+    private @Nullable Connection connection;
+    private long lastActivityNanos;
+    private @Nullable FormationReport roundReport;
+    private @Nullable String obstacle = "no answer";
+
+    PolledNode(NodeAddress address) {
+      this.address = address;
+    }
+
+    void sendPoll() {
+      if (loop.getMonotonicNanos() - lastActivityNanos > RECONNECT_TIMEOUT_NANOS) {
+        disconnect();
+      }
+      if (connection == null) {
+        connection = connector.connect(address, HANDSHAKE, this);
+        lastActivityNanos = loop.getMonotonicNanos();
+      }
+      connection.send(new FormationPoll(roundId, localNode.address()));
+    }
+
+    void disconnect() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
+    @Override
+    public void handleFrame(BinaryReader frame) {
+      lastActivityNanos = loop.getMonotonicNanos();
+      handleReport(this, FormationReport.decode(frame));
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {
+      connection = null;
+      obstacle = reason;
+    }
+  }
+}

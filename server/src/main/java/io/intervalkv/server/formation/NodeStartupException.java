@@ -1,0 +1,12 @@
+package io.intervalkv.server.formation;
+
+/** A node cannot start with its settings or its data directory. The message is for the operator. */
+public final class NodeStartupException extends RuntimeException {
+  public NodeStartupException(String message) {
+    super(message);
+  }
+
+  public NodeStartupException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,68 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted {@link Handshake.Purpose#REQUESTS} connection, from a client or from a node. */
+final class ClientConnection implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+
+  /** With this many unsent reply bytes, further reads and prepares are refused. */
+  private static final long CONGESTED_QUEUED_BYTES = 32L << 20;
+
+  /** With this many, the other side is not reading, and the connection is closed. */
+  private static final long MAX_QUEUED_BYTES = 128L << 20;
+
+  private final RequestDispatcher dispatcher;
+  private final Connection connection;
+  private final long connectionId;
+  private boolean isClosed;
+
+  ClientConnection(RequestDispatcher dispatcher, Connection connection, long connectionId) {
+    this.dispatcher = dispatcher;
+    this.connection = connection;
+    this.connectionId = connectionId;
+  }
+
+  long getConnectionId() {
+    return connectionId;
+  }
+
+  boolean isCongested() {
+    return connection.getQueuedBytes() > CONGESTED_QUEUED_BYTES;
+  }
+
+  @Override
+  public void handleFrame(BinaryReader frame) {
+    int frameBytes = frame.getRemainingBytes();
+    dispatcher.dispatchRequest(RequestFrame.decode(frame), frameBytes, this);
+  }
+
+  void completeRequest(long requestId, int requestBytes, Reply reply) {
+    dispatcher.releaseRequest(requestBytes);
+    if (isClosed) {
+      return;
+    }
+    if (connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+      connection.send(new ReplyFrame(requestId, dispatcher.getServerMicros(), reply));
+      return;
+    }
+    LOGGER.warn("Closing a client connection with more than {} unsent bytes", MAX_QUEUED_BYTES);
+    connection.close();
+    handleClose("unsent replies", false);
+  }
+
+  @Override
+  public void handleClose(String reason, boolean isRefused) {
+    if (!isClosed) {
+      isClosed = true;
+      dispatcher.reportConnectionClosed(connectionId);
+    }
+  }
+}

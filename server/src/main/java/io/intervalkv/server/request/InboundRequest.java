@@ -1,0 +1,69 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.server.statemachine.Responder;
+import org.jspecify.annotations.Nullable;
+
+/** A received request. While it is unanswered, it is a node of at most one {@link RequestList}. */
+public final class InboundRequest implements Responder {
+  /** The connection id of decisions that another replica has forwarded. It never closes. */
+  private static final long FORWARDED_CONNECTION_ID = Long.MAX_VALUE;
+
+  private final RequestFrame frame;
+  private final int frameBytes;
+  private final @Nullable ClientConnection connection;
+  private boolean isAnswered;
+  @Nullable RequestList list;
+  @Nullable InboundRequest previous;
+  @Nullable InboundRequest next;
+
+  InboundRequest(RequestFrame frame, int frameBytes, @Nullable ClientConnection connection) {
+    this.frame = frame;
+    this.frameBytes = frameBytes;
+    this.connection = connection;
+  }
+
+  /** Wraps a decision that another replica has forwarded. */
+  public static InboundRequest createForwarded(RequestFrame frame) {
+    return new InboundRequest(frame, 0, null);
+  }
+
+  public RequestFrame getFrame() {
+    return frame;
+  }
+
+  public boolean isForwarded() {
+    return connection == null;
+  }
+
+  public boolean hasReply() {
+    return !(frame.request() instanceof Request.Decide);
+  }
+
+  /** Sends the first reply and ignores later ones, such as those of a stopped leader. */
+  @Override
+  public void sendReply(Reply reply) {
+    if (isAnswered) {
+      return;
+    }
+    isAnswered = true;
+    if (list != null) {
+      list.remove(this);
+    }
+    if (connection != null && hasReply()) {
+      connection.completeRequest(frame.requestId(), frameBytes, reply);
+    }
+  }
+
+  @Override
+  public long getConnectionId() {
+    return connection == null ? FORWARDED_CONNECTION_ID : connection.getConnectionId();
+  }
+
+  @Override
+  public long getMapEpoch() {
+    return frame.mapEpoch();
+  }
+}

@@ -1,0 +1,117 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the requests that reach one loop, and bounds the unanswered ones. */
+public final class RequestDispatcher {
+  private static final String OVERLOADED_COUNTER = "requests_overloaded";
+  private static final Reply OVERLOADED =
+      new Reply.Failure(ErrorCode.OVERLOADED, "the node has too many unanswered requests");
+  private static final Reply NOT_STARTED =
+      new Reply.Failure(
+          ErrorCode.OVERLOADED, "the node is starting, or waits for the other initial nodes");
+
+  /** The running loop. */
+  public interface Host {
+    ClusterMap getClusterMap();
+
+    /** See {@link ReplyFrame#serverMicros}. */
+    long getServerMicros();
+
+    @Nullable RequestTarget findReplica(int shardId);
+
+    Collection<? extends RequestTarget> getReplicas();
+
+    /** Gathers the status of all loops. {@code callback} runs on this loop. */
+    void collectNodeStatus(Consumer<NodeStatus> callback);
+
+    void countEvent(String counterName);
+  }
+
+  private final EventLoop loop;
+  private final RequestLimits limits;
+  private @Nullable Host host;
+  private long lastConnectionId;
+  private int unansweredCount;
+  private long unansweredBytes;
+
+  public RequestDispatcher(EventLoop loop, RequestLimits limits) {
+    this.loop = loop;
+    this.limits = limits;
+  }
+
+  /** Until this call, every request gets a failure that tells the sender to repeat it. */
+  public void startServing(Host runningHost) {
+    host = runningHost;
+  }
+
+  public ConnectionListener acceptConnection(Connection connection) {
+    return new ClientConnection(this, connection, ++lastConnectionId);
+  }
+
+  void dispatchRequest(RequestFrame frame, int frameBytes, ClientConnection connection) {
+    InboundRequest request = new InboundRequest(frame, frameBytes, connection);
+    boolean isOverloaded =
+        unansweredCount >= limits.maxUnansweredCount()
+            || unansweredBytes >= limits.maxUnansweredBytes()
+            || connection.isCongested();
+    if (request.hasReply()) {
+      unansweredCount++;
+      unansweredBytes += frameBytes;
+    }
+    if (host == null) {
+      request.sendReply(NOT_STARTED);
+      return;
+    }
+    switch (frame.request()) {
+      case Request.Read _, Request.Prepare _, Request.GetStatus _ when isOverloaded -> {
+        host.countEvent(OVERLOADED_COUNTER);
+        request.sendReply(OVERLOADED);
+      }
+      case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
+      case Request.GetStatus _ ->
+          host.collectNodeStatus(status -> request.sendReply(new Reply.StatusReply(status)));
+      default -> {
+        RequestTarget replica = host.findReplica(frame.shardId());
+        if (replica != null) {
+          replica.handleRequest(request);
+        } else {
+          request.sendReply(
+              new Reply.Failure(
+                  ErrorCode.WRONG_SHARD,
+                  "this endpoint has no replica of shard " + frame.shardId()));
+        }
+      }
+    }
+  }
+
+  void releaseRequest(int frameBytes) {
+    unansweredCount--;
+    unansweredBytes -= frameBytes;
+  }
+
+  long getServerMicros() {
+    return host == null ? 0 : host.getServerMicros();
+  }
+
+  void reportConnectionClosed(long connectionId) {
+    // Deferred, because a leader's own reply can close the connection.
+    loop.execute(
+        () -> {
+          if (host != null) {
+            host.getReplicas().forEach(replica -> replica.handleConnectionClosed(connectionId));
+          }
+        });
+  }
+}

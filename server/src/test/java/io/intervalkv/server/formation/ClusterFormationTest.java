@@ -1,0 +1,209 @@
+package io.intervalkv.server.formation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.server.testing.ManualEventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterFormationTest {
+  private static final List<NodeAddress> ADDRESSES = NodeAddress.parseList("a:9,a:10,b:1");
+  private static final ClusterSettings SETTINGS = new ClusterSettings(ADDRESSES.reversed(), 4, 3);
+  private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(20);
+
+  private ManualEventLoop loop = new ManualEventLoop(1);
+  private final Map<Integer, NodeRecord> disks = new TreeMap<>();
+  private final Map<Integer, NodeProcess> processes = new TreeMap<>();
+
+  @Test
+  void formsOnlyAfterAllInitialNodesHaveStarted() {
+    startNodes(1, 2);
+    assertThat(getClusterIds()).isEmpty();
+
+    startNodes(3);
+    assertThat(getClusterIds()).hasSize(1);
+    assertThat(disks.values()).extracting(NodeRecord::nodeId).containsExactly(1, 2, 3);
+    assertThat(disks.values()).allMatch(record -> record.recoveringShardIds().isEmpty());
+    assertThat(disks.get(1).requireFounding().map().getNodes())
+        .extracting(NodeInfo::address)
+        .isEqualTo(ADDRESSES);
+  }
+
+  @Test
+  void doesNotFormWithContradictingSettings() {
+    processes.put(3, new NodeProcess(3, new ClusterSettings(ADDRESSES, 5, 3)));
+    startNodes(1, 2);
+    assertThat(getClusterIds()).isEmpty();
+  }
+
+  @Test
+  void restartsFromOwnDiskWithoutOtherNodes() {
+    startNodes(1, 2, 3);
+    processes.clear();
+    startNodes(2);
+    assertThat(processes.get(2).hasJoined).isTrue();
+  }
+
+  @Test
+  void refusesDiskOfOtherSettingsOrAddress() {
+    startNodes(1, 2, 3);
+    processes.put(2, new NodeProcess(2, new ClusterSettings(ADDRESSES, 5, 3)));
+    assertThatThrownBy(this::startNodes).hasMessageContainingAll("shard count 4", "shard count 5");
+
+    disks.put(2, disks.get(3));
+    assertThatThrownBy(() -> startNodes(2)).hasMessageContainingAll("address b:1", "address a:10");
+  }
+
+  @Test
+  void wipedNodesWaitForLastHolderAndThenRecover() {
+    startNodes(1, 2, 3);
+    Set<Long> clusterIds = getClusterIds();
+    processes.clear();
+    disks.remove(1);
+    disks.remove(2);
+
+    startNodes(1, 2);
+    assertThat(processes.get(1).hasJoined).isFalse();
+    startNodes(3);
+
+    assertThat(getClusterIds()).isEqualTo(clusterIds);
+    assertThat(disks.get(1).recoveringShardIds()).containsExactly(0, 1, 2, 3, 4);
+    assertThat(disks.get(3).recoveringShardIds()).isEmpty();
+  }
+
+  @Test
+  void neverHoldsTwoClustersUnderCrashesAndWipes() {
+    for (int seed = 0; seed < 300; seed++) {
+      loop = new ManualEventLoop(seed);
+      disks.clear();
+      RandomGenerator random = loop.getRandom();
+      IntStream.rangeClosed(1, 3).forEach(id -> processes.put(id, new NodeProcess(id, SETTINGS)));
+      for (int step = 0; step < 30; step++) {
+        // A wipe directly after formation leaves the only copies of the cluster in flight.
+        for (int millis = 0; millis < 3000 && getClusterIds().isEmpty(); millis += 10) {
+          loop.advanceTime(Duration.ofMillis(10));
+        }
+        loop.advanceTime(Duration.ofMillis(random.nextInt(200)));
+        int nodeId = random.nextBoolean() ? 1 : random.nextInt(2, 4);
+        if (random.nextInt(4) != 0) {
+          disks.remove(nodeId);
+        }
+        processes.put(nodeId, new NodeProcess(nodeId, SETTINGS));
+      }
+      loop.advanceTime(FORMATION_TIMEOUT);
+      assertThat(processes.values()).as("seed %d", seed).allMatch(process -> process.hasJoined);
+    }
+  }
+
+  private void startNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      processes.put(nodeId, new NodeProcess(nodeId, SETTINGS));
+    }
+    loop.advanceTime(FORMATION_TIMEOUT);
+  }
+
+  private Set<Long> getClusterIds() {
+    return disks.values().stream()
+        .filter(record -> record.founding() != null)
+        .map(record -> record.requireFounding().map().getClusterId())
+        .collect(Collectors.toSet());
+  }
+
+  /** One run of a node. It ends when {@link #processes} no longer holds it. */
+  private final class NodeProcess implements NodeRecordStore, Connector {
+    private final int nodeId;
+    private final ClusterFormation formation;
+    private boolean hasJoined;
+
+    NodeProcess(int nodeId, ClusterSettings settings) {
+      this.nodeId = nodeId;
+      NodeInfo node = new NodeInfo(nodeId, ADDRESSES.get(nodeId - 1), "zone", 1);
+      formation = new ClusterFormation(loop, this, this, settings, node, _ -> hasJoined = true);
+      formation.start();
+    }
+
+    private boolean isRunning() {
+      return processes.get(nodeId) == this;
+    }
+
+    private void runAfterRandomDelay(Runnable task) {
+      int maxDelayMillis = loop.getRandom().nextInt(4) == 0 ? 1500 : 20;
+      loop.schedule(
+          TimeUnit.MILLISECONDS.toNanos(loop.getRandom().nextInt(maxDelayMillis)),
+          () -> {
+            if (isRunning()) {
+              task.run();
+            }
+          });
+    }
+
+    @Override
+    public void loadRecord(Consumer<Optional<NodeRecord>> callback) {
+      runAfterRandomDelay(() -> callback.accept(Optional.ofNullable(disks.get(nodeId))));
+    }
+
+    @Override
+    public void saveRecord(NodeRecord record, Runnable onDurable) {
+      runAfterRandomDelay(
+          () -> {
+            disks.put(nodeId, NodeRecord.decode(new BinaryReader(record.encodeToBytes())));
+            assertThat(getClusterIds()).hasSizeLessThanOrEqualTo(1);
+            runAfterRandomDelay(onDurable);
+          });
+    }
+
+    @Override
+    public Connection connect(
+        NodeAddress address, Handshake handshake, ConnectionListener listener) {
+      return createConnection(
+          poll -> {
+            NodeProcess target = processes.get(SETTINGS.findNodeId(address));
+            if (target != null) {
+              Connection replyConnection =
+                  target.createConnection(
+                      report -> runAfterRandomDelay(() -> listener.handleFrame(report)));
+              target.runAfterRandomDelay(
+                  () -> target.formation.acceptConnection(replyConnection).handleFrame(poll));
+            }
+          });
+    }
+
+    private Connection createConnection(Consumer<BinaryReader> receiver) {
+      return new Connection() {
+        @Override
+        public void send(Encodable frame) {
+          if (isRunning()) {
+            receiver.accept(new BinaryReader(frame.encodeToBytes()));
+          }
+        }
+
+        @Override
+        public long getQueuedBytes() {
+          return 0;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+}
