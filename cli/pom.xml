@@ -31,7 +31,7 @@
     <finalName>intervalkv-cli</finalName>
     <plugins>
       <plugin>
-        <!-- bin/intervalkv runs a copy of target/lib and this module's jar. -->
+        <!-- bin/intervalkv runs a copy of these jars and of this module's jar. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>
