@@ -1,0 +1,43 @@
+package io.intervalkv.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterMapTest {
+  private static final long MIDDLE = HashRange.SPACE_SIZE / 2;
+  private static final List<Integer> REPLICAS = List.of(Endpoints.createEndpoint(1, 0));
+
+  @Test
+  void findsShardsByUnsignedPosition() {
+    ClusterMap map = createMap(createShard(1, 0, MIDDLE), createShard(2, MIDDLE, 2 * MIDDLE));
+    assertThat(List.of(0, Integer.MAX_VALUE, Integer.MIN_VALUE, -1))
+        .map(position -> map.findShard(position).shardId())
+        .containsExactly(1, 1, 2, 2);
+  }
+
+  @Test
+  void refusesGapsDuplicateIdsAndUnknownEndpoints() {
+    ShardInfo firstShard = createShard(1, 0, MIDDLE);
+    HashRange wholeRange = new HashRange(0, HashRange.SPACE_SIZE);
+    assertThatIllegalArgumentException().isThrownBy(() -> createMap(firstShard));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createMap(firstShard, createShard(2, MIDDLE + 1, 2 * MIDDLE)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createMap(firstShard, createShard(1, MIDDLE, 2 * MIDDLE)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> createMap(new ShardInfo(1, wholeRange, List.of(Endpoints.createEndpoint(1, 1)))));
+  }
+
+  private static ShardInfo createShard(int shardId, long start, long end) {
+    return new ShardInfo(shardId, new HashRange(start, end), REPLICAS);
+  }
+
+  private static ClusterMap createMap(ShardInfo... dataShards) {
+    NodeInfo node = new NodeInfo(1, new NodeAddress("a", 1), "zone1", 1);
+    return new ClusterMap(1, 1, List.of(node), createShard(0, 0, 0), List.of(dataShards));
+  }
+}

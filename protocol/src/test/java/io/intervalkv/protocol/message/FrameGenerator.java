@@ -1,0 +1,154 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Generates valid frames of every type from a seed. */
+final class FrameGenerator {
+  private final Random random;
+
+  FrameGenerator(long seed) {
+    random = new Random(seed);
+  }
+
+  List<RequestFrame> generateRequests() {
+    return Stream.of(
+            new Request.GetClusterMap(),
+            new Request.GetStatus(),
+            new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
+            new Request.Prepare(
+                generateId(),
+                generateInt(),
+                random.ints(3, 0, 1_000).toArray(),
+                generateLong(),
+                generateLong(),
+                generateInt(),
+                generateInt(),
+                generateList(this::generateAccess)),
+            new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
+            new Request.Resolve(generateId()),
+            new Request.GetOutcome(generateId()),
+            new Request.ReportResolved(generateInt(), generateLong()))
+        .map(request -> new RequestFrame(generateLong(), generateInt(), generateLong(), request))
+        .toList();
+  }
+
+  List<ReplyFrame> generateReplies() {
+    return Stream.of(
+            new Reply.MapReply(generateMap()),
+            new Reply.StatusReply(
+                new NodeStatus(
+                    generateInt(),
+                    generateList(this::generateReplicaStatus),
+                    Map.of("a", generateLong(), "é", generateLong()))),
+            new Reply.ReadReply(generateList(this::generateReadResult)),
+            new Reply.StateReply(generateDecision()),
+            new Reply.StateReply(generateVote()),
+            new Reply.StateReply(new ParticipantState.Forgotten()),
+            new Reply.WatermarkReply(generateLong()),
+            new Reply.Failure(selectConstant(ErrorCode.values()), generateInt(), "message é"))
+        .map(reply -> new ReplyFrame(generateLong(), generateLong(), reply))
+        .toList();
+  }
+
+  private ClusterMap generateMap() {
+    NodeInfo node = new NodeInfo(1, new NodeAddress("host", random.nextInt(65_536)), "zone1", 2);
+    List<Integer> replicas = List.of(Endpoints.createEndpoint(1, random.nextInt(2)));
+    long boundary = random.nextLong(1, HashRange.SPACE_SIZE);
+    return new ClusterMap(
+        random.nextLong(),
+        generateLong(),
+        List.of(node),
+        new ShardInfo(ClusterMap.METADATA_SHARD_ID, HashRange.EMPTY, replicas),
+        List.of(
+            new ShardInfo(1, new HashRange(0, boundary), replicas),
+            new ShardInfo(2, new HashRange(boundary, HashRange.SPACE_SIZE), replicas)));
+  }
+
+  private ReplicaStatus generateReplicaStatus() {
+    return new ReplicaStatus(
+        generateInt(),
+        selectConstant(ReplicaStatus.Role.values()),
+        generateLong(),
+        generateLong(),
+        generateLong(),
+        generateInt(),
+        generateLong());
+  }
+
+  private ReadResult generateReadResult() {
+    long writeVersion = generateLong();
+    long validFrom = writeVersion + generateLong();
+    return new ReadResult(generateValue(), writeVersion, validFrom, validFrom + generateInt());
+  }
+
+  private KeyAccess generateAccess() {
+    boolean isWrite = random.nextBoolean();
+    long observedVersion = isWrite && random.nextBoolean() ? KeyAccess.NOT_READ : generateLong();
+    return new KeyAccess(generateKey(), observedVersion, isWrite, isWrite ? generateValue() : null);
+  }
+
+  private Vote generateVote() {
+    long lower = generateLong() + 1;
+    return new Vote(
+        lower, random.nextBoolean() ? Vote.UNBOUNDED : lower + generateLong(), generateLong());
+  }
+
+  private Decision generateDecision() {
+    return random.nextBoolean()
+        ? new ParticipantState.Committed(generateLong() + 1)
+        : new ParticipantState.Aborted(
+            selectConstant(AbortReason.values()), random.nextBoolean() ? generateKey() : null);
+  }
+
+  private AttemptId generateId() {
+    return new AttemptId(generateLong(), random.nextLong(), random.nextInt());
+  }
+
+  private Key generateKey() {
+    Key key = Key.of(generateBytes(), generateBytes());
+    return random.nextBoolean() ? key : key.withNamespace("é" + generateInt());
+  }
+
+  private byte[] generateValue() {
+    return random.nextInt(4) == 0 ? null : generateBytes();
+  }
+
+  private byte[] generateBytes() {
+    byte[] bytes = new byte[random.nextInt(200) >> random.nextInt(8)];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Returns a value of a random bit length, so that each variable-length encoding occurs. */
+  private long generateLong() {
+    return random.nextLong() >>> random.nextInt(3, Long.SIZE);
+  }
+
+  private int generateInt() {
+    return random.nextInt() >>> random.nextInt(1, Integer.SIZE);
+  }
+
+  private <T> T selectConstant(T[] constants) {
+    return constants[random.nextInt(constants.length)];
+  }
+
+  private <T> List<T> generateList(Supplier<T> elementSupplier) {
+    return Stream.generate(elementSupplier).limit(random.nextInt(4)).toList();
+  }
+}
