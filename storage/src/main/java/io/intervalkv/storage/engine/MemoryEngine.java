@@ -42,7 +42,7 @@ public final class MemoryEngine implements StorageEngine {
 
   @Override
   public synchronized byte @Nullable [] get(KeySpace keySpace, byte[] key) {
-    return currentContent.get(keySpace, key);
+    return currentContent.getEntries(keySpace).get(key);
   }
 
   @Override
@@ -70,6 +70,11 @@ public final class MemoryEngine implements StorageEngine {
   @Override
   public void close() {}
 
+  @Override
+  public String toString() {
+    return "in-memory state";
+  }
+
   private final class Content implements EngineSnapshot {
     private final Map<KeySpace, NavigableMap<byte[], byte[]>> entriesByKeySpace =
         new EnumMap<>(KeySpace.class);
@@ -94,11 +99,6 @@ public final class MemoryEngine implements StorageEngine {
               getEntries(range.keySpace()).subMap(range.startKey(), range.endKey()).clear();
         }
       }
-    }
-
-    @Override
-    public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
-      return getEntries(keySpace).get(key);
     }
 
     @Override

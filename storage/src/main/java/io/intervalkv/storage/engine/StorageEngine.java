@@ -1,5 +1,7 @@
 package io.intervalkv.storage.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A blocking, thread-safe, ordered key-value store without a log of its own. After a crash, its
  * content is the result of a prefix of the written batches that includes all flushed ones.
@@ -9,6 +11,9 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
 
   /** The length of the key prefix that bloom filters of {@link KeySpace#ROWS} cover. */
   int ROW_PREFIX_BYTES = 8;
+
+  /** Returns the value of {@code key}, which the caller must not modify, or null. */
+  byte @Nullable [] get(KeySpace keySpace, byte[] key);
 
   /** Applies the operations of {@code batch} atomically and in order. */
   void write(EngineBatch batch);

@@ -4,12 +4,12 @@ import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ public final class StateStore {
     } else {
       int formatVersion = new BinaryReader(storedVersion).readInt();
       if (formatVersion != FORMAT_VERSION) {
-        throw new MalformedDataException("state store has format version " + formatVersion);
+        throw new UnknownFormatVersionException(engine.toString(), formatVersion, FORMAT_VERSION);
       }
     }
     return new StateStore(loop, engine, executors, settings);

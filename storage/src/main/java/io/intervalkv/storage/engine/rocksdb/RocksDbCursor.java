@@ -1,0 +1,76 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import org.rocksdb.DirectSlice;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * An iterator whose upper bound changes with each seek. RocksDB keeps a pointer to the bound, so it
+ * is overwritten in place. Without a bound, a seek would skip deleted entries until a live one.
+ */
+final class RocksDbCursor implements EngineCursor {
+  private final RocksDbEngine engine;
+  private final Arena arena = Arena.ofConfined();
+  private final ByteBuffer boundBuffer = arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
+  private final DirectSlice upperBound = new DirectSlice(boundBuffer, 0);
+  private final ReadOptions options;
+  private final RocksIterator iterator;
+
+  /** Takes ownership of {@code options}. */
+  RocksDbCursor(RocksDbEngine engine, KeySpace keySpace, ReadOptions options) {
+    this.engine = engine;
+    this.options = options.setIterateUpperBound(upperBound);
+    this.iterator = engine.createIterator(keySpace, options);
+  }
+
+  @Override
+  public boolean seek(byte[] startKey, byte[] endKey) {
+    boundBuffer.put(0, endKey);
+    upperBound.setLength(endKey.length);
+    iterator.seek(startKey);
+    return checkPosition();
+  }
+
+  @Override
+  public boolean next() {
+    iterator.next();
+    return checkPosition();
+  }
+
+  /** A failed read also invalidates the iterator, and must not be reported as an absent key. */
+  private boolean checkPosition() {
+    if (iterator.isValid()) {
+      return true;
+    }
+    try {
+      iterator.status();
+      return false;
+    } catch (RocksDBException exception) {
+      throw engine.translateException("read", exception);
+    }
+  }
+
+  @Override
+  public byte[] getKey() {
+    return iterator.key();
+  }
+
+  @Override
+  public byte[] getValue() {
+    return iterator.value();
+  }
+
+  @Override
+  public void close() {
+    iterator.close();
+    options.close();
+    upperBound.close();
+    arena.close();
+  }
+}

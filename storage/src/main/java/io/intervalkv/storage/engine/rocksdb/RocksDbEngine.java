@@ -1,0 +1,189 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A RocksDB database with one column family per {@link KeySpace} and no write-ahead log. Failures
+ * are reported as {@link CorruptStorageException} or {@link StorageIoException}.
+ */
+public final class RocksDbEngine implements StorageEngine {
+  private final Path directory;
+  private final DBOptions databaseOptions;
+  private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+  private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final RocksDB database;
+
+  private RocksDbEngine(Path directory, RocksDbResources resources) {
+    this.directory = directory;
+    databaseOptions = resources.createDatabaseOptions();
+    for (KeySpace keySpace : KeySpace.values()) {
+      byte[] name =
+          keySpace == KeySpace.METADATA
+              ? RocksDB.DEFAULT_COLUMN_FAMILY
+              : keySpace.name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII);
+      descriptors.add(
+          new ColumnFamilyDescriptor(name, resources.createColumnFamilyOptions(keySpace)));
+    }
+    try {
+      database = RocksDB.open(databaseOptions, directory.toString(), descriptors, columnFamilies);
+    } catch (RocksDBException exception) {
+      closeOptions();
+      throw translateException("open", exception);
+    }
+  }
+
+  /** Opens or creates the database in {@code directory}, whose parent must exist. */
+  public static RocksDbEngine open(Path directory, RocksDbResources resources) {
+    return new RocksDbEngine(directory, resources);
+  }
+
+  @Override
+  public void write(EngineBatch batch) {
+    try (WriteBatch writeBatch = new WriteBatch()) {
+      for (EngineBatch.Operation operation : batch.getOperations()) {
+        switch (operation) {
+          case EngineBatch.Put put ->
+              writeBatch.put(getColumnFamily(put.keySpace()), put.key(), put.value());
+          case EngineBatch.Delete delete ->
+              writeBatch.delete(getColumnFamily(delete.keySpace()), delete.key());
+          case EngineBatch.DeleteRange range ->
+              writeBatch.deleteRange(
+                  getColumnFamily(range.keySpace()), range.startKey(), range.endKey());
+        }
+      }
+      database.write(writeOptions, writeBatch);
+    } catch (RocksDBException exception) {
+      throw translateException("write", exception);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+    try {
+      return database.get(getColumnFamily(keySpace), key);
+    } catch (RocksDBException exception) {
+      throw translateException("read", exception);
+    }
+  }
+
+  @Override
+  public EngineCursor openCursor(KeySpace keySpace) {
+    return new RocksDbCursor(this, keySpace, new ReadOptions().setTotalOrderSeek(true));
+  }
+
+  @Override
+  public EngineCursor openRowLookupCursor() {
+    return new RocksDbCursor(this, KeySpace.ROWS, new ReadOptions().setPrefixSameAsStart(true));
+  }
+
+  @Override
+  public EngineSnapshot openSnapshot() {
+    RocksDbSnapshot snapshot = new RocksDbSnapshot(database.getSnapshot());
+    openSnapshots.add(snapshot);
+    return snapshot;
+  }
+
+  @Override
+  public void flush() {
+    // By default, a manual flush first waits until compaction has caught up, which would delay log
+    // truncation when the log grows fastest.
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      database.flush(options, columnFamilies);
+    } catch (RocksDBException exception) {
+      throw translateException("flush", exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    openSnapshots.forEach(RocksDbSnapshot::close);
+    columnFamilies.forEach(ColumnFamilyHandle::close);
+    try {
+      database.closeE();
+    } catch (RocksDBException exception) {
+      throw translateException("close", exception);
+    } finally {
+      closeOptions();
+    }
+  }
+
+  private void closeOptions() {
+    writeOptions.close();
+    descriptors.forEach(descriptor -> descriptor.getOptions().close());
+    databaseOptions.close();
+  }
+
+  RocksIterator createIterator(KeySpace keySpace, ReadOptions options) {
+    return database.newIterator(getColumnFamily(keySpace), options);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private ColumnFamilyHandle getColumnFamily(KeySpace keySpace) {
+    return columnFamilies.get(keySpace.ordinal());
+  }
+
+  RuntimeException translateException(String operation, RocksDBException exception) {
+    Status status = exception.getStatus();
+    String problem = operation + " failed: " + exception.getMessage();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new CorruptStorageException(directory.toString(), problem)
+        : new StorageIoException(directory + ": " + problem, exception);
+  }
+
+  /** Returns the directory, for error messages. */
+  @Override
+  public String toString() {
+    return directory.toString();
+  }
+
+  private final class RocksDbSnapshot implements EngineSnapshot {
+    private final Snapshot snapshot;
+
+    RocksDbSnapshot(Snapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public EngineCursor openCursor(KeySpace keySpace) {
+      // A scan of a whole replica must not evict the blocks that lookups use.
+      ReadOptions options =
+          new ReadOptions().setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
+      return new RocksDbCursor(RocksDbEngine.this, keySpace, options);
+    }
+
+    @Override
+    public void close() {
+      if (openSnapshots.remove(this)) {
+        database.releaseSnapshot(snapshot);
+      }
+    }
+  }
+}
