@@ -1,0 +1,131 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.storage.state.OutcomeClass;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the record of an id. Undecided and recently decided attempts are in memory. A new id is
+ * usually younger than every id that is only in the store, so it needs no lookup.
+ */
+final class AttemptTable {
+  private static final List<OutcomeClass> HOME_CLASSES =
+      List.of(OutcomeClass.HOME, OutcomeClass.HOME_RESOLVED);
+  private static final List<OutcomeClass> PARTICIPANT_CLASSES = List.of(OutcomeClass.PARTICIPANT);
+
+  /** Receives exactly one call, during which the result is still true. */
+  interface LookupHandler {
+    void handleFound(Attempt attempt);
+
+    /** The shard has never voted on the id. */
+    void handleMissing();
+
+    /** The shard may have dropped a record of the id, so it must not vote or reject. */
+    void handleForgotten();
+  }
+
+  private final LeaderContext context;
+  private final Map<AttemptId, Attempt> undecidedAttempts = new LinkedHashMap<>();
+  private final LinkedHashMap<AttemptId, Attempt> decidedAttempts = new LinkedHashMap<>();
+
+  /**
+   * All requests for an id wait for its lookup, so no record can appear and be evicted during it.
+   */
+  private final Map<AttemptId, List<LookupHandler>> pendingLookups = new HashMap<>();
+
+  private long maxStoredOnlyCreationMicros;
+
+  AttemptTable(LeaderContext context) {
+    this.context = context;
+    this.maxStoredOnlyCreationMicros = context.applied.getMaxOutcomeCreationMicros();
+  }
+
+  /** Returns the attempts that are validating or voted. */
+  Collection<Attempt> getUndecidedAttempts() {
+    return undecidedAttempts.values();
+  }
+
+  @Nullable Attempt getUndecidedAttempt(AttemptId id) {
+    return undecidedAttempts.get(id);
+  }
+
+  /** Adds the record of an id for which {@link #findAttempt} has just found none. */
+  Attempt addAttempt(AttemptId id, long startMicros) {
+    Attempt attempt = new Attempt(id, startMicros);
+    undecidedAttempts.put(id, attempt);
+    return attempt;
+  }
+
+  void markDecided(Attempt attempt, Decision decision, CommandLog.Batch batch) {
+    attempt.setDecided(decision, batch);
+    undecidedAttempts.remove(attempt.id);
+    while (decidedAttempts.size() > context.settings.recentOutcomeCount()) {
+      Attempt oldest = decidedAttempts.firstEntry().getValue();
+      if (!oldest.getBatch().isWritten()) {
+        break;
+      }
+      decidedAttempts.remove(oldest.id);
+      maxStoredOnlyCreationMicros =
+          Math.max(maxStoredOnlyCreationMicros, oldest.id.creationMicros());
+    }
+    decidedAttempts.put(attempt.id, attempt);
+  }
+
+  /** Calls {@code handler}, at once unless the store has to be read. */
+  void findAttempt(AttemptId id, LookupHandler handler) {
+    if (id.creationMicros() > maxStoredOnlyCreationMicros || getFromMemory(id) != null) {
+      reportResult(id, ShardState.NO_OUTCOME, handler);
+      return;
+    }
+    List<LookupHandler> handlers = pendingLookups.computeIfAbsent(id, _ -> new ArrayList<>());
+    handlers.add(handler);
+    if (handlers.size() == 1) {
+      context.loop.countEvent("outcome_lookups");
+      context.inheritedBatch.runAfterWritten(
+          () ->
+              context.state.findOutcome(
+                  id,
+                  context.isHome(id) ? HOME_CLASSES : PARTICIPANT_CLASSES,
+                  outcome -> {
+                    pendingLookups.remove(id);
+                    handlers.forEach(waiting -> reportResult(id, outcome, waiting));
+                  }));
+    }
+  }
+
+  private @Nullable Attempt getFromMemory(AttemptId id) {
+    Attempt attempt = undecidedAttempts.get(id);
+    return attempt != null ? attempt : decidedAttempts.get(id);
+  }
+
+  private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {
+    Attempt attempt = getFromMemory(id);
+    if (attempt == null && storedOutcome != ShardState.NO_OUTCOME) {
+      attempt = new Attempt(id, id.creationMicros());
+      attempt.setDecided(
+          storedOutcome == ShardState.ABORTED ? Aborted.UNSPECIFIED : new Committed(storedOutcome),
+          context.inheritedBatch);
+    }
+    // Read after the lookup: records are dropped only below bounds that are applied by then.
+    RetentionBounds bounds = context.applied.getBounds();
+    if (attempt != null) {
+      handler.handleFound(attempt);
+    } else if (id.creationMicros()
+        < (context.isHome(id) ? bounds.outcomeHorizonMicros() : bounds.watermarkMicros())) {
+      context.loop.countEvent("forgotten_ids");
+      handler.handleForgotten();
+    } else {
+      handler.handleMissing();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.statemachine.Proposer;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Packs the commands of one event loop iteration into one log entry, and reports its fate. */
+final class CommandLog {
+  private static final int TARGET_ENTRY_BYTES = 256 * 1024;
+  private static final int INITIAL_BUFFER_BYTES = 4096;
+
+  private final EventLoop eventLoop;
+  private final Proposer proposer;
+  private final ShardState state;
+  private final Deque<Batch> proposedBatches = new ArrayDeque<>();
+  private BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
+  private @Nullable Batch openBatch;
+  private long proposedBytes;
+  private boolean isStopped;
+
+  /** The commands of one log entry. If leadership ends first, its callbacks never run. */
+  final class Batch {
+    private @Nullable List<Runnable> callbacks = new ArrayList<>();
+    private long index = Long.MAX_VALUE;
+    private long barrierVersion;
+    private int sizeBytes;
+
+    /** Runs {@code callback} once the entry is committed and applied, which may be at once. */
+    void runAfterApplied(Runnable callback) {
+      if (callbacks == null) {
+        callback.run();
+      } else {
+        callbacks.add(callback);
+      }
+    }
+
+    /**
+     * Runs {@code callback} once reads of the store see the entry's effects, which may be at once.
+     */
+    void runAfterWritten(Runnable callback) {
+      if (isWritten()) {
+        callback.run();
+      } else {
+        runAfterApplied(() -> state.runAfterWritten(callback));
+      }
+    }
+
+    boolean isWritten() {
+      return index <= state.getWrittenIndex();
+    }
+  }
+
+  CommandLog(EventLoop eventLoop, Proposer proposer, ShardState state) {
+    this.eventLoop = eventLoop;
+    this.proposer = proposer;
+    this.state = state;
+  }
+
+  /** Returns a batch that stands for all entries through {@code index}, which are applied. */
+  Batch createAppliedBatch(long index) {
+    Batch batch = new Batch();
+    batch.index = index;
+    batch.callbacks = null;
+    return batch;
+  }
+
+  Batch appendCommand(ShardCommand command) {
+    Batch batch = getOpenBatch();
+    command.encode(writer);
+    if (writer.getSize() >= TARGET_ENTRY_BYTES) {
+      proposeOpenBatch();
+    }
+    return batch;
+  }
+
+  /**
+   * Returns a batch that is proposed after this call, with a barrier at or above {@code version}.
+   */
+  Batch joinBarrier(long version) {
+    Batch batch = getOpenBatch();
+    batch.barrierVersion = Math.max(batch.barrierVersion, version);
+    return batch;
+  }
+
+  long getUnappliedBytes() {
+    return proposedBytes + writer.getSize();
+  }
+
+  void handleApplied(long index) {
+    Batch batch = proposedBatches.poll();
+    if (batch == null || batch.index != index) {
+      throw new InvariantViolationError("applied index=" + index + " is not the next proposal");
+    }
+    proposedBytes -= batch.sizeBytes;
+    List<Runnable> callbacks = Objects.requireNonNull(batch.callbacks);
+    batch.callbacks = null;
+    for (Runnable callback : callbacks) {
+      callback.run();
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private Batch getOpenBatch() {
+    if (openBatch == null) {
+      openBatch = new Batch();
+      eventLoop.execute(this::proposeOpenBatch);
+    }
+    return openBatch;
+  }
+
+  private void proposeOpenBatch() {
+    Batch batch = openBatch;
+    if (batch == null) {
+      return;
+    }
+    openBatch = null;
+    if (batch.barrierVersion > 0) {
+      new ShardCommand.Barrier(batch.barrierVersion).encode(writer);
+    }
+    byte[] payload = writer.toByteArray();
+    writer.clear();
+    if (payload.length >= TARGET_ENTRY_BYTES) {
+      writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
+    }
+    long index = isStopped ? Proposer.REFUSED : proposer.propose(payload);
+    if (index != Proposer.REFUSED) {
+      batch.index = index;
+      batch.sizeBytes = payload.length;
+      proposedBytes += payload.length;
+      proposedBatches.add(batch);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.storage.state.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about one key: its recent versions, its read version and its holders. */
+final class KeyState {
+  /** A result of {@link #findSuccessorVersion}: the observed version is the latest one. */
+  static final long CURRENT = Long.MAX_VALUE;
+
+  /** A result of {@link #findSuccessorVersion}: no acceptable version has the observed value. */
+  static final long STALE = 0;
+
+  private static final int MAX_OLDER_VERSION_COUNT = 8;
+  private static final int OVERHEAD_BYTES = 320;
+  private static final long[] NO_VERSIONS = new long[0];
+
+  final Key key;
+
+  /** The latest value stays current through this version. Overestimating it is safe. */
+  long readVersion;
+
+  /** The count of operations and holds that use this state. It is evicted only at 0. */
+  int pinCount;
+
+  /** The entry that installed the latest row, until the store has that row. */
+  CommandLog.@Nullable Batch unwrittenBatch;
+
+  @Nullable Attempt writer;
+
+  /** Null if empty. */
+  private @Nullable List<Attempt> readers;
+
+  /** The validations that wait for this key, in arrival order; null if empty. */
+  @Nullable List<PrepareValidation> waiters;
+
+  private @Nullable StoredRow latestRow;
+
+  /**
+   * The direct predecessors of the latest row, newest first; {@code ~version} for an absent one.
+   */
+  private long[] olderVersions = NO_VERSIONS;
+
+  KeyState(Key key, long readVersion) {
+    this.key = key;
+    this.readVersion = readVersion;
+  }
+
+  boolean isLoaded() {
+    return latestRow != null;
+  }
+
+  StoredRow getLatestRow() {
+    return Objects.requireNonNull(latestRow, "latestRow is not loaded");
+  }
+
+  /** Sets the first row, or the direct successor of the latest one. */
+  void addLatestRow(StoredRow row) {
+    if (latestRow != null) {
+      if (row.version() <= latestRow.version()) {
+        throw new InvariantViolationError(
+            "version=" + row.version() + " of " + key + " is not above " + latestRow.version());
+      }
+      long[] versions = new long[Math.min(olderVersions.length + 1, MAX_OLDER_VERSION_COUNT)];
+      versions[0] = latestRow.isAbsent() ? ~latestRow.version() : latestRow.version();
+      System.arraycopy(olderVersions, 0, versions, 1, versions.length - 1);
+      olderVersions = versions;
+    }
+    latestRow = row;
+  }
+
+  /**
+   * Finds the version that overwrote what a transaction read.
+   *
+   * @param observedVersion the write version that was read, or 0 for a key without a row
+   * @param floorVersion the transaction commits above this version, which is at least the garbage
+   *     collection version. Writes at or below it may be gone without a trace.
+   * @return that version, {@link #CURRENT} or {@link #STALE}. A read that is older than the
+   *     versions in memory is stale, which is safe.
+   */
+  long findSuccessorVersion(long observedVersion, long floorVersion) {
+    long maxVersion = Math.max(observedVersion, floorVersion);
+    long successorVersion = CURRENT;
+    long version = getLatestRow().version();
+    boolean isAbsent = getLatestRow().isAbsent();
+    for (int index = 0; version > maxVersion; index++) {
+      if (index == olderVersions.length) {
+        return STALE;
+      }
+      successorVersion = version;
+      isAbsent = olderVersions[index] < 0;
+      version = isAbsent ? ~olderVersions[index] : olderVersions[index];
+    }
+    boolean isObserved = version == observedVersion || (observedVersion == 0 && isAbsent);
+    return isObserved ? successorVersion : STALE;
+  }
+
+  void raiseReadVersion(long version) {
+    readVersion = Math.max(readVersion, version);
+  }
+
+  void addReader(Attempt reader) {
+    if (readers == null) {
+      readers = new ArrayList<>(2);
+    }
+    readers.add(reader);
+  }
+
+  void removeHolder(Attempt holder) {
+    if (holder.equals(writer)) {
+      writer = null;
+    } else if (readers != null && readers.remove(holder) && readers.isEmpty()) {
+      readers = null;
+    }
+  }
+
+  /** Returns an undecided attempt whose hold conflicts with the access, or null. */
+  @Nullable Attempt findConflictingHolder(boolean isWrite) {
+    if (writer != null) {
+      return writer;
+    }
+    return isWrite && readers != null ? readers.getFirst() : null;
+  }
+
+  /** Estimates the heap memory of this state and its table entry. */
+  long getSizeBytes() {
+    byte[] value = latestRow == null ? null : latestRow.value();
+    return (long) OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
+  }
+}

@@ -1,0 +1,96 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Proposer;
+import io.intervalkv.storage.state.ShardState;
+import java.util.concurrent.TimeUnit;
+
+/** What the components of one {@link ShardLeader} share. */
+final class LeaderContext {
+  final LoopContext loop;
+  final EventLoop eventLoop;
+  final ShardSettings settings;
+  final ShardInfo shard;
+  final ShardState state;
+
+  /** The committed state. The leader's own tables also reflect entries that are not committed. */
+  final ShardStateMachine applied;
+
+  final CommandLog log;
+
+  /** Stands for the entries before this term. The store is not read until they are written. */
+  final CommandLog.Batch inheritedBatch;
+
+  /** The bounds as of the end of the log, which later commands must respect. */
+  RetentionBounds proposedBounds;
+
+  /**
+   * New votes start above this version. It runs ahead of the garbage collection version, so that a
+   * steady stream of votes cannot hold that back.
+   */
+  long voteFloorVersion;
+
+  private long proposedMaxVersion;
+  private boolean isStopped;
+
+  LeaderContext(
+      LoopContext loop,
+      ShardSettings settings,
+      ShardInfo shard,
+      ShardState state,
+      ShardStateMachine applied,
+      Proposer proposer) {
+    this.loop = loop;
+    this.eventLoop = loop.getEventLoop();
+    this.settings = settings;
+    this.shard = shard;
+    this.state = state;
+    this.applied = applied;
+    this.log = new CommandLog(eventLoop, proposer, state);
+    this.inheritedBatch = log.createAppliedBatch(applied.getLastCommandIndex());
+    this.proposedBounds = applied.getBounds();
+    this.voteFloorVersion = proposedBounds.gcVersion();
+    this.proposedMaxVersion = applied.getMaxVersion();
+  }
+
+  long getProposedMaxVersion() {
+    return proposedMaxVersion;
+  }
+
+  void raiseProposedMaxVersion(long version) {
+    proposedMaxVersion = Math.max(proposedMaxVersion, version);
+  }
+
+  /** Returns whether accepting {@code version} would move later versions far ahead of the clock. */
+  boolean isFutureVersion(long version) {
+    return version > proposedMaxVersion && isFutureTime(version);
+  }
+
+  boolean isFutureTime(long micros) {
+    return micros
+        > loop.getClusterMicros() + TimeUnit.MICROSECONDS.convert(settings.maxClockLead());
+  }
+
+  boolean isHome(AttemptId id) {
+    return shard.range().contains(id.homePosition());
+  }
+
+  /** Schedules {@code task}, which does not run after this term has ended. */
+  EventLoop.Timer schedule(long delayNanos, Runnable task) {
+    return eventLoop.schedule(
+        delayNanos,
+        () -> {
+          if (!isStopped) {
+            task.run();
+          }
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+    log.stop();
+  }
+}

@@ -1,0 +1,130 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses requests that are invalid or misrouted, before they change any state. */
+final class RequestChecker {
+  /** Above this backlog, new transactions wait at their clients. */
+  private static final long MAX_UNAPPLIED_BYTES = 32L * 1024 * 1024;
+
+  private final LeaderContext context;
+
+  RequestChecker(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Returns the reason to refuse {@code request}, or null. */
+  Reply.@Nullable Failure checkRead(Request.Read request) {
+    if (request.keys().isEmpty() || request.atVersion() < 0) {
+      return createInvalid("a read needs a key and a version that is not negative");
+    }
+    for (Key key : request.keys()) {
+      if (!context.shard.range().contains(key.getHashPosition())) {
+        return createWrongShard("key " + key);
+      }
+    }
+    long version = Math.max(request.sessionVersion(), request.atVersion());
+    return context.isFutureVersion(version) ? createFuture("version " + version) : null;
+  }
+
+  /** Returns the reason to refuse {@code request} without a vote, or null. */
+  Reply.@Nullable Failure checkPrepare(Request.Prepare request) {
+    if (request.decisionFunctionVersion() != DecisionFunction.VERSION) {
+      return createInvalid(
+          "decisionFunctionVersion=" + request.decisionFunctionVersion() + " is not supported");
+    }
+    if (!hasValidParticipants(request)) {
+      return createInvalid(
+          "participants must be ascending ids of data shards, with this shard and the home shard");
+    }
+    if (context.log.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+      return new Reply.Failure(ErrorCode.OVERLOADED, "the shard's log has too many pending bytes");
+    }
+    Reply.Failure failure = checkAccesses(request);
+    return failure != null ? failure : checkCreationTime(request.id());
+  }
+
+  /** Returns the reason to refuse {@code request}, or null. */
+  Reply.@Nullable Failure checkOutcomeQuery(Request.GetOutcome request) {
+    return context.isHome(request.id())
+        ? checkCreationTime(request.id())
+        : createWrongShard("id " + request.id());
+  }
+
+  private Reply.@Nullable Failure checkCreationTime(AttemptId id) {
+    return context.isFutureTime(id.creationMicros())
+        ? createFuture("the creation time of id " + id)
+        : null;
+  }
+
+  private Reply.@Nullable Failure checkAccesses(Request.Prepare request) {
+    List<KeyAccess> accesses = request.accesses();
+    Set<Key> keys = accesses.size() > 1 ? HashSet.newHashSet(accesses.size()) : null;
+    long totalBytes = 0;
+    try {
+      for (KeyAccess access : accesses) {
+        if (!context.shard.range().contains(access.key().getHashPosition())) {
+          return createWrongShard("key " + access.key());
+        }
+        if (keys != null && !keys.add(access.key())) {
+          return createInvalid("key " + access.key() + " occurs twice");
+        }
+        byte[] value = access.value();
+        Limits.checkLimit(
+            "value size in bytes", value == null ? 0 : value.length, Limits.MAX_VALUE_BYTES);
+        totalBytes += access.getSizeBytes();
+      }
+      Limits.checkLimit(
+          "transaction size in bytes",
+          Math.max(totalBytes, request.transactionBytes()),
+          Limits.MAX_TRANSACTION_BYTES);
+      return null;
+    } catch (LimitExceededException exception) {
+      return createInvalid(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private boolean hasValidParticipants(Request.Prepare request) {
+    ClusterMap map = context.loop.getClusterMap();
+    int[] participants = request.participants();
+    int previousShardId = ClusterMap.METADATA_SHARD_ID;
+    for (int shardId : participants) {
+      if (shardId <= previousShardId || !map.hasShard(shardId)) {
+        return false;
+      }
+      previousShardId = shardId;
+    }
+    int homeShardId = map.findShard(request.id().homePosition()).shardId();
+    return Arrays.binarySearch(participants, context.shard.shardId()) >= 0
+        && Arrays.binarySearch(participants, homeShardId) >= 0;
+  }
+
+  private Reply.Failure createWrongShard(String subject) {
+    return new Reply.Failure(
+        ErrorCode.WRONG_SHARD, subject + " does not belong to shard " + context.shard.shardId());
+  }
+
+  private Reply.Failure createFuture(String subject) {
+    return new Reply.Failure(
+        ErrorCode.FUTURE_VERSION,
+        subject + " is too far ahead of the cluster time " + context.loop.getClusterMicros());
+  }
+
+  private static Reply.Failure createInvalid(String message) {
+    return new Reply.Failure(ErrorCode.INVALID_REQUEST, message);
+  }
+}

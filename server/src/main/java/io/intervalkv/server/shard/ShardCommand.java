@@ -1,0 +1,125 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One command of a shard's log. A log entry is a sequence of commands. */
+sealed interface ShardCommand extends Encodable {
+  /**
+   * A write that takes effect if its transaction commits.
+   *
+   * @param previousVersion the key's latest version at the vote. The hold keeps it the latest, so
+   *     followers learn without a lookup which row the write supersedes.
+   * @param value null for a delete
+   */
+  record PendingWrite(Key key, long previousVersion, byte @Nullable [] value) implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      key.encode(writer);
+      writer.writeLong(previousVersion);
+      writer.writeNullableBytes(value);
+    }
+
+    static PendingWrite decode(BinaryReader reader) {
+      return new PendingWrite(Key.decode(reader), reader.readLong(), reader.readNullableBytes());
+    }
+  }
+
+  /**
+   * Accepts an attempt. It holds all that a new leader needs to finish it without the client.
+   *
+   * @param heldReads the keys that are held as a reader and not written
+   */
+  record Accept(
+      AttemptId id,
+      long mapEpoch,
+      int decisionFunctionVersion,
+      int[] participants,
+      Vote vote,
+      List<Key> heldReads,
+      List<PendingWrite> writes)
+      implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(0);
+      id.encode(writer);
+      writer.writeVarLong(mapEpoch);
+      writer.writeVarLong(decisionFunctionVersion);
+      writer.writeIntArray(participants);
+      vote.encode(writer);
+      writer.writeList(heldReads);
+      writer.writeList(writes);
+    }
+  }
+
+  /** Rejects an attempt that has no record. */
+  record Reject(AttemptId id, boolean isFromResolver) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(1);
+      id.encode(writer);
+      writer.writeBoolean(isFromResolver);
+    }
+  }
+
+  /**
+   * Finishes an accepted attempt.
+   *
+   * @param version the commit version, or {@link ShardState#ABORTED}
+   */
+  record Finish(AttemptId id, long version, boolean isFromResolver) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(2);
+      id.encode(writer);
+      writer.writeLong(version);
+      writer.writeBoolean(isFromResolver);
+    }
+  }
+
+  /** Makes the promise durable that no later leader accepts a write at or below {@code version}. */
+  record Barrier(long version) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(3);
+      writer.writeLong(version);
+    }
+  }
+
+  /** Replaces the retention bounds. */
+  record SetBounds(RetentionBounds bounds) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(4);
+      bounds.encode(writer);
+    }
+  }
+
+  static ShardCommand decode(BinaryReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 ->
+          new Accept(
+              AttemptId.decode(reader),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readIntArray(),
+              ParticipantState.decode(reader, Vote.class),
+              reader.readList(Key::decode),
+              reader.readList(PendingWrite::decode));
+      case 1 -> new Reject(AttemptId.decode(reader), reader.readBoolean());
+      case 2 -> new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+      case 3 -> new Barrier(reader.readLong());
+      case 4 -> new SetBounds(RetentionBounds.decode(reader));
+      default -> throw new MalformedDataException("unknown shard command type " + type);
+    };
+  }
+}

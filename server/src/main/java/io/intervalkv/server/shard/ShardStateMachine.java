@@ -1,0 +1,179 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.server.shard.ShardCommand.Accept;
+import io.intervalkv.server.shard.ShardCommand.Barrier;
+import io.intervalkv.server.shard.ShardCommand.Finish;
+import io.intervalkv.server.shard.ShardCommand.PendingWrite;
+import io.intervalkv.server.shard.ShardCommand.Reject;
+import io.intervalkv.server.shard.ShardCommand.SetBounds;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Proposer;
+import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.OutcomeClass;
+import io.intervalkv.storage.state.ShardState;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a data shard. Applying a command validates nothing and reads nothing from
+ * disk: the {@link ShardLeader} has done both before it logged the command.
+ */
+public final class ShardStateMachine implements StateMachine {
+  private final LoopContext context;
+  private final ShardSettings settings;
+  private final ShardInfo shard;
+  private final ShardState state;
+  private final Map<AttemptId, Accept> undecidedVotes = new LinkedHashMap<>();
+  private long maxVersion;
+  private long maxOutcomeCreationMicros;
+  private RetentionBounds bounds;
+  private long lastCommandIndex;
+  private @Nullable ShardLeader leader;
+
+  public ShardStateMachine(
+      LoopContext context,
+      ShardSettings settings,
+      ShardInfo shard,
+      ShardState state,
+      ShardState.MemoryImage image) {
+    this.context = context;
+    this.settings = settings;
+    this.shard = shard;
+    this.state = state;
+    byte[] headerBytes = image.header();
+    ShardHeader header =
+        headerBytes == null
+            ? ShardHeader.INITIAL
+            : ShardHeader.decode(new BinaryReader(headerBytes));
+    maxVersion = header.maxVersion();
+    maxOutcomeCreationMicros = header.maxOutcomeCreationMicros();
+    bounds = header.bounds();
+    context.observeLoggedTime(bounds.loggedMicros());
+    for (byte[] voteBytes : image.votes()) {
+      Accept accept = (Accept) ShardCommand.decode(new BinaryReader(voteBytes));
+      undecidedVotes.put(accept.id(), accept);
+    }
+  }
+
+  @Override
+  public void applyCommand(long index, byte[] payload) {
+    BinaryReader reader = new BinaryReader(payload);
+    while (reader.hasRemaining()) {
+      switch (ShardCommand.decode(reader)) {
+        case Accept accept -> applyAccept(accept);
+        case Reject reject -> applyReject(reject);
+        case Finish finish -> applyFinish(finish);
+        case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
+        case SetBounds setBounds -> applyBounds(setBounds.bounds());
+      }
+    }
+    state.putHeader(new ShardHeader(maxVersion, maxOutcomeCreationMicros, bounds));
+    lastCommandIndex = index;
+    if (leader != null) {
+      leader.handleApplied(index);
+    }
+  }
+
+  private void applyAccept(Accept accept) {
+    if (undecidedVotes.put(accept.id(), accept) != null) {
+      throw createViolation("second vote for id=" + accept.id());
+    }
+    if (accept.vote().lower() <= bounds.gcVersion()
+        || accept.id().creationMicros() < bounds.prepareHorizonMicros()) {
+      throw createViolation(accept.vote() + " for id=" + accept.id() + " is below " + bounds);
+    }
+    state.putVote(accept.id(), accept);
+  }
+
+  private void applyReject(Reject reject) {
+    if (undecidedVotes.containsKey(reject.id())) {
+      throw createViolation("rejection after a vote for id=" + reject.id());
+    }
+    recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
+  }
+
+  private void applyFinish(Finish finish) {
+    Accept accept = undecidedVotes.remove(finish.id());
+    if (accept == null) {
+      throw createViolation("no undecided vote for " + finish);
+    }
+    long version = finish.version();
+    if (version != ShardState.ABORTED) {
+      if (!accept.vote().contains(version) || version <= bounds.gcVersion()) {
+        throw createViolation(finish + " is outside " + accept.vote() + " or below " + bounds);
+      }
+      for (PendingWrite write : accept.writes()) {
+        state.putRow(write.key(), version, write.value(), write.previousVersion());
+      }
+      maxVersion = Math.max(maxVersion, version);
+    }
+    state.removeVote(finish.id());
+    recordOutcome(finish.id(), version, finish.isFromResolver());
+  }
+
+  private void recordOutcome(AttemptId id, long version, boolean isFromResolver) {
+    OutcomeClass outcomeClass = OutcomeClass.PARTICIPANT;
+    if (shard.range().contains(id.homePosition())) {
+      outcomeClass = isFromResolver ? OutcomeClass.HOME_RESOLVED : OutcomeClass.HOME;
+    }
+    state.putOutcome(outcomeClass, id, version);
+    maxOutcomeCreationMicros = Math.max(maxOutcomeCreationMicros, id.creationMicros());
+  }
+
+  private void applyBounds(RetentionBounds newBounds) {
+    bounds = newBounds;
+    // A read joins a barrier at or above maxVersion, which must be a readable version.
+    maxVersion = Math.max(maxVersion, bounds.gcVersion());
+    context.observeLoggedTime(bounds.loggedMicros());
+    state.setGcVersion(bounds.gcVersion());
+    state.dropOutcomesBefore(OutcomeClass.PARTICIPANT, bounds.watermarkMicros());
+    state.dropOutcomesBefore(OutcomeClass.HOME, bounds.outcomeHorizonMicros());
+    state.dropOutcomesBefore(OutcomeClass.HOME_RESOLVED, bounds.resolvedOutcomeHorizonMicros());
+  }
+
+  private InvariantViolationError createViolation(String description) {
+    return new InvariantViolationError("shardId=" + shard.shardId() + ": " + description);
+  }
+
+  @Override
+  public LeaderService startLeading(Proposer proposer) {
+    leader =
+        new ShardLeader(
+            new LeaderContext(context, settings, shard, state, this, proposer),
+            () -> leader = null);
+    return leader;
+  }
+
+  @Override
+  public int getUndecidedCount() {
+    return undecidedVotes.size();
+  }
+
+  Collection<Accept> getUndecidedVotes() {
+    return undecidedVotes.values();
+  }
+
+  long getMaxVersion() {
+    return maxVersion;
+  }
+
+  long getMaxOutcomeCreationMicros() {
+    return maxOutcomeCreationMicros;
+  }
+
+  RetentionBounds getBounds() {
+    return bounds;
+  }
+
+  /** Returns the index of the last command that this instance applied, or 0. */
+  long getLastCommandIndex() {
+    return lastCommandIndex;
+  }
+}
