@@ -1,0 +1,84 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.file.Checksums;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frame of a batch: checksum, record bytes, segment salt, sequence number, records, padding.
+ * The salt is random for each use of a segment file, so neither the stale content of a recycled
+ * file nor bytes inside a user's value form a valid batch.
+ */
+final class BatchFormat {
+  static final int HEADER_BYTES = 24;
+  static final int ALIGNMENT_BYTES = 8;
+
+  private static final int RECORD_BYTES_OFFSET = 4;
+  private static final int SALT_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 16;
+  private static final int MAX_RECORD_BYTES = 1 << 30;
+  private static final byte[] ZEROS = new byte[HEADER_BYTES];
+
+  /** A verified batch. Its {@code records} are valid until the next use of the segment reader. */
+  record Batch(long sequence, BinaryReader records, int sizeBytes) {}
+
+  private BatchFormat() {}
+
+  /** Empties {@code writer} and reserves the header. */
+  static void startBatch(BinaryWriter writer) {
+    writer.clear();
+    writer.writeRawBytes(ZEROS, 0, HEADER_BYTES);
+  }
+
+  /** Stores the size of the records and appends the padding. */
+  static void endRecords(BinaryWriter writer) {
+    writer.setInt(RECORD_BYTES_OFFSET, writer.getSize() - HEADER_BYTES);
+    writer.writeRawBytes(ZEROS, 0, alignSize(writer.getSize()) - writer.getSize());
+  }
+
+  /** Completes the header after {@link #endRecords}. */
+  static void sealBatch(BinaryWriter writer, long salt, long sequence) {
+    ByteBuffer.wrap(writer.getBuffer())
+        .putLong(SALT_OFFSET, salt)
+        .putLong(SEQUENCE_OFFSET, sequence);
+    writer.setInt(0, computeChecksum(writer.getBuffer(), 0, writer.getSize()));
+  }
+
+  /** Returns the batch at {@code fileOffset}, or null if no valid batch starts there. */
+  static @Nullable Batch readBatch(SegmentReader reader, long salt, long fileOffset) {
+    long remainingBytes = reader.getEndOffset() - fileOffset;
+    if (remainingBytes < HEADER_BYTES) {
+      return null;
+    }
+    int start = reader.loadRange(fileOffset, HEADER_BYTES);
+    if (reader.getLong(start + SALT_OFFSET) != salt) {
+      return null;
+    }
+    BinaryReader header = new BinaryReader(reader.getBuffer(), start, HEADER_BYTES);
+    int checksum = header.readInt();
+    int recordBytes = header.readInt();
+    long sequence = reader.getLong(start + SEQUENCE_OFFSET);
+    int sizeBytes = alignSize(HEADER_BYTES + recordBytes);
+    if (recordBytes < 0 || recordBytes > MAX_RECORD_BYTES || sizeBytes > remainingBytes) {
+      return null;
+    }
+    start = reader.loadRange(fileOffset, sizeBytes);
+    if (checksum != computeChecksum(reader.getBuffer(), start, sizeBytes)) {
+      return null;
+    }
+    return new Batch(
+        sequence,
+        new BinaryReader(reader.getBuffer(), start + HEADER_BYTES, recordBytes),
+        sizeBytes);
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int sizeBytes) {
+    return Checksums.computeCrc32c(bytes, start + Integer.BYTES, sizeBytes - Integer.BYTES);
+  }
+
+  private static int alignSize(int sizeBytes) {
+    return (sizeBytes + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+  }
+}

@@ -1,0 +1,91 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One read of consecutive durable entries. It keeps their segments from being recycled. */
+final class EntryRead {
+  private final int groupId;
+  private final GroupLog group;
+  private final long firstIndex;
+  private final Segment[] segments;
+  private final long[] addresses;
+  private final int[] recordSizes;
+  private final long[] segmentEndOffsets;
+
+  /** Selects the entries. The one at {@code firstIndex} must be stored and durable. */
+  EntryRead(
+      SegmentChain chain,
+      int groupId,
+      GroupLog group,
+      long firstIndex,
+      long lastIndex,
+      int maxBytes) {
+    this.groupId = groupId;
+    this.group = group;
+    this.firstIndex = firstIndex;
+    int entryCount = 1;
+    long totalBytes = group.getRecordSize(firstIndex);
+    for (long index = firstIndex + 1; index <= Math.min(lastIndex, group.getLastIndex()); index++) {
+      totalBytes += group.getRecordSize(index);
+      if (totalBytes > maxBytes || group.getAddress(index) >= chain.getDurableAddress()) {
+        break;
+      }
+      entryCount++;
+    }
+    segments = new Segment[entryCount];
+    addresses = new long[entryCount];
+    recordSizes = new int[entryCount];
+    segmentEndOffsets = new long[entryCount];
+    Segment segment = null;
+    long endAddress = 0;
+    for (int offset = entryCount - 1; offset >= 0; offset--) {
+      addresses[offset] = group.getAddress(firstIndex + offset);
+      recordSizes[offset] = group.getRecordSize(firstIndex + offset);
+      if (segment == null || addresses[offset] < segment.startAddress) {
+        segment = chain.findSegment(addresses[offset]);
+        endAddress = addresses[offset] + recordSizes[offset];
+      }
+      segments[offset] = segment;
+      segmentEndOffsets[offset] = segment.getFileOffset(endAddress);
+    }
+    // Segments are released in order, so the first one protects the others.
+    segments[0].readerCount++;
+  }
+
+  /** Reads and verifies the entries. Blocking; may run on any thread. */
+  List<LogEntry> loadEntries() {
+    List<LogEntry> entries = new ArrayList<>(addresses.length);
+    SegmentReader reader = null;
+    for (int offset = 0; offset < addresses.length; offset++) {
+      Segment segment = segments[offset];
+      if (reader == null || segment.number != segments[offset - 1].number) {
+        reader = new SegmentReader(segment.file, segmentEndOffsets[offset]);
+      }
+      int start = reader.loadRange(segment.getFileOffset(addresses[offset]), recordSizes[offset]);
+      try {
+        entries.add(
+            LogRecords.readEntry(
+                reader.getBuffer(), start, recordSizes[offset], groupId, firstIndex + offset));
+      } catch (MalformedDataException exception) {
+        throw new CorruptStorageException(segment.path, exception);
+      }
+    }
+    return entries;
+  }
+
+  /** Ends the read, and returns those of {@code entries} that were not discarded meanwhile. */
+  List<LogEntry> finishRead(List<LogEntry> entries) {
+    segments[0].readerCount--;
+    int validCount = 0;
+    while (validCount < addresses.length
+        && group.containsEntry(firstIndex + validCount)
+        && group.getAddress(firstIndex + validCount) == addresses[validCount]) {
+      validCount++;
+    }
+    return validCount == entries.size() ? entries : List.copyOf(entries.subList(0, validCount));
+  }
+}

@@ -1,0 +1,135 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogPosition;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The in-memory state of one group: its hard state, and the address and size of each stored entry
+ * (12 bytes per entry). An address is an offset in the concatenated batches of all segments.
+ */
+final class GroupLog {
+  private static final int INITIAL_CAPACITY = 16;
+
+  HardState hardState = HardState.INITIAL;
+
+  /** The state machine is durable through this index. */
+  long flushedIndex;
+
+  /** The first index of each run of equal terms, from {@link #baseIndex} on. */
+  private final TreeMap<Long, Long> termsByFirstIndex = new TreeMap<>();
+
+  // Ring buffers whose capacity is a power of two.
+  private long[] addresses = new long[INITIAL_CAPACITY];
+  private int[] recordSizes = new int[INITIAL_CAPACITY];
+  private long baseIndex;
+  private long lastIndex;
+  private long lastTerm;
+
+  GroupLog() {
+    termsByFirstIndex.put(0L, 0L);
+  }
+
+  /** Returns the index that precedes the first stored entry. */
+  long getBaseIndex() {
+    return baseIndex;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(lastIndex, lastTerm);
+  }
+
+  boolean containsEntry(long index) {
+    return index > baseIndex && index <= lastIndex;
+  }
+
+  boolean canAppendAt(long index) {
+    return index > baseIndex && index <= lastIndex + 1;
+  }
+
+  /** Returns the term at {@code index}, which is the base index or that of a stored entry. */
+  long getTerm(long index) {
+    return index == lastIndex
+        ? lastTerm
+        : Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
+  }
+
+  long getAddress(long index) {
+    return addresses[getSlot(index, addresses.length)];
+  }
+
+  int getRecordSize(long index) {
+    return recordSizes[getSlot(index, recordSizes.length)];
+  }
+
+  /** Returns the address of the first entry that is not flushed, or {@link Long#MAX_VALUE}. */
+  long getRequiredAddress() {
+    long index = Math.max(flushedIndex, baseIndex) + 1;
+    return index <= lastIndex ? getAddress(index) : Long.MAX_VALUE;
+  }
+
+  /** Adds an entry and discards those at or after its index. Requires {@link #canAppendAt}. */
+  void addEntry(long index, long term, long address, int recordSize) {
+    if (index <= lastIndex) {
+      lastTerm = getTerm(index - 1);
+      lastIndex = index - 1;
+      termsByFirstIndex.tailMap(index, true).clear();
+    }
+    if (index - baseIndex > addresses.length) {
+      doubleCapacity();
+    }
+    if (term != lastTerm) {
+      termsByFirstIndex.put(index, term);
+    }
+    int slot = getSlot(index, addresses.length);
+    addresses[slot] = address;
+    recordSizes[slot] = recordSize;
+    lastIndex = index;
+    lastTerm = term;
+  }
+
+  void resetTo(LogPosition position) {
+    baseIndex = position.index();
+    lastIndex = position.index();
+    lastTerm = position.term();
+    termsByFirstIndex.clear();
+    termsByFirstIndex.put(baseIndex, lastTerm);
+  }
+
+  void dropEntriesBelow(long address) {
+    long droppedIndex = baseIndex;
+    long retainedIndex = lastIndex + 1;
+    while (retainedIndex - droppedIndex > 1) {
+      long middleIndex = (droppedIndex + retainedIndex) >>> 1;
+      if (getAddress(middleIndex) < address) {
+        droppedIndex = middleIndex;
+      } else {
+        retainedIndex = middleIndex;
+      }
+    }
+    baseIndex = droppedIndex;
+    termsByFirstIndex.put(baseIndex, getTerm(baseIndex));
+    termsByFirstIndex.headMap(baseIndex, false).clear();
+  }
+
+  private void doubleCapacity() {
+    long[] newAddresses = new long[2 * addresses.length];
+    int[] newRecordSizes = new int[newAddresses.length];
+    for (long index = baseIndex + 1; index <= lastIndex; index++) {
+      int slot = getSlot(index, newAddresses.length);
+      newAddresses[slot] = getAddress(index);
+      newRecordSizes[slot] = getRecordSize(index);
+    }
+    addresses = newAddresses;
+    recordSizes = newRecordSizes;
+  }
+
+  private static int getSlot(long index, int capacity) {
+    return (int) index & (capacity - 1);
+  }
+}

@@ -1,0 +1,97 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.RaftLogStore;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One group's view of a {@link WriteAheadLog}. */
+final class GroupLogStore implements RaftLogStore {
+  private final int groupId;
+  private final GroupLog group;
+  private final GroupCommitter committer;
+  private final SegmentChain segments;
+  private final BlockingExecutor backgroundExecutor;
+  private boolean isRemoved;
+
+  GroupLogStore(
+      int groupId,
+      GroupLog group,
+      GroupCommitter committer,
+      SegmentChain segments,
+      BlockingExecutor backgroundExecutor) {
+    this.groupId = groupId;
+    this.group = group;
+    this.committer = committer;
+    this.segments = segments;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  @Override
+  public void appendEntry(LogEntry entry) {
+    if (!group.canAppendAt(entry.index())) {
+      throw new InvariantViolationError(
+          "group %d cannot append index=%d: baseIndex=%d, lastIndex=%d"
+              .formatted(groupId, entry.index(), group.getBaseIndex(), group.getLastIndex()));
+    }
+    BinaryWriter writer = startRecord();
+    long address = committer.getNextRecordAddress();
+    int start = writer.getSize();
+    LogRecords.writeEntry(writer, groupId, entry, group.getTerm(entry.index() - 1));
+    group.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
+  }
+
+  @Override
+  public void saveHardState(HardState state) {
+    LogRecords.writeHardState(startRecord(), groupId, state);
+    group.hardState = state;
+  }
+
+  @Override
+  public void resetLog(LogPosition position) {
+    LogRecords.writeReset(startRecord(), groupId, position);
+    group.resetTo(position);
+  }
+
+  @Override
+  public void runAfterDurable(Runnable callback) {
+    committer.runAfterDurable(callback);
+  }
+
+  @Override
+  public void readEntries(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    if (!group.containsEntry(firstIndex)) {
+      backgroundExecutor.submit(List::of, callback);
+    } else if (group.getAddress(firstIndex) >= segments.getDurableAddress()) {
+      runAfterDurable(() -> readEntries(firstIndex, lastIndex, maxBytes, callback));
+    } else {
+      EntryRead read = new EntryRead(segments, groupId, group, firstIndex, lastIndex, maxBytes);
+      backgroundExecutor.submit(
+          read::loadEntries,
+          entries -> {
+            List<LogEntry> storedEntries = read.finishRead(entries);
+            segments.startMaintenance();
+            callback.accept(storedEntries);
+          });
+    }
+  }
+
+  /** Makes later reads empty and later writes an error. */
+  void markRemoved() {
+    isRemoved = true;
+    group.resetTo(LogPosition.START);
+  }
+
+  private BinaryWriter startRecord() {
+    if (isRemoved) {
+      throw new InvariantViolationError("group " + groupId + " was removed from the log");
+    }
+    return committer.startRecord();
+  }
+}

@@ -1,0 +1,150 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.Checksums;
+
+/** The encoding and the replay of the records inside a batch. See docs/log-format.md. */
+final class LogRecords {
+  /** The ordinals are part of the log format. */
+  private enum RecordType {
+    ENTRY,
+    HARD_STATE,
+    RESET,
+    LAST_POSITION,
+    REMOVE_GROUP,
+    INCARNATION
+  }
+
+  private static final RecordType[] RECORD_TYPES = RecordType.values();
+  private static final LogEntry.Type[] ENTRY_TYPES = LogEntry.Type.values();
+
+  private LogRecords() {}
+
+  /**
+   * Writes an entry. With {@code previousTerm}, recovery can check the term at the applied position
+   * after that entry's segment is gone. The record has its own checksum, so that a read for a
+   * follower need not load the whole batch.
+   */
+  static void writeEntry(BinaryWriter writer, int groupId, LogEntry entry, long previousTerm) {
+    int start = writer.getSize();
+    writePosition(writer, RecordType.ENTRY, groupId, entry.index(), entry.term());
+    writer.writeVarLong(previousTerm);
+    writer.writeEnum(entry.type());
+    writer.writeBytes(entry.payload());
+    writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), start, writer.getSize() - start));
+  }
+
+  /** Verifies and decodes the record of the entry at {@code index} of {@code groupId}. */
+  static LogEntry readEntry(byte[] bytes, int offset, int recordSize, int groupId, long index) {
+    int checkedBytes = recordSize - Integer.BYTES;
+    BinaryReader reader = new BinaryReader(bytes, offset, checkedBytes);
+    if (new BinaryReader(bytes, offset + checkedBytes, Integer.BYTES).readInt()
+            != Checksums.computeCrc32c(bytes, offset, checkedBytes)
+        || reader.readEnum(RECORD_TYPES) != RecordType.ENTRY
+        || reader.readVarInt() != groupId
+        || reader.readVarLong() != index) {
+      throw new MalformedDataException(
+          "the record of entry " + index + " of group " + groupId + " is damaged");
+    }
+    long term = reader.readVarLong();
+    reader.readVarLong(); // previousTerm
+    return new LogEntry(index, term, reader.readEnum(ENTRY_TYPES), reader.readBytes());
+  }
+
+  static void writeHardState(BinaryWriter writer, int groupId, HardState state) {
+    writer.writeEnum(RecordType.HARD_STATE);
+    writer.writeVarLong(groupId);
+    writer.writeVarLong(state.term());
+    writer.writeVarLong(state.votedFor());
+  }
+
+  static void writeReset(BinaryWriter writer, int groupId, LogPosition position) {
+    writePosition(writer, RecordType.RESET, groupId, position.index(), position.term());
+  }
+
+  static void writeRemoveGroup(BinaryWriter writer, int groupId) {
+    writer.writeEnum(RecordType.REMOVE_GROUP);
+    writer.writeVarLong(groupId);
+  }
+
+  static void writeIncarnation(BinaryWriter writer, long incarnation) {
+    writer.writeEnum(RecordType.INCARNATION);
+    writer.writeVarLong(incarnation);
+  }
+
+  /** Repeats all of {@code state} except the entries, so that earlier segments can be recycled. */
+  static void writeCheckpoint(BinaryWriter writer, LogState state) {
+    writeIncarnation(writer, state.incarnation);
+    state.groups.forEach(
+        (groupId, group) -> {
+          writeHardState(writer, groupId, group.hardState);
+          LogPosition last = group.getLastPosition();
+          writePosition(writer, RecordType.LAST_POSITION, groupId, last.index(), last.term());
+        });
+  }
+
+  /** Applies the records in {@code reader}, which end at {@code endAddress}, to {@code state}. */
+  static void replayRecords(BinaryReader reader, long endAddress, LogState state) {
+    while (reader.hasRemaining()) {
+      long address = endAddress - reader.getRemainingBytes();
+      switch (reader.readEnum(RECORD_TYPES)) {
+        case ENTRY -> replayEntry(reader, address, endAddress, state);
+        case HARD_STATE -> {
+          GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+          group.hardState = new HardState(reader.readVarLong(), reader.readVarInt());
+        }
+        case RESET -> state.getOrCreateGroup(reader.readVarInt()).resetTo(readPosition(reader));
+        case LAST_POSITION -> {
+          GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+          LogPosition position = readPosition(reader);
+          // They differ only if all of the group's entries were in recycled segments.
+          if (!position.equals(group.getLastPosition())) {
+            group.resetTo(position);
+          }
+        }
+        case REMOVE_GROUP -> state.groups.remove(reader.readVarInt());
+        case INCARNATION -> state.incarnation = reader.readVarLong();
+      }
+    }
+  }
+
+  private static void replayEntry(
+      BinaryReader reader, long address, long endAddress, LogState state) {
+    GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+    long index = reader.readVarLong();
+    long term = reader.readVarLong();
+    long previousTerm = reader.readVarLong();
+    if (index < 1 || index == Long.MAX_VALUE) {
+      throw new MalformedDataException("entry has the index " + index);
+    }
+    reader.readEnum(ENTRY_TYPES);
+    reader.skipBytes(reader.readVarInt());
+    reader.skipBytes(Integer.BYTES);
+    if (!group.canAppendAt(index) || group.getTerm(index - 1) != previousTerm) {
+      // The preceding entry was in a recycled segment.
+      group.resetTo(new LogPosition(index - 1, previousTerm));
+    }
+    group.addEntry(index, term, address, (int) (endAddress - reader.getRemainingBytes() - address));
+  }
+
+  private static void writePosition(
+      BinaryWriter writer, RecordType type, int groupId, long index, long term) {
+    writer.writeEnum(type);
+    writer.writeVarLong(groupId);
+    writer.writeVarLong(index);
+    writer.writeVarLong(term);
+  }
+
+  private static LogPosition readPosition(BinaryReader reader) {
+    long index = reader.readVarLong();
+    if (index < 0 || index == Long.MAX_VALUE) {
+      throw new MalformedDataException("log position has the index " + index);
+    }
+    return new LogPosition(index, reader.readVarLong());
+  }
+}

@@ -1,0 +1,22 @@
+package io.intervalkv.storage.wal;
+
+import java.util.TreeMap;
+
+/** The state that results from all records of a log, durable or not. */
+final class LogState {
+  final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
+  long incarnation;
+
+  GroupLog getOrCreateGroup(int groupId) {
+    return groups.computeIfAbsent(groupId, _ -> new GroupLog());
+  }
+
+  /** Returns the lowest address that any group needs, or {@link Long#MAX_VALUE}. */
+  long getRequiredAddress() {
+    long address = Long.MAX_VALUE;
+    for (GroupLog group : groups.values()) {
+      address = Math.min(address, group.getRequiredAddress());
+    }
+    return address;
+  }
+}

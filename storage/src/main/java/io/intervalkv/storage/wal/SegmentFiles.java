@@ -1,0 +1,218 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.storage.file.AtomicFile;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Creates, recycles and deletes segment files. The manifest names the segments of the log, so that
+ * a missing one is detected; any other segment file is free. A segment is complete before the
+ * manifest names it, and is reused only after the manifest no longer does.
+ *
+ * <p>All methods block. After recovery, one background task at a time calls them.
+ */
+final class SegmentFiles {
+  static final String MANIFEST_NAME = "manifest";
+  static final FileFormat MANIFEST_FORMAT = new FileFormat(0x494B564D, 1); // "IKVM"
+  static final FileFormat SEGMENT_FORMAT = new FileFormat(0x494B5653, 1); // "IKVS"
+
+  private static final Pattern SEGMENT_NAME = Pattern.compile("segment-([0-9]{16})\\.log");
+  private static final int MAX_FREE_FILE_COUNT = 2;
+
+  /** Bounds the dirty data that a concurrent sync of the active segment can queue behind. */
+  private static final int ZERO_FILL_CHUNK_BYTES = 1 << 20;
+
+  /** The segment numbers from {@code firstNumber} up to but excluding {@code endNumber}. */
+  private record Manifest(long firstNumber, long endNumber) implements Encodable {
+    static Manifest decode(BinaryReader reader) {
+      return new Manifest(reader.readNonNegativeLong(), reader.readNonNegativeLong());
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeLong(firstNumber);
+      writer.writeLong(endNumber);
+    }
+  }
+
+  private record SegmentHeader(long number, long salt) implements Encodable {
+    static SegmentHeader decode(BinaryReader reader) {
+      SegmentHeader header = new SegmentHeader(reader.readLong(), reader.readLong());
+      reader.skipBytes(Integer.BYTES);
+      return header;
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeLong(number);
+      writer.writeLong(salt);
+      writer.writeInt(0);
+    }
+  }
+
+  private final StorageDirectory directory;
+  private final AtomicFile manifestFile;
+  private final int segmentBytes;
+  private final RandomGenerator saltGenerator;
+  private final TreeMap<Long, Segment> openSegments = new TreeMap<>();
+  private final List<String> freeFileNames = new ArrayList<>();
+  private Manifest manifest = new Manifest(1, 1);
+
+  SegmentFiles(StorageDirectory directory, int segmentBytes, RandomGenerator saltGenerator) {
+    this.directory = directory;
+    this.manifestFile = new AtomicFile(directory, MANIFEST_NAME, MANIFEST_FORMAT);
+    this.segmentBytes = segmentBytes;
+    this.saltGenerator = saltGenerator;
+  }
+
+  /** Opens the segments that the manifest names, in order. Modifies nothing. */
+  List<Segment> openSegments() {
+    List<String> names = directory.listFiles();
+    Optional<Manifest> storedManifest = manifestFile.readContent(Manifest::decode);
+    if (storedManifest.isPresent()) {
+      manifest = storedManifest.get();
+    } else if (names.stream().anyMatch(SEGMENT_NAME.asMatchPredicate())) {
+      throw new CorruptStorageException(directory.describeFile(MANIFEST_NAME), "it is missing");
+    }
+    for (long number = manifest.firstNumber(); number < manifest.endNumber(); number++) {
+      if (!names.contains(formatName(number))) {
+        throw new CorruptStorageException(
+            directory.describeFile(formatName(number)), "it is missing");
+      }
+      openSegments.put(number, openSegment(number));
+    }
+    return List.copyOf(openSegments.values());
+  }
+
+  /** Keeps the first {@code retainedCount} segments in the log and frees all other files. */
+  void finishRecovery(int retainedCount) {
+    writeManifest(new Manifest(manifest.firstNumber(), manifest.firstNumber() + retainedCount));
+    closeAll(openSegments.tailMap(manifest.endNumber(), true));
+    for (String name : directory.listFiles()) {
+      Matcher matcher = SEGMENT_NAME.matcher(name);
+      if (matcher.matches() && !openSegments.containsKey(Long.parseLong(matcher.group(1)))) {
+        freeFile(name);
+      }
+    }
+  }
+
+  /** Removes the segments below {@code firstNumber} from the log. */
+  void releaseSegmentsBelow(long firstNumber) {
+    long oldFirstNumber = manifest.firstNumber();
+    writeManifest(new Manifest(firstNumber, manifest.endNumber()));
+    closeAll(openSegments.headMap(firstNumber, false));
+    for (long number = oldFirstNumber; number < firstNumber; number++) {
+      freeFile(formatName(number));
+    }
+  }
+
+  /**
+   * Adds an empty segment to the end of the log, recycling a free file if there is one.
+   *
+   * @param shouldZeroFill whether to write all blocks now, so that later syncs change no metadata
+   */
+  Segment addSegment(boolean shouldZeroFill) {
+    long number = manifest.endNumber();
+    String name = formatName(number);
+    StorageFile file = recycleOrCreateFile(name);
+    // The number makes the salt differ from the file's previous one even if a seed is repeated.
+    long salt = saltGenerator.nextLong() + number;
+    Segment segment;
+    try {
+      byte[] header = SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt));
+      file.writeBytes(0, header, 0, header.length);
+      file.syncData();
+      if (shouldZeroFill) {
+        zeroFill(file);
+      }
+      segment = new Segment(number, salt, directory.describeFile(name), file);
+    } catch (RuntimeException exception) {
+      file.close();
+      throw exception;
+    }
+    openSegments.put(number, segment);
+    directory.syncDirectory();
+    writeManifest(new Manifest(manifest.firstNumber(), number + 1));
+    return segment;
+  }
+
+  void closeSegments() {
+    closeAll(openSegments);
+  }
+
+  private Segment openSegment(long number) {
+    String path = directory.describeFile(formatName(number));
+    StorageFile file = directory.openFile(formatName(number));
+    try {
+      byte[] bytes = new byte[(int) Math.min(Segment.HEADER_BYTES, file.getSizeBytes())];
+      file.readBytes(0, bytes, 0, bytes.length);
+      SegmentHeader header = SEGMENT_FORMAT.decodeEnvelope(path, bytes, SegmentHeader::decode);
+      if (header.number() != number) {
+        throw new CorruptStorageException(path, "its header names segment " + header.number());
+      }
+      return new Segment(number, header.salt(), path, file);
+    } catch (RuntimeException exception) {
+      file.close();
+      throw exception;
+    }
+  }
+
+  private StorageFile recycleOrCreateFile(String name) {
+    if (!freeFileNames.remove(name)) {
+      if (freeFileNames.isEmpty()) {
+        return directory.createFile(name);
+      }
+      directory.renameFile(freeFileNames.removeFirst(), name);
+    }
+    return directory.openFile(name);
+  }
+
+  private void zeroFill(StorageFile file) {
+    long offset = file.getSizeBytes();
+    byte[] zeros = new byte[Math.clamp(segmentBytes - offset, 0, ZERO_FILL_CHUNK_BYTES)];
+    for (; offset < segmentBytes; offset += zeros.length) {
+      file.writeBytes(offset, zeros, 0, (int) Math.min(zeros.length, segmentBytes - offset));
+      file.syncData();
+    }
+  }
+
+  private void freeFile(String name) {
+    boolean isOversized;
+    try (StorageFile file = directory.openFile(name)) {
+      isOversized = file.getSizeBytes() > 2L * segmentBytes;
+    }
+    if (isOversized || freeFileNames.size() == MAX_FREE_FILE_COUNT) {
+      directory.deleteFile(name);
+    } else {
+      freeFileNames.add(name);
+    }
+  }
+
+  private void writeManifest(Manifest newManifest) {
+    manifestFile.writeContent(newManifest);
+    manifest = newManifest;
+  }
+
+  private static void closeAll(Map<Long, Segment> segments) {
+    segments.values().forEach(segment -> segment.file.close());
+    segments.clear();
+  }
+
+  private static String formatName(long number) {
+    return String.format(Locale.ROOT, "segment-%016d.log", number);
+  }
+}
