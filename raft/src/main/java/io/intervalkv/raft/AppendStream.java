@@ -1,0 +1,233 @@
+package io.intervalkv.raft;
+
+import io.intervalkv.raft.RaftMessage.AppendRejection;
+import io.intervalkv.raft.RaftMessage.AppendRequest;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends a leader's log to one member: from memory, from the store, or as a snapshot. Nothing here
+ * counts toward a quorum, so obsolete responses can cost time but not safety.
+ */
+final class AppendStream {
+  private record InFlightAppend(long lastIndex, long sizeBytes) {}
+
+  private final ReplicaContext context;
+  private final EntryBuffer entries;
+  private final int memberId;
+  private final ArrayDeque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+  private long inFlightBytes;
+  private long epoch;
+  private long matchIndex;
+  private long nextIndex;
+
+  /** An entry of the leader's log, kept to supply the previous term after an eviction. */
+  private long knownIndex;
+
+  private long knownTerm;
+
+  /** While probing, one append is outstanding until the member confirms {@code probeIndex}. */
+  private boolean isProbing;
+
+  private long probeIndex;
+  private boolean isProbeOutstanding;
+  private boolean isEmptyAppendRequired;
+  private boolean isReadingStore;
+  private boolean isSendingSnapshot;
+  private long lastProgressNanos;
+  private long earliestSnapshotNanos;
+
+  AppendStream(ReplicaContext context, int memberId, long previousIndex) {
+    this.context = context;
+    this.entries = context.log.getEntries();
+    this.memberId = memberId;
+    rewindTo(previousIndex);
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  boolean isSendingSnapshot() {
+    return isSendingSnapshot;
+  }
+
+  /** Discards the results of outstanding reads. */
+  void close() {
+    epoch++;
+  }
+
+  void sendAppends() {
+    while (!isSendingSnapshot && !isReadingStore) {
+      boolean hasEntriesToSend = nextIndex <= entries.getLastIndex() && isWindowOpen();
+      if (!(hasEntriesToSend || isEmptyAppendRequired) || !context.host.canSendEntries(memberId)) {
+        return;
+      }
+      long previousIndex = nextIndex - 1;
+      if (previousIndex >= entries.getBaseIndex()) {
+        sendAppend(
+            entries.getTerm(previousIndex),
+            hasEntriesToSend
+                ? entries.copyEntries(nextIndex, context.settings.maxAppendBytes())
+                : List.of());
+      } else if (!hasEntriesToSend && previousIndex == knownIndex) {
+        sendAppend(knownTerm, List.of());
+      } else {
+        readStore();
+      }
+    }
+  }
+
+  void recordMatch(long index) {
+    if (index > matchIndex) {
+      matchIndex = index;
+      lastProgressNanos = context.clockNanos;
+    }
+    nextIndex = Math.max(nextIndex, index + 1);
+    isProbing &= index < probeIndex;
+    while (!inFlightAppends.isEmpty() && inFlightAppends.getFirst().lastIndex() <= index) {
+      inFlightBytes -= inFlightAppends.removeFirst().sizeBytes();
+    }
+  }
+
+  /** Handles a member whose log may have gone backwards. */
+  void resetMatchIndex() {
+    matchIndex = 0;
+  }
+
+  /**
+   * Sends an empty append if the member reports less than was sent and makes no progress. Resending
+   * entries here would be wasteful, since heartbeats overtake appends. The empty append queues
+   * behind them, and is rejected only if one was lost.
+   */
+  void detectLostAppends(long reportedIndex) {
+    if ((reportedIndex < nextIndex - 1 || isProbing)
+        && context.clockNanos - lastProgressNanos
+            >= context.host.getElectionTimeoutNanos(memberId)) {
+      lastProgressNanos = context.clockNanos;
+      isEmptyAppendRequired = true;
+    }
+  }
+
+  void handleRejection(AppendRejection rejection) {
+    if (rejection.epoch() != epoch || isSendingSnapshot) {
+      return;
+    }
+    long index = entries.findLastIndex(rejection.hintIndex(), rejection.hintTerm());
+    if (index < entries.getBaseIndex() && rejection.hintIndex() == rejection.rejectedIndex()) {
+      // The conflict starts among evicted entries. Searching the store would take a round trip per
+      // entry, whereas the member's committed entries are certain to match.
+      index = Math.min(index, rejection.commitIndex());
+    }
+    rewindTo(Math.max(index, 0));
+  }
+
+  /** Starts a snapshot transfer, unless one is running or has just ended. */
+  void requestSnapshot() {
+    if (!isSendingSnapshot && context.clockNanos >= earliestSnapshotNanos) {
+      isSendingSnapshot = true;
+      context.host.startSnapshotTransfer(memberId);
+    }
+  }
+
+  /** Resumes appends after {@code position}, which is an entry of the leader's log. */
+  void endSnapshotTransfer(LogPosition position) {
+    if (isSendingSnapshot) {
+      isSendingSnapshot = false;
+      earliestSnapshotNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
+      knownIndex = position.index();
+      knownTerm = position.term();
+      rewindTo(position.index());
+    }
+  }
+
+  private boolean isWindowOpen() {
+    return isProbing ? !isProbeOutstanding : inFlightBytes < context.settings.maxInFlightBytes();
+  }
+
+  private void rewindTo(long previousIndex) {
+    epoch++;
+    nextIndex = previousIndex + 1;
+    matchIndex = Math.min(matchIndex, previousIndex);
+    inFlightAppends.clear();
+    inFlightBytes = 0;
+    isProbing = true;
+    probeIndex = previousIndex;
+    isProbeOutstanding = false;
+    isEmptyAppendRequired = true;
+    lastProgressNanos = context.clockNanos;
+  }
+
+  private void sendAppend(long previousTerm, List<LogEntry> batch) {
+    AppendRequest request =
+        new AppendRequest(
+            context.getTerm(),
+            epoch,
+            nextIndex - 1,
+            previousTerm,
+            context.log.getCommitIndex(),
+            batch);
+    if (!batch.isEmpty()) {
+      if (inFlightAppends.isEmpty()) {
+        lastProgressNanos = context.clockNanos;
+      }
+      long sizeBytes = 0;
+      for (LogEntry entry : batch) {
+        sizeBytes += EntryBuffer.getSizeBytes(entry);
+      }
+      rememberEntry(batch.getLast());
+      nextIndex = knownIndex + 1;
+      inFlightAppends.addLast(new InFlightAppend(knownIndex, sizeBytes));
+      inFlightBytes += sizeBytes;
+    }
+    isProbeOutstanding = true;
+    isEmptyAppendRequired = false;
+    context.host.sendMessage(memberId, request);
+  }
+
+  private void rememberEntry(LogEntry entry) {
+    knownIndex = entry.index();
+    knownTerm = entry.term();
+  }
+
+  private void readStore() {
+    if (nextIndex == 1) {
+      knownIndex = 0;
+      knownTerm = 0;
+    }
+    long readEpoch = epoch;
+    long readNextIndex = nextIndex;
+    isReadingStore = true;
+    context.store.readEntries(
+        knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1,
+        entries.getBaseIndex(),
+        context.settings.maxAppendBytes(),
+        stored -> {
+          isReadingStore = false;
+          if (epoch == readEpoch && nextIndex == readNextIndex && !isSendingSnapshot) {
+            sendStoredEntries(stored);
+          }
+          context.flushScheduler.run();
+        });
+  }
+
+  private void sendStoredEntries(List<LogEntry> stored) {
+    if (stored.isEmpty()) {
+      // Pause first. If no transfer may start yet, detectLostAppends repeats the attempt.
+      isProbing = true;
+      probeIndex = nextIndex;
+      isProbeOutstanding = true;
+      isEmptyAppendRequired = false;
+      requestSnapshot();
+      return;
+    }
+    List<LogEntry> batch = stored;
+    if (stored.getFirst().index() < nextIndex) {
+      rememberEntry(stored.getFirst());
+      batch = stored.subList(1, stored.size());
+    }
+    if (!batch.isEmpty() && isWindowOpen()) {
+      sendAppend(knownTerm, batch);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.intervalkv.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Decides when a replica that does not lead starts a pre-vote. */
+final class ElectionTimer {
+  /** The share of the timeout that separates the campaigns of two consecutive ranks. */
+  private static final double RANK_STEP = 0.25;
+
+  private static final int MAX_BACKOFF_EXPONENT = 4;
+
+  private final ReplicaContext context;
+  private final RandomGenerator random;
+  private long startNanos;
+  private int leaderId;
+  private int leaderlessTermCount;
+  private double jitter;
+
+  ElectionTimer(ReplicaContext context, RandomGenerator random) {
+    this.context = context;
+    this.random = random;
+    jitter = random.nextDouble();
+  }
+
+  void recordLeaderContact(int leaderId) {
+    this.leaderId = leaderId;
+    startNanos = context.clockNanos;
+    leaderlessTermCount = 0;
+  }
+
+  /** Lengthens the timeout, so that an election also completes on disks that are slower than it. */
+  void recordNewTerm() {
+    leaderlessTermCount++;
+    leaderId = 0;
+  }
+
+  /** Starts a timeout during which no leader is known. */
+  void restartTimeout() {
+    leaderId = 0;
+    startNanos = context.clockNanos;
+    jitter = random.nextDouble();
+  }
+
+  /**
+   * Returns whether pre-votes must be refused. Half of the timeout applies, since members measure
+   * different timeouts and the first to expire should not be refused after a real failure.
+   */
+  boolean isLeaderAlive() {
+    return leaderId != 0
+        && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;
+  }
+
+  boolean isExpired() {
+    long elapsedNanos = context.clockNanos - startNanos;
+    if (leaderId == 0) {
+      int exponent = Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_EXPONENT);
+      return elapsedNanos >= (getQuorumTimeoutNanos() << exponent) * (1 + jitter);
+    }
+    // All followers lose their leader at once. Ranks keep them from splitting the vote.
+    long timeoutNanos = context.host.getElectionTimeoutNanos(leaderId);
+    return elapsedNanos >= timeoutNanos
+        && elapsedNanos >= timeoutNanos * (1 + RANK_STEP * (getRank() + jitter / 4));
+  }
+
+  /** Returns the count of voters between the leader and this member in cyclic order. */
+  private int getRank() {
+    List<Integer> voters = context.log.getMembership().voters();
+    return Math.floorMod(
+        voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
+        Math.max(1, voters.size()));
+  }
+
+  /** Returns the largest timeout within the nearest quorum; 0 for a single voter. */
+  private long getQuorumTimeoutNanos() {
+    List<Integer> voters = context.log.getMembership().voters();
+    long[] timeoutsNanos = new long[Math.max(1, voters.size())];
+    for (int i = 0; i < voters.size(); i++) {
+      int voterId = voters.get(i);
+      timeoutsNanos[i] =
+          voterId == context.memberId ? 0 : context.host.getElectionTimeoutNanos(voterId);
+    }
+    Arrays.sort(timeoutsNanos);
+    return timeoutsNanos[context.getQuorumSize() - 1];
+  }
+}

@@ -1,0 +1,157 @@
+package io.intervalkv.raft;
+
+import io.intervalkv.raft.RaftMessage.AppendRejection;
+import io.intervalkv.raft.RaftMessage.AppendRequest;
+import io.intervalkv.raft.RaftMessage.AppendResponse;
+import io.intervalkv.raft.RaftMessage.Heartbeat;
+import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
+import io.intervalkv.raft.ReplicaContext.StateMachineStatus;
+
+/** Receives the log of the leader of one term. */
+final class Follower {
+  private final ReplicaContext context;
+  private final RaftLog log;
+  private final int leaderId;
+
+  /**
+   * The log equals this leader's up to here. Only the follower can know this: the leader's record
+   * may stem from a disk that has since been replaced.
+   */
+  private long verifiedIndex;
+
+  private long leaderCommitIndex;
+  private long acknowledgedIndex;
+  private boolean isResponseRequired;
+  private boolean isLeavingRecovery;
+
+  Follower(ReplicaContext context, int leaderId) {
+    this.context = context;
+    this.log = context.log;
+    this.leaderId = leaderId;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  void handleAppend(AppendRequest request) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, request.commitIndex());
+    advanceCommitIndex();
+    // A rejection would make the leader resend at once. It retries a dropped append after a delay.
+    if (context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT || isBacklogged()) {
+      return;
+    }
+    EntryBuffer entries = log.getEntries();
+    if (request.previousIndex() > verifiedIndex || verifiedIndex < entries.getBaseIndex()) {
+      if (!entries.containsPosition(request.previousIndex(), request.previousTerm())) {
+        rejectAppend(request);
+        return;
+      }
+    }
+    for (LogEntry entry : request.entries()) {
+      if (entry.index() > verifiedIndex && !entries.containsPosition(entry.index(), entry.term())) {
+        log.appendEntry(entry);
+      }
+    }
+    recordMatch(request.previousIndex() + request.entries().size());
+  }
+
+  /** Records that the log equals the leader's up to {@code index}. */
+  void recordMatch(long index) {
+    verifiedIndex = Math.max(verifiedIndex, index);
+    // If a write is outstanding, its completion sends the response.
+    isResponseRequired |= index <= getMatchIndex();
+    advanceCommitIndex();
+    context.flushScheduler.run();
+  }
+
+  void handleHeartbeat(Heartbeat heartbeat) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, heartbeat.commitIndex());
+    advanceCommitIndex();
+    if (context.isRecovering()
+        && !isLeavingRecovery
+        && heartbeat.recoveryToken() == context.recoveryToken
+        && getMatchIndex() >= heartbeat.recoveryIndex()) {
+      leaveRecovery();
+    }
+    context.host.sendMessage(
+        leaderId,
+        new HeartbeatResponse(
+            context.getTerm(),
+            context.recoveryToken,
+            getMatchIndex(),
+            context.stateMachineStatus == StateMachineStatus.SNAPSHOT_REQUIRED));
+  }
+
+  /** Sends one acknowledgement for everything that has become durable since the last. */
+  void flushAcknowledgement() {
+    long matchIndex = getMatchIndex();
+    if (isResponseRequired || matchIndex > acknowledgedIndex) {
+      isResponseRequired = false;
+      acknowledgedIndex = matchIndex;
+      context.host.sendMessage(
+          leaderId, new AppendResponse(context.getTerm(), context.recoveryToken, matchIndex));
+    }
+  }
+
+  /**
+   * Returns the index that may be acknowledged. The term must be durable too: after a restart with
+   * an older term, a deposed leader could overwrite the acknowledged entries.
+   */
+  private long getMatchIndex() {
+    return context.termState.isDurable() ? Math.min(verifiedIndex, log.getDurableIndex()) : 0;
+  }
+
+  private void advanceCommitIndex() {
+    log.advanceCommitIndex(Math.min(leaderCommitIndex, verifiedIndex));
+  }
+
+  /**
+   * Counts only entries that drain without this follower's help. Uncommitted entries do not, and
+   * neither does a backlog that waits for a snapshot from a leader that has yet to commit it.
+   */
+  private boolean isBacklogged() {
+    int maxBytes = context.settings.maxBacklogBytes();
+    long drainableIndex = Math.min(leaderCommitIndex, log.getCommitIndex());
+    return log.countBytesAfter(log.getDurableIndex()) > maxBytes
+        || log.getEntries().countBytes(log.getAppliedIndex(), drainableIndex) > maxBytes;
+  }
+
+  /**
+   * Also rejects an append that starts before the entries in memory, although those are committed.
+   * After a restart that lost a term, the sender can be a deposed leader whose log differs there.
+   */
+  private void rejectAppend(AppendRequest request) {
+    EntryBuffer entries = log.getEntries();
+    long hintIndex =
+        Math.max(
+            entries.getBaseIndex(),
+            entries.findLastIndex(request.previousIndex(), request.previousTerm()));
+    context.host.sendMessage(
+        leaderId,
+        new AppendRejection(
+            context.getTerm(),
+            context.recoveryToken,
+            request.epoch(),
+            request.previousIndex(),
+            hintIndex,
+            entries.getTerm(hintIndex),
+            log.getCommitIndex()));
+  }
+
+  /**
+   * Records a vote for the leader, because a vote in this term may have been lost with the disk.
+   */
+  private void leaveRecovery() {
+    isLeavingRecovery = true;
+    context.termState.saveState(context.getTerm(), leaderId);
+    context.store.runAfterDurable(
+        () -> {
+          if (!context.isClosed && context.isRecovering()) {
+            context.recoveryToken = 0;
+            context.isRecoveryNotificationPending = true;
+            context.flushScheduler.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,74 @@
+package io.intervalkv.raft;
+
+/**
+ * Delivers role changes and committed entries to the host, in order. It runs only when the
+ * replica's state is consistent, and reads that state again after each callback, so that the host
+ * can call back into the replica.
+ */
+final class HostNotifier {
+  private final ReplicaContext context;
+  private final RoleMachine roles;
+  private RaftRole reportedRole = RaftRole.FOLLOWER;
+  private long reportedTerm;
+  private int reportedLeaderId;
+  private boolean isReadinessReported;
+  private boolean isRunning;
+
+  HostNotifier(ReplicaContext context, RoleMachine roles) {
+    this.context = context;
+    this.roles = roles;
+    reportedTerm = context.getTerm();
+  }
+
+  void notifyHost() {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    try {
+      boolean hasProgressed = true;
+      while (hasProgressed && !context.isClosed) {
+        hasProgressed = reportNextChange() || applyNextEntry();
+      }
+    } finally {
+      isRunning = false;
+    }
+    context.log.evictEntries(context.settings.maxRetainedBytes());
+  }
+
+  private boolean reportNextChange() {
+    Leader leader = roles.getLeader();
+    if (isReadinessReported && (leader == null || !leader.isReady())) {
+      isReadinessReported = false;
+      context.host.onLeadershipLost();
+    } else if (reportedRole != roles.getRole()
+        || reportedTerm != context.getTerm()
+        || reportedLeaderId != roles.getLeaderId()) {
+      reportedRole = roles.getRole();
+      reportedTerm = context.getTerm();
+      reportedLeaderId = roles.getLeaderId();
+      context.host.onRoleChanged(reportedRole, reportedTerm, reportedLeaderId);
+    } else if (!isReadinessReported && leader != null && leader.updateReadiness()) {
+      isReadinessReported = true;
+      context.host.onLeaderReady();
+    } else if (context.isRecoveryNotificationPending) {
+      context.isRecoveryNotificationPending = false;
+      context.host.onRecoveryFinished();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean applyNextEntry() {
+    RaftLog log = context.log;
+    long index = log.getAppliedIndex() + 1;
+    if (index > log.getCommitIndex()
+        || !context.isStateMachineUsable()
+        || !context.host.applyEntry(log.getEntries().getEntry(index))) {
+      return false;
+    }
+    log.advanceAppliedIndex(index);
+    return true;
+  }
+}

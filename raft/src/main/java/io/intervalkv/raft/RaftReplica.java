@@ -1,0 +1,319 @@
+package io.intervalkv.raft;
+
+import io.intervalkv.raft.ReplicaContext.StateMachineStatus;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a Raft group. It is deterministic, performs no I/O and is confined to one thread,
+ * on which the callbacks of its {@link RaftHost} and {@link RaftLogStore} also run.
+ */
+public final class RaftReplica {
+  /** The result of a proposal that was not appended. */
+  public static final long REFUSED = -1;
+
+  private final ReplicaContext context;
+  private final RaftLog log;
+  private final RoleMachine roles;
+  private final HostNotifier notifier;
+  private final Runnable flushTask = this::flushEvents;
+  private boolean isFlushScheduled;
+  private boolean isStoreAligned;
+  private boolean hasTicked;
+  private long lastTickNanos;
+  private @Nullable AppliedPosition installingSnapshot;
+
+  /**
+   * Starts as a follower. The constructor may call {@code store}, but not {@code host}.
+   *
+   * @param random supplies the recovery token, so its seed must differ between restarts
+   */
+  public RaftReplica(
+      int memberId,
+      RaftSettings settings,
+      RaftHost host,
+      RaftLogStore store,
+      RandomGenerator random,
+      StartupState startup) {
+    if (memberId <= 0) {
+      throw new IllegalArgumentException("memberId=" + memberId + " must be positive");
+    }
+    context = new ReplicaContext(memberId, settings, host, store, startup, this::scheduleFlush);
+    log = context.log;
+    context.recoveryToken = startup.isRecovering() ? random.nextLong() | 1 : 0;
+    long lastTerm = log.getEntries().getLastTerm();
+    if (context.getTerm() < lastTerm) {
+      // The state machine is ahead of the durable term. That term has had its leader, so a vote for
+      // this member itself rules out a vote for another.
+      context.termState.saveState(lastTerm, memberId);
+    }
+    roles = new RoleMachine(context, random);
+    notifier = new HostNotifier(context, roles);
+    isStoreAligned = log.getAppliedIndex() == 0 || !startup.log().entries().isEmpty();
+    if (!isStoreAligned) {
+      alignStore();
+    }
+  }
+
+  /**
+   * Advances time. Heartbeats leave when {@code nowNanos} crosses a multiple of their interval, so
+   * replicas that tick with the same value send them together.
+   */
+  public void tick(long nowNanos) {
+    long intervalNanos = context.settings.heartbeatIntervalNanos();
+    long previousNanos = hasTicked ? lastTickNanos : nowNanos;
+    hasTicked = true;
+    lastTickNanos = nowNanos;
+    if (!isActive()) {
+      return;
+    }
+    // After a local pause the peers' messages are still queued, so it must not count against them.
+    context.clockNanos += Math.clamp(nowNanos - previousNanos, 0, intervalNanos);
+    roles.expireTimers(
+        Math.floorDiv(nowNanos, intervalNanos) != Math.floorDiv(previousNanos, intervalNanos));
+    // Retries appends that a full connection has held back.
+    roles.flushMessages();
+    notifier.notifyHost();
+  }
+
+  public void handleMessage(int senderId, RaftMessage message) {
+    if (isActive()) {
+      roles.handleMessage(senderId, message);
+      notifier.notifyHost();
+    }
+  }
+
+  /**
+   * Appends a command, which is never applied during this call. The host bounds the leader's memory
+   * by admitting no new work while {@link #isBacklogged}.
+   *
+   * @return the entry's index, or {@link #REFUSED} unless {@link #isAcceptingProposals}
+   */
+  public long propose(byte[] payload) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isAcceptingProposals()
+        ? leader.appendEntry(LogEntry.Type.COMMAND, payload)
+        : REFUSED;
+  }
+
+  /**
+   * Appends a membership, which takes effect at once. Add a member as a learner, and promote it
+   * once it has caught up and left recovery mode. A removed member is not told of its removal.
+   *
+   * @return the entry's index, or {@link #REFUSED} if proposals are refused or the previous change
+   *     is not committed
+   * @throws IllegalArgumentException if more than one voter changes, or an id is invalid
+   */
+  public long changeMembership(Membership membership) {
+    Leader leader = roles.getLeader();
+    return leader == null ? REFUSED : leader.changeMembership(membership);
+  }
+
+  /**
+   * Starts to hand leadership to {@code targetId}. Proposals are refused from now on, and {@link
+   * RaftHost#onLeadershipLost} follows whether the transfer succeeds or times out.
+   *
+   * @return false, with no effect, unless proposals are accepted and the target is a responsive
+   *     voter that has nearly caught up
+   */
+  public boolean transferLeadership(int targetId) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.startTransfer(targetId);
+  }
+
+  /** Offers committed entries again, in a deferred task, after the host has declined one. */
+  public void resumeApplying() {
+    scheduleFlush();
+  }
+
+  /** Reports that {@code memberId} has durably installed this leader's snapshot. */
+  public void finishSnapshotTransfer(int memberId, LogPosition position) {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.endSnapshotTransfer(memberId, position);
+    }
+  }
+
+  /** Reports that the transfer to {@code memberId} failed, or that the member declined it. */
+  public void failSnapshotTransfer(int memberId) {
+    finishSnapshotTransfer(
+        memberId, new LogPosition(log.getLastIndex(), log.getEntries().getLastTerm()));
+  }
+
+  /**
+   * Asks whether the host may overwrite the state machine with {@code snapshot}. After true,
+   * nothing is applied until {@link #finishSnapshotInstall} or {@link #abortSnapshotInstall}, and
+   * the host must durably record {@link #getAppliedPosition} before it destroys any state.
+   *
+   * @return false if {@code term} has ended, an install is running, or the snapshot is not needed
+   */
+  public boolean offerSnapshot(int leaderId, long term, AppliedPosition snapshot) {
+    Follower follower = isActive() ? roles.acceptLeader(leaderId, term) : null;
+    if (follower == null) {
+      return false;
+    }
+    LogPosition position = snapshot.position();
+    boolean isInLog = log.getEntries().containsPosition(position.index(), position.term());
+    if (isInLog) {
+      follower.recordMatch(position.index());
+    }
+    boolean isAccepted =
+        switch (context.stateMachineStatus) {
+          case USABLE -> !isInLog && position.index() > log.getCommitIndex();
+          // An older snapshot would leave a gap before the acknowledged entries of the log.
+          case SNAPSHOT_REQUIRED -> position.index() >= log.getAppliedIndex();
+          case INSTALLING_SNAPSHOT -> false;
+        };
+    if (isAccepted) {
+      installingSnapshot = snapshot;
+      context.stateMachineStatus = StateMachineStatus.INSTALLING_SNAPSHOT;
+    }
+    notifier.notifyHost();
+    return isAccepted;
+  }
+
+  /** Reports that the state machine durably holds the accepted snapshot. */
+  public void finishSnapshotInstall() {
+    log.restoreSnapshot(endSnapshotInstall(StateMachineStatus.USABLE));
+    scheduleFlush();
+  }
+
+  /** Reports an incomplete install. The replica then demands a snapshot from any leader. */
+  public void abortSnapshotInstall() {
+    endSnapshotInstall(StateMachineStatus.SNAPSHOT_REQUIRED);
+  }
+
+  /**
+   * Leaves recovery mode because the host has proved that the disk holds every vote and
+   * acknowledgement that this member ever sent. No notification follows.
+   */
+  public void finishRecovery() {
+    context.recoveryToken = 0;
+  }
+
+  /** Stops all activity. No further message is sent and no further notification is delivered. */
+  public void close() {
+    context.isClosed = true;
+    roles.abandonRole();
+  }
+
+  public int getMemberId() {
+    return context.memberId;
+  }
+
+  public RaftRole getRole() {
+    return roles.getRole();
+  }
+
+  /** Returns the leader of the current term, or 0 if it is unknown or suspected. */
+  public int getLeaderId() {
+    return roles.getLeaderId();
+  }
+
+  public long getTerm() {
+    return context.getTerm();
+  }
+
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  public long getAppliedIndex() {
+    return log.getAppliedIndex();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
+  /** Returns the applied position. During {@link RaftHost#applyEntry} it excludes that entry. */
+  public AppliedPosition getAppliedPosition() {
+    return log.getAppliedPosition();
+  }
+
+  /** Returns the membership in effect, which may not be committed. */
+  public Membership getMembership() {
+    return log.getMembership();
+  }
+
+  public boolean isRecovering() {
+    return context.isRecovering();
+  }
+
+  /** Returns false during a snapshot install, and after an incomplete one. */
+  public boolean isStateMachineUsable() {
+    return context.isStateMachineUsable();
+  }
+
+  /** Returns whether this replica is a ready leader that is not transferring its leadership. */
+  public boolean isAcceptingProposals() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isAcceptingProposals();
+  }
+
+  /** Returns whether unapplied or non-durable entries exceed {@code maxBacklogBytes}. */
+  public boolean isBacklogged() {
+    return log.countBytesAfter(Math.min(log.getAppliedIndex(), log.getDurableIndex()))
+        > context.settings.maxBacklogBytes();
+  }
+
+  /** Returns the status of each other member, or an empty list if this replica does not lead. */
+  public List<FollowerStatus> getFollowerStatuses() {
+    Leader leader = roles.getLeader();
+    return leader == null ? List.of() : leader.getFollowerStatuses();
+  }
+
+  private boolean isActive() {
+    return isStoreAligned && !context.isClosed;
+  }
+
+  private void alignStore() {
+    LogPosition applied = log.getAppliedPosition().position();
+    RaftLogStore store = context.store;
+    // If the store ends before the applied position or disagrees with it, new entries would follow
+    // a gap or a conflicting entry, and the next startup would discard them. A store that agrees is
+    // kept, since it serves lagging followers.
+    store.readEntries(
+        applied.index(),
+        applied.index(),
+        1,
+        stored -> {
+          boolean isInStore = !stored.isEmpty() && stored.getFirst().term() == applied.term();
+          if (!isInStore && !context.isClosed) {
+            store.resetLog(applied);
+          }
+          isStoreAligned = true;
+        });
+  }
+
+  private AppliedPosition endSnapshotInstall(StateMachineStatus status) {
+    AppliedPosition snapshot = installingSnapshot;
+    if (snapshot == null) {
+      throw new IllegalStateException("memberId=" + context.memberId + " installs no snapshot");
+    }
+    installingSnapshot = null;
+    context.stateMachineStatus = status;
+    return snapshot;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && !context.isClosed) {
+      isFlushScheduled = true;
+      context.host.deferTask(flushTask);
+    }
+  }
+
+  private void flushEvents() {
+    isFlushScheduled = false;
+    if (isActive()) {
+      log.requestSync();
+      roles.flushMessages();
+      notifier.notifyHost();
+    }
+  }
+}

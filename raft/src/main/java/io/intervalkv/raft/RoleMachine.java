@@ -1,0 +1,251 @@
+package io.intervalkv.raft;
+
+import io.intervalkv.raft.RaftMessage.AppendRejection;
+import io.intervalkv.raft.RaftMessage.AppendRequest;
+import io.intervalkv.raft.RaftMessage.AppendResponse;
+import io.intervalkv.raft.RaftMessage.Heartbeat;
+import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
+import io.intervalkv.raft.RaftMessage.TimeoutNow;
+import io.intervalkv.raft.RaftMessage.VoteRequest;
+import io.intervalkv.raft.RaftMessage.VoteResponse;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles terms and votes, and routes other messages to the current role. The transitions are:
+ *
+ * <ul>
+ *   <li>follower or candidate to pre-candidate, when the election timer expires;
+ *   <li>pre-candidate to candidate to leader, each with a quorum;
+ *   <li>follower to candidate, on {@link TimeoutNow};
+ *   <li>any role to follower, on a higher term or on contact with the leader;
+ *   <li>leader to follower, without a quorum or after its own removal.
+ * </ul>
+ */
+final class RoleMachine {
+  private final ReplicaContext context;
+  private final ElectionTimer electionTimer;
+  private @Nullable Leader leader;
+  private @Nullable Election election;
+
+  /** Lasts for the term, also through pre-votes, so that the verified index is not lost. */
+  private @Nullable Follower follower;
+
+  RoleMachine(ReplicaContext context, RandomGenerator random) {
+    this.context = context;
+    electionTimer = new ElectionTimer(context, random);
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  RaftRole getRole() {
+    if (election != null) {
+      return election.isPreVote() ? RaftRole.PRE_CANDIDATE : RaftRole.CANDIDATE;
+    }
+    return leader != null ? RaftRole.LEADER : RaftRole.FOLLOWER;
+  }
+
+  int getLeaderId() {
+    if (leader != null) {
+      return context.memberId;
+    }
+    return follower != null && election == null ? follower.getLeaderId() : 0;
+  }
+
+  void expireTimers(boolean isHeartbeatDue) {
+    if (leader == null) {
+      // A replica whose disk has not even stored the term would only delay the election.
+      if (electionTimer.isExpired() && canCampaign() && context.termState.isDurable()) {
+        startPreVote();
+      }
+    } else if (leader.isStepDownRequired()) {
+      abandonRole();
+    } else {
+      leader.expireTransfer();
+      if (isHeartbeatDue) {
+        leader.sendHeartbeats();
+      }
+    }
+  }
+
+  void flushMessages() {
+    if (leader != null) {
+      leader.flushReplication();
+    } else if (follower != null) {
+      follower.flushAcknowledgement();
+    }
+  }
+
+  void handleMessage(int senderId, RaftMessage message) {
+    if (message.term() > context.getTerm() && !isProspectiveTerm(message)) {
+      enterTerm(message.term(), 0);
+    }
+    if (message.term() < context.getTerm()) {
+      answerObsoleteMessage(senderId, message);
+      return;
+    }
+    switch (message) {
+      case AppendRequest request -> followLeader(senderId).handleAppend(request);
+      case Heartbeat heartbeat -> followLeader(senderId).handleHeartbeat(heartbeat);
+      case VoteRequest request -> handleVoteRequest(senderId, request);
+      case VoteResponse response -> {
+        if (election != null) {
+          election.recordResponse(senderId, response);
+          concludeElection();
+        }
+      }
+      case TimeoutNow _ -> {
+        if (leader == null && canCampaign()) {
+          startElection();
+        }
+      }
+      case AppendResponse response -> {
+        if (leader != null) {
+          leader.handleAppendResponse(senderId, response);
+        }
+      }
+      case AppendRejection rejection -> {
+        if (leader != null) {
+          leader.handleRejection(senderId, rejection);
+        }
+      }
+      case HeartbeatResponse response -> {
+        if (leader != null) {
+          leader.handleHeartbeatResponse(senderId, response);
+        }
+      }
+    }
+  }
+
+  /** Follows {@code leaderId} in {@code term}, or returns null if that term has ended. */
+  @Nullable Follower acceptLeader(int leaderId, long term) {
+    if (term > context.getTerm()) {
+      enterTerm(term, 0);
+    }
+    return term == context.getTerm() ? followLeader(leaderId) : null;
+  }
+
+  /** Ends a campaign or leadership without changing the term. */
+  void abandonRole() {
+    if (leader != null) {
+      leader.close();
+    }
+    if (leader != null || election != null) {
+      electionTimer.restartTimeout();
+    }
+    leader = null;
+    election = null;
+  }
+
+  private static boolean isProspectiveTerm(RaftMessage message) {
+    return (message instanceof VoteRequest request && request.isPreVote())
+        || (message instanceof VoteResponse response
+            && response.isPreVote()
+            && response.isGranted());
+  }
+
+  /**
+   * Tells the sender the current term. A member with a higher term, also a recovering one, would
+   * otherwise ignore the leader forever.
+   */
+  private void answerObsoleteMessage(int senderId, RaftMessage message) {
+    if (message instanceof Heartbeat || message instanceof VoteRequest) {
+      context.host.sendMessage(senderId, new VoteResponse(context.getTerm(), false, false));
+    }
+  }
+
+  private void enterTerm(long term, int votedFor) {
+    abandonRole();
+    follower = null;
+    electionTimer.recordNewTerm();
+    context.termState.saveState(term, votedFor);
+  }
+
+  private Follower followLeader(int leaderId) {
+    if (follower == null) {
+      follower = new Follower(context, leaderId);
+    }
+    if (leader != null || follower.getLeaderId() != leaderId) {
+      throw new RaftInvariantError(
+          "term=%d has the leaders %d and %d"
+              .formatted(context.getTerm(), getLeaderId(), leaderId));
+    }
+    election = null;
+    electionTimer.recordLeaderContact(leaderId);
+    return follower;
+  }
+
+  /** Votes regardless of the membership, since this log may lack the entry that promoted it. */
+  private void handleVoteRequest(int candidateId, VoteRequest request) {
+    EntryBuffer entries = context.log.getEntries();
+    boolean isLogCurrent =
+        request.lastTerm() == entries.getLastTerm()
+            ? request.lastIndex() >= entries.getLastIndex()
+            : request.lastTerm() > entries.getLastTerm();
+    boolean isAvailable =
+        request.isPreVote()
+            ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
+            : follower == null && context.termState.canVoteFor(candidateId);
+    if (context.isRecovering() || !isLogCurrent || !isAvailable) {
+      context.host.sendMessage(
+          candidateId, new VoteResponse(context.getTerm(), request.isPreVote(), false));
+    } else if (request.isPreVote()) {
+      context.host.sendMessage(candidateId, new VoteResponse(request.term(), true, true));
+    } else {
+      abandonRole();
+      electionTimer.restartTimeout();
+      context.termState.saveState(request.term(), candidateId);
+      context.sendAfterDurable(candidateId, new VoteResponse(request.term(), false, true));
+    }
+  }
+
+  /**
+   * A member whose removal is not committed still campaigns: its longer log makes it refuse the
+   * other candidates, which may need its vote.
+   */
+  private boolean canCampaign() {
+    return !context.isRecovering()
+        && context.isStateMachineUsable()
+        && (context.isVoter(context.memberId)
+            || context.log.getCommittedMembership().voters().contains(context.memberId));
+  }
+
+  private void startPreVote() {
+    electionTimer.restartTimeout();
+    election = new Election(context, true);
+    election.requestVotes();
+    concludeElection();
+  }
+
+  private void startElection() {
+    enterTerm(context.getTerm() + 1, context.memberId);
+    electionTimer.restartTimeout();
+    Election startedElection = new Election(context, false);
+    election = startedElection;
+    long term = context.getTerm();
+    // The vote must be durable first, or a restart could let this replica lead the term twice.
+    context.store.runAfterDurable(
+        () -> {
+          if (context.getTerm() == term && getRole() == RaftRole.CANDIDATE) {
+            electionTimer.restartTimeout();
+            startedElection.requestVotes();
+            concludeElection();
+          }
+        });
+  }
+
+  private void concludeElection() {
+    if (election == null || !election.isWon()) {
+      return;
+    }
+    if (election.isPreVote()) {
+      startElection();
+    } else if (context.termState.isDurable()) {
+      election = null;
+      electionTimer.recordLeaderContact(0);
+      leader = new Leader(context);
+    }
+  }
+}
