@@ -1,0 +1,148 @@
+package io.intervalkv.simulation.check;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.SimulationFailure;
+import io.intervalkv.simulation.runtime.Trace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the invariants of the commit and read protocols on the request and reply frames, including
+ * those that are lost and those that no application sees.
+ */
+public final class ProtocolObserver {
+  private record ObservedRead(Key key, long writeVersion, long validFrom, long validThrough) {}
+
+  private final Trace trace;
+  private final Map<AttemptId, ObservedAttempt> attempts = new LinkedHashMap<>();
+  private final List<ObservedRead> reads = new ArrayList<>();
+
+  public ProtocolObserver(Trace trace) {
+    this.trace = trace;
+  }
+
+  /** Throws {@link SimulationFailure} if {@code frame} contradicts an earlier frame. */
+  public void observeFrame(Frame frame) {
+    RequestFrame request = frame.request();
+    Reply reply = frame.reply();
+    if (request != null && reply == null) {
+      observeRequest(request.request(), frame.source());
+    } else if (request != null && reply != null) {
+      observeReply(request, reply);
+    }
+  }
+
+  /** Returns the outcome that a frame has reported or that the votes imply, or null. */
+  public @Nullable Decision findDecision(AttemptId id) {
+    return getAttempt(id).getDecision();
+  }
+
+  /** Checks that no write committed inside a range of versions that a read reply promised. */
+  public void verifyReadRanges() {
+    Map<Key, NavigableMap<Long, AttemptId>> writersByKey = new HashMap<>();
+    attempts.forEach(
+        (id, attempt) -> {
+          if (attempt.getDecision() instanceof Committed committed) {
+            for (Key key : attempt.getWrittenKeys()) {
+              writersByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(committed.version(), id);
+            }
+          }
+        });
+    for (ObservedRead read : reads) {
+      Map.Entry<Long, AttemptId> write =
+          writersByKey
+              .getOrDefault(read.key, Collections.emptyNavigableMap())
+              .higherEntry(read.writeVersion > 0 ? read.writeVersion : read.validFrom);
+      if (write != null && write.getKey() <= read.validThrough) {
+        throw new SimulationFailure(
+            "attempt %s committed at %d, inside the range of %s"
+                .formatted(write.getValue(), write.getKey(), read));
+      }
+    }
+  }
+
+  private void observeRequest(Request request, Machine source) {
+    switch (request) {
+      case Request.Prepare prepare -> getAttempt(prepare.id()).addPrepare(prepare);
+      case Request.Resolve resolve -> getAttempt(resolve.id()).markResolutionPossible();
+      case Request.Decide decide when decide.isFromResolver() ->
+          getAttempt(decide.id()).addDecision(decide.decision(), source.toString());
+      case Request.Decide decide ->
+          getAttempt(decide.id()).addClientDecision(decide.decision(), source.toString());
+      default -> {}
+    }
+  }
+
+  private void observeReply(RequestFrame frame, Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      trace.addCount("reply.failure." + failure.code(), 1);
+      if (failure.code() == ErrorCode.INVALID_REQUEST) {
+        throw new SimulationFailure(
+            "shard %d refused %s: %s"
+                .formatted(frame.shardId(), frame.request(), failure.message()));
+      }
+    } else if (reply instanceof Reply.ReadReply readReply
+        && frame.request() instanceof Request.Read read) {
+      observeReads(read, readReply.results());
+    } else if (reply instanceof Reply.StateReply(ParticipantState state)) {
+      AttemptId id =
+          switch (frame.request()) {
+            case Request.Prepare prepare -> prepare.id();
+            case Request.Resolve resolve -> resolve.id();
+            case Request.GetOutcome query -> query.id();
+            default -> throw new SimulationFailure(frame.request() + " was answered with " + reply);
+          };
+      trace.addCount(
+          "reply." + frame.request().getClass().getSimpleName() + "." + describeState(state), 1);
+      if (frame.request() instanceof Request.GetOutcome) {
+        getAttempt(id).markResolutionPossible();
+      }
+      getAttempt(id).addShardState(frame.shardId(), state);
+    }
+  }
+
+  private void observeReads(Request.Read request, List<ReadResult> results) {
+    trace.addCount(
+        request.atVersion() == Request.Read.LATEST ? "reply.Read.latest" : "reply.Read.at_version",
+        1);
+    for (int index = 0; index < results.size(); index++) {
+      ReadResult result = results.get(index);
+      reads.add(
+          new ObservedRead(
+              request.keys().get(index),
+              result.writeVersion(),
+              result.validFrom(),
+              result.validThrough()));
+    }
+  }
+
+  private static String describeState(ParticipantState state) {
+    if (state instanceof ParticipantState.Vote vote
+        && vote.upper() != ParticipantState.Vote.UNBOUNDED) {
+      return "BoundedVote";
+    }
+    return state.getClass().getSimpleName();
+  }
+
+  private ObservedAttempt getAttempt(AttemptId id) {
+    return attempts.computeIfAbsent(id, ObservedAttempt::new);
+  }
+}

@@ -1,0 +1,239 @@
+package io.intervalkv.simulation.network;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulatedEventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. Like TCP, it delivers its packets in order. */
+final class SimulatedConnection implements Connection {
+  /** Bytes in flight up to this size count as accepted by the socket. */
+  private static final long SOCKET_BUFFER_BYTES = 64 * 1024;
+
+  private record CloseNotice(String reason, boolean isRefused) {}
+
+  /** The frames that were sent at one instant, possibly followed by a close. */
+  private static final class Packet {
+    final long sendNanos;
+    final List<Frame> frames = new ArrayList<>(2);
+    long sizeBytes;
+    @Nullable CloseNotice closeNotice;
+
+    Packet(long sendNanos) {
+      this.sendNanos = sendNanos;
+    }
+  }
+
+  private final SimulatedNetwork network;
+  private final SimulatedEventLoop loop;
+  private final Scheduler scheduler;
+  private final Handshake.Purpose purpose;
+  private final boolean isInitiator;
+  private final List<Runnable> sendsBeforeHandshake = new ArrayList<>();
+  private final ArrayDeque<Packet> packetsInFlight = new ArrayDeque<>();
+  private final Map<Long, RequestFrame> sentRequests = new HashMap<>();
+  private @Nullable SimulatedConnection peer;
+  private @Nullable ConnectionListener listener;
+  private long inFlightBytes;
+  private boolean isClosed;
+
+  SimulatedConnection(
+      SimulatedNetwork network,
+      SimulatedEventLoop loop,
+      Handshake.Purpose purpose,
+      boolean isInitiator) {
+    this.network = network;
+    this.loop = loop;
+    this.scheduler = loop.getProcess().getMachine().getScheduler();
+    this.purpose = purpose;
+    this.isInitiator = isInitiator;
+    network.getOpenConnections().add(this);
+  }
+
+  @Override
+  public void send(Encodable message) {
+    if (isClosed || !loop.getProcess().isRunning()) {
+      return;
+    }
+    byte[] bytes = message.encodeToBytes();
+    if (peer == null) {
+      sendsBeforeHandshake.add(() -> transmitBytes(bytes, message));
+    } else {
+      transmitBytes(bytes, message);
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return Math.max(0, inFlightBytes - SOCKET_BUFFER_BYTES);
+  }
+
+  @Override
+  public void close() {
+    closeWithReason("closed by the other side", false);
+  }
+
+  void setListener(ConnectionListener listener) {
+    this.listener = listener;
+  }
+
+  SimulatedEventLoop getLoop() {
+    return loop;
+  }
+
+  Machine getMachine() {
+    return loop.getProcess().getMachine();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void connectTo(SimulatedConnection accepted) {
+    peer = accepted;
+    accepted.peer = this;
+    for (Runnable send : sendsBeforeHandshake) {
+      if (!isClosed) {
+        send.run();
+      }
+    }
+    sendsBeforeHandshake.clear();
+  }
+
+  void closeWithReason(String reason, boolean isRefused) {
+    if (!isClosed && peer != null && getMachine().isPowered()) {
+      getCurrentPacket().closeNotice = new CloseNotice(reason, isRefused);
+    }
+    markClosed();
+  }
+
+  /** Reports a close to the local listener, after the frames that have already arrived. */
+  void failConnection(String reason, boolean isRefused) {
+    loop.handleInput(
+        () -> {
+          if (!isClosed) {
+            markClosed();
+            scheduler.getTrace().printLine(() -> "close " + this + " " + purpose + ": " + reason);
+            Objects.requireNonNull(listener).handleClose(reason, isRefused);
+          }
+        });
+  }
+
+  void reset() {
+    failConnection("connection reset", false);
+    if (peer != null) {
+      peer.failConnection("connection reset", false);
+    }
+  }
+
+  void enqueueFrame(Frame frame) {
+    Packet packet = getCurrentPacket();
+    packet.frames.add(frame);
+    packet.sizeBytes += frame.bytes().length;
+    inFlightBytes += frame.bytes().length;
+  }
+
+  private void markClosed() {
+    isClosed = true;
+    network.getOpenConnections().remove(this);
+  }
+
+  private SimulatedConnection getPeer() {
+    return Objects.requireNonNull(peer);
+  }
+
+  private void transmitBytes(byte[] bytes, Encodable message) {
+    RequestFrame request = null;
+    Reply reply = null;
+    if (purpose == Handshake.Purpose.REQUESTS && isInitiator) {
+      request = RequestFrame.decode(new BinaryReader(bytes));
+      sentRequests.put(request.requestId(), request);
+    } else if (purpose == Handshake.Purpose.REQUESTS) {
+      ReplyFrame replyFrame = ReplyFrame.decode(new BinaryReader(bytes));
+      request = getPeer().sentRequests.get(replyFrame.requestId());
+      reply = replyFrame.reply();
+    }
+    network.transmitFrame(
+        new Frame(getMachine(), getPeer().getMachine(), purpose, bytes, request, reply, message),
+        this);
+  }
+
+  private Packet getCurrentPacket() {
+    Packet packet = packetsInFlight.peekLast();
+    if (packet == null || packet.sendNanos != scheduler.getNowNanos()) {
+      packet = new Packet(scheduler.getNowNanos());
+      packetsInFlight.add(packet);
+      if (packetsInFlight.size() == 1) {
+        scheduleDelivery();
+      }
+    }
+    return packet;
+  }
+
+  private void scheduleDelivery() {
+    long arrivalNanos =
+        packetsInFlight.element().sendNanos
+            + network.drawLatencyNanos(getMachine(), getPeer().getMachine());
+    scheduler.schedule(arrivalNanos - scheduler.getNowNanos(), this::deliverPacket);
+  }
+
+  private void deliverPacket() {
+    SimulatedConnection receiver = getPeer();
+    Partition partition = network.findPartition(getMachine(), receiver.getMachine());
+    boolean isBlocked = partition != null || !receiver.getMachine().isPowered();
+    boolean isLost =
+        partition != null && partition.isLossy() && packetsInFlight.element().closeNotice == null;
+    // Only a sender that still exists can retransmit.
+    if (isBlocked && !isLost && getMachine().isPowered() && !(isClosed && receiver.isClosed)) {
+      scheduler.schedule(network.drawRetransmitDelayNanos(), this::deliverPacket);
+      return;
+    }
+    Packet packet = packetsInFlight.remove();
+    inFlightBytes -= packet.sizeBytes;
+    if (!packetsInFlight.isEmpty()) {
+      scheduleDelivery();
+    }
+    if (isBlocked) {
+      return;
+    }
+    if (receiver.isClosed) {
+      if (receiver.packetsInFlight.isEmpty()) {
+        failConnection("connection reset", false);
+      }
+      return;
+    }
+    receiver.loop.handleInput(() -> receiver.receiveFrames(packet.frames));
+    if (packet.closeNotice != null) {
+      receiver.failConnection(packet.closeNotice.reason, packet.closeNotice.isRefused);
+    }
+  }
+
+  /** No fault corrupts bytes, so a {@code MalformedDataException} is a bug and fails the run. */
+  private void receiveFrames(List<Frame> frames) {
+    for (Frame frame : frames) {
+      if (!isClosed) {
+        scheduler.getTrace().printLine(() -> "receive " + peer + " " + frame);
+        Objects.requireNonNull(listener).handleFrame(new BinaryReader(frame.bytes()));
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return loop + "->" + (peer == null ? "?" : peer.loop);
+  }
+}

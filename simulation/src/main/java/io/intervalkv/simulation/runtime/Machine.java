@@ -1,0 +1,65 @@
+package io.intervalkv.simulation.runtime;
+
+import java.util.concurrent.TimeUnit;
+
+/** A host with a wall clock and a disk speed. It outlives the processes that run on it. */
+public final class Machine {
+  /** 2030-01-01T00:00:00Z, the true time at the start of a run. */
+  private static final long START_EPOCH_MICROS = 1_893_456_000_000_000L;
+
+  private final String name;
+  private final Scheduler scheduler;
+  private long clockOffsetMicros;
+  private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
+  private long networkDelayNanos;
+  private boolean isPowered = true;
+
+  public Machine(String name, Scheduler scheduler) {
+    this.name = name;
+    this.scheduler = scheduler;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public long getWallClockMicros() {
+    return START_EPOCH_MICROS + scheduler.getNowNanos() / 1000 + clockOffsetMicros;
+  }
+
+  /** Sets the error of the wall clock, which jumps at once. */
+  public void setClockOffsetMicros(long offsetMicros) {
+    clockOffsetMicros = offsetMicros;
+  }
+
+  public long getDiskLatencyNanos() {
+    return diskLatencyNanos;
+  }
+
+  public void setDiskLatencyNanos(long latencyNanos) {
+    diskLatencyNanos = latencyNanos;
+  }
+
+  /** Returns the delay that this machine's link adds to each packet, in both directions. */
+  public long getNetworkDelayNanos() {
+    return networkDelayNanos;
+  }
+
+  public void setNetworkDelayNanos(long delayNanos) {
+    networkDelayNanos = delayNanos;
+  }
+
+  /** A machine without power neither closes nor refuses connections. */
+  public boolean isPowered() {
+    return isPowered;
+  }
+
+  public void setPowered(boolean isPowered) {
+    this.isPowered = isPowered;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,124 @@
+package io.intervalkv.simulation.runtime;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** An event loop whose tasks take no simulated time. */
+public final class SimulatedEventLoop implements EventLoop {
+  /** Lets other input overtake queued tasks, and makes time pass between dependent tasks. */
+  private static final long MAX_WAKEUP_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
+
+  private final SimulatedProcess process;
+  private final Scheduler scheduler;
+  private final int loopIndex;
+  private final long originNanos;
+  private final RandomGenerator programRandom;
+  private final RandomGenerator timingRandom;
+  private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
+  private boolean isWakeupScheduled;
+  private long pausedUntilNanos;
+  private int deferredInputCount;
+
+  SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos) {
+    this.process = process;
+    this.scheduler = process.getMachine().getScheduler();
+    this.loopIndex = loopIndex;
+    this.originNanos = originNanos;
+    this.programRandom = scheduler.createRandom();
+    this.timingRandom = scheduler.createRandom();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return originNanos + scheduler.getNowNanos();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return process.getMachine().getWallClockMicros();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return programRandom;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    queuedTasks.add(task);
+    if (!isWakeupScheduled) {
+      isWakeupScheduled = true;
+      scheduler.schedule(timingRandom.nextLong(MAX_WAKEUP_DELAY_NANOS), this::runQueuedTasks);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    ScheduledTask timer = new ScheduledTask(task);
+    scheduler.schedule(delayNanos, () -> handleInput(timer));
+    return timer;
+  }
+
+  /** Runs {@code input} now. During a pause it runs afterward, in the order of arrival. */
+  public void handleInput(Runnable input) {
+    if (deferredInputCount == 0 && scheduler.getNowNanos() >= pausedUntilNanos) {
+      process.runTask(input);
+      return;
+    }
+    deferredInputCount++;
+    execute(
+        () -> {
+          deferredInputCount--;
+          input.run();
+        });
+  }
+
+  /** Runs nothing for {@code duration}, while the clocks continue. */
+  public void pause(Duration duration) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getNowNanos() + duration.toNanos());
+  }
+
+  private void runQueuedTasks() {
+    if (scheduler.getNowNanos() < pausedUntilNanos) {
+      scheduler.schedule(pausedUntilNanos - scheduler.getNowNanos(), this::runQueuedTasks);
+      return;
+    }
+    isWakeupScheduled = false;
+    for (int taskCount = queuedTasks.size(); taskCount > 0; taskCount--) {
+      process.runTask(queuedTasks.remove());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return process.getMachine() + (process.getLoops().size() > 1 ? "/" + loopIndex : "");
+  }
+
+  private static final class ScheduledTask implements Timer, Runnable {
+    private @Nullable Runnable task;
+
+    ScheduledTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.intervalkv.simulation.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One run of a program on a {@link Machine}. None of its tasks runs after it has stopped. */
+public final class SimulatedProcess {
+  private final Machine machine;
+  private final List<SimulatedEventLoop> loops = new ArrayList<>();
+  private final List<Runnable> stopListeners = new ArrayList<>();
+  private Predicate<Throwable> exceptionHandler = _ -> false;
+  private boolean isRunning = true;
+
+  public SimulatedProcess(Machine machine, int loopCount) {
+    this.machine = machine;
+    long originNanos = machine.getScheduler().createRandom().nextLong(1, 1L << 50);
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      loops.add(new SimulatedEventLoop(this, loopIndex, originNanos));
+    }
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public List<SimulatedEventLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  public void addStopListener(Runnable listener) {
+    stopListeners.add(listener);
+  }
+
+  /** An exception fails the run unless {@code handler} returns true for it. */
+  public void setExceptionHandler(Predicate<Throwable> handler) {
+    exceptionHandler = handler;
+  }
+
+  public void pause(Duration duration) {
+    loops.forEach(loop -> loop.pause(duration));
+  }
+
+  public void stop() {
+    if (isRunning) {
+      isRunning = false;
+      stopListeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Runs {@code task} as one of this process's threads. */
+  void runTask(Runnable task) {
+    if (!isRunning) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (SimulationFailure failure) {
+      throw failure;
+    } catch (RuntimeException | Error exception) {
+      if (!exceptionHandler.test(exception)) {
+        throw new SimulationFailure(machine + " threw " + exception, exception);
+      }
+    }
+  }
+}
