@@ -1,0 +1,73 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a byte stream into frames. Memory grows with the received bytes, not with a header. */
+@SuppressWarnings("ByteBufferBackingArray") // All buffers come from ByteBuffer.allocate.
+final class FrameDecoder {
+  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private int start;
+  private int end;
+
+  void appendBytes(ByteBuf input) {
+    int inputBytes = input.readableBytes();
+    if (buffer.capacity() - end < inputBytes) {
+      int requiredBytes = end - start + inputBytes;
+      ByteBuffer target =
+          requiredBytes <= buffer.capacity() ? buffer : ByteBuffer.allocate(requiredBytes * 2);
+      moveBytes(target);
+    }
+    input.readBytes(buffer.array(), end, inputBytes);
+    end += inputBytes;
+  }
+
+  boolean hasHeader() {
+    return end - start >= WireFormat.HEADER_BYTES;
+  }
+
+  /** Returns whether the next frame, whose header has arrived, is a control frame. */
+  boolean isControlFrame() {
+    return (buffer.getInt(start) & WireFormat.CONTROL_FLAG) != 0;
+  }
+
+  /** Consumes the next frame, whose header has arrived. Returns null if it is incomplete. */
+  @Nullable BinaryReader pollFrame() {
+    int payloadBytes = buffer.getInt(start) & ~WireFormat.CONTROL_FLAG;
+    int maxBytes = isControlFrame() ? WireFormat.MAX_CONTROL_BYTES : Limits.MAX_FRAME_BYTES;
+    if (payloadBytes > maxBytes) {
+      throw new MalformedDataException(
+          "frame size in bytes is " + payloadBytes + ", but the limit is " + maxBytes);
+    }
+    int payloadStart = start + WireFormat.HEADER_BYTES;
+    if (end - payloadStart < payloadBytes) {
+      return null;
+    }
+    start = payloadStart + payloadBytes;
+    return new BinaryReader(buffer.array(), payloadStart, payloadBytes);
+  }
+
+  /** Releases the memory of consumed frames, which invalidates their readers. */
+  void discardConsumedBytes() {
+    int remainingBytes = end - start;
+    if (buffer.capacity() > MAX_RETAINED_BYTES && remainingBytes < buffer.capacity() / 8) {
+      moveBytes(ByteBuffer.allocate(remainingBytes * 2));
+    } else if (remainingBytes == 0) {
+      start = 0;
+      end = 0;
+    }
+  }
+
+  private void moveBytes(ByteBuffer target) {
+    System.arraycopy(buffer.array(), start, target.array(), 0, end - start);
+    buffer = target;
+    end -= start;
+    start = 0;
+  }
+}

@@ -1,0 +1,327 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.ConnectionRefusedException;
+import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.netty.WireFormat.ControlType;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Either end of a TCP connection. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+
+  /** Netty counts a buffer as queued until its last byte is written, so buffers are kept small. */
+  private static final int MAX_CHUNK_BYTES = 256 * 1024;
+
+  private static final WriteBufferWaterMark REPLY_WATER_MARK =
+      new WriteBufferWaterMark(4 * 1024 * 1024, 8 * 1024 * 1024);
+
+  private enum State {
+    HANDSHAKING,
+    OPEN,
+    CLOSED
+  }
+
+  private final NettyEventLoop loop;
+  private final String peerName;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private BinaryWriter output = new BinaryWriter();
+  private State state = State.HANDSHAKING;
+  private boolean isFlushRequested;
+  private boolean hasReadBackpressure;
+  private @Nullable SocketChannel channel;
+  private @Nullable ConnectionListener listener;
+  private EventLoop.@Nullable Timer handshakeTimer;
+
+  NettyConnection(NettyEventLoop loop, String peerName) {
+    this.loop = loop;
+    this.peerName = peerName;
+  }
+
+  void startConnecting(NodeAddress address, Handshake handshake, ConnectionListener newListener) {
+    if (loop.isClosing()) {
+      state = State.CLOSED;
+      return;
+    }
+    listener = newListener;
+    loop.addConnection(this);
+    handshakeTimer =
+        loop.schedule(
+            TimeUnit.MILLISECONDS.toNanos(WireFormat.HANDSHAKE_TIMEOUT_MILLIS),
+            () -> fail("no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
+    Sockets.resolveAddress(address, loop, socketAddress -> openChannel(socketAddress, handshake));
+  }
+
+  /** Takes over a channel that is registered with the loop and whose handshake was read. */
+  void acceptChannel(SocketChannel accepted, WireFormat.Negotiation request, Acceptor acceptor) {
+    if (loop.isClosing() || !accepted.isActive()) {
+      accepted.close();
+      return;
+    }
+    loop.addConnection(this);
+    attachChannel(accepted);
+    try {
+      ConnectionListener newListener = acceptor.accept(request.handshake(), this);
+      if (state == State.CLOSED) {
+        return;
+      }
+      listener = newListener;
+    } catch (ConnectionRefusedException exception) {
+      LOGGER.debug("Refused the connection from {}: {}", peerName, exception.getMessage());
+      terminate(WireFormat.encodeReason(ControlType.REFUSED, describeError(exception)));
+      return;
+    } catch (Throwable error) {
+      close();
+      loop.reportFatalError(error);
+      return;
+    }
+    // Only one side may stop reading: if both did, neither one's output would ever drain.
+    hasReadBackpressure = request.handshake().purpose() == Handshake.Purpose.REQUESTS;
+    accepted.config().setWriteBufferWaterMark(REPLY_WATER_MARK).setAutoRead(true);
+    accepted.writeAndFlush(WireFormat.encodeAcceptance(request.version()));
+    completeHandshake();
+  }
+
+  @Override
+  public void send(Encodable frame) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    int headerOffset = output.getSize();
+    output.writeInt(0);
+    frame.encode(output);
+    // The receiver enforces the size limit, and tells this side when a frame exceeds it.
+    output.setInt(headerOffset, output.getSize() - headerOffset - WireFormat.HEADER_BYTES);
+    requestFlush();
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
+    return output.getSize() + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
+  }
+
+  @Override
+  public void close() {
+    listener = null;
+    flushFrames();
+    terminate(Unpooled.EMPTY_BUFFER);
+  }
+
+  void flushFrames() {
+    isFlushRequested = false;
+    int size = output.getSize();
+    if (state != State.OPEN || channel == null || size == 0) {
+      return;
+    }
+    byte[] bytes = output.getBuffer();
+    for (int offset = 0; offset < size; offset += MAX_CHUNK_BYTES) {
+      int length = Math.min(MAX_CHUNK_BYTES, size - offset);
+      channel.write(
+          channel.alloc().directBuffer(length).writeBytes(bytes, offset, length),
+          channel.voidPromise());
+    }
+    if (bytes.length > MAX_RETAINED_BYTES) {
+      output = new BinaryWriter();
+    } else {
+      output.clear();
+    }
+    loop.recordSocketWrite(size);
+    channel.flush();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      if (state != State.CLOSED) {
+        decoder.appendBytes(input);
+        dispatchFrames();
+      }
+    } catch (MalformedDataException exception) {
+      String reason = WireFormat.sanitizeReason("malformed frame: " + exception.getMessage());
+      LOGGER.warn("Closing the connection with {}: {}", peerName, reason);
+      flushFrames();
+      notifyAndTerminate(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
+    } catch (Throwable error) {
+      fail("internal error: " + error);
+      loop.reportFatalError(error);
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (hasReadBackpressure && state == State.OPEN) {
+      context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("connection closed by the other side");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    fail(describeError(error));
+    context.close();
+  }
+
+  private void openChannel(InetSocketAddress address, Handshake handshake) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      fail("cannot resolve the host name " + address.getHostString());
+      return;
+    }
+    SocketChannel opened;
+    try {
+      opened = Sockets.createChannel();
+    } catch (ChannelException exception) {
+      fail("cannot create a socket: " + describeError(exception));
+      return;
+    }
+    loop.getIoLoop().register(opened);
+    attachChannel(opened);
+    opened
+        .connect(address)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                opened.writeAndFlush(WireFormat.encodeHandshake(handshake));
+              } else {
+                fail(describeError(result.cause()));
+              }
+            });
+  }
+
+  private void attachChannel(SocketChannel attached) {
+    channel = attached;
+    attached.config().setTcpNoDelay(true).setKeepAlive(true);
+    attached.pipeline().addLast(this);
+    attached.closeFuture().addListener(ignored -> loop.removeConnection(this));
+  }
+
+  private void dispatchFrames() {
+    while (state != State.CLOSED && decoder.hasHeader()) {
+      boolean isControlFrame = decoder.isControlFrame();
+      if (state == State.HANDSHAKING && !isControlFrame) {
+        fail("the other side is not an IntervalKV node");
+        return;
+      }
+      BinaryReader frame = decoder.pollFrame();
+      if (frame == null) {
+        break;
+      }
+      if (isControlFrame) {
+        handleControlFrame(frame);
+      } else if (listener != null) {
+        listener.handleFrame(frame);
+      }
+    }
+    decoder.discardConsumedBytes();
+  }
+
+  private void handleControlFrame(BinaryReader frame) {
+    ControlType type = frame.readEnum(ControlType.values());
+    if (type != ControlType.ACCEPTED) {
+      String reason = WireFormat.sanitizeReason(frame.readString());
+      notifyAndTerminate(reason, type == ControlType.REFUSED, Unpooled.EMPTY_BUFFER);
+      return;
+    }
+    int version = frame.readInt();
+    if (state != State.HANDSHAKING
+        || version < WireFormat.MIN_VERSION
+        || version > WireFormat.MAX_VERSION) {
+      throw new MalformedDataException("unexpected acceptance of protocol version " + version);
+    }
+    completeHandshake();
+  }
+
+  private void completeHandshake() {
+    state = State.OPEN;
+    cancelHandshakeTimer();
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      loop.requestFlush(this);
+    }
+  }
+
+  private void fail(String reason) {
+    notifyAndTerminate(reason, false, Unpooled.EMPTY_BUFFER);
+  }
+
+  private void notifyAndTerminate(String reason, boolean isRefused, ByteBuf lastBytes) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    terminate(lastBytes);
+    // A task, because a write can fail during a call from the listener's owner.
+    loop.execute(
+        () -> {
+          ConnectionListener notified = listener;
+          listener = null;
+          if (notified != null && !loop.isClosing()) {
+            notified.handleClose(reason, isRefused);
+          }
+        });
+  }
+
+  private void terminate(ByteBuf lastBytes) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    boolean hasOutput = state == State.OPEN || lastBytes.isReadable();
+    state = State.CLOSED;
+    output = new BinaryWriter(0);
+    cancelHandshakeTimer();
+    if (channel == null) {
+      loop.removeConnection(this);
+    } else if (hasOutput && channel.isActive()) {
+      WireFormat.closeGracefully(channel, lastBytes);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void cancelHandshakeTimer() {
+    if (handshakeTimer != null) {
+      handshakeTimer.cancel();
+      handshakeTimer = null;
+    }
+  }
+
+  private static String describeError(Throwable error) {
+    return Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,128 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.Handshake;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a connection. The connecting side sends a fixed-size handshake and waits for a
+ * control frame that accepts or refuses it. After that both sides send frames: a 4-byte header with
+ * the payload size, and the payload. The header's sign bit marks a control frame, whose payload is
+ * a type byte and the negotiated version or a reason.
+ */
+final class WireFormat {
+  /** "IVKV" in ASCII. */
+  static final int MAGIC = 0x49564B56;
+
+  static final int MIN_VERSION = 1;
+  static final int MAX_VERSION = 1;
+  static final int HANDSHAKE_BYTES = 29;
+  static final long HANDSHAKE_TIMEOUT_MILLIS = 3_000;
+
+  static final int HEADER_BYTES = Integer.BYTES;
+  static final int CONTROL_FLAG = Integer.MIN_VALUE;
+  static final int MAX_CONTROL_BYTES = 4096;
+
+  private static final int MAX_REASON_LENGTH = 1000;
+  private static final long LINGER_MILLIS = 1_000;
+
+  /** The ordinals are part of the wire format. */
+  enum ControlType {
+    ACCEPTED,
+    REFUSED,
+    FAILED
+  }
+
+  /** A decoded handshake, and the highest version that both sides support. */
+  record Negotiation(Handshake handshake, int version) {}
+
+  private WireFormat() {}
+
+  static ByteBuf encodeHandshake(Handshake handshake) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeInt(MAGIC);
+    writer.writeInt(MIN_VERSION);
+    writer.writeInt(MAX_VERSION);
+    writer.writeEnum(handshake.purpose());
+    writer.writeLong(handshake.clusterId());
+    writer.writeInt(handshake.sourceEndpoint());
+    writer.writeInt(handshake.targetEndpoint());
+    return Unpooled.wrappedBuffer(writer.toByteArray());
+  }
+
+  /** Returns null if the input is a proper prefix of a handshake. */
+  static @Nullable Negotiation decodeHandshake(BinaryReader reader) {
+    int inputBytes = reader.getRemainingBytes();
+    if (inputBytes >= Integer.BYTES && reader.readInt() != MAGIC) {
+      throw new MalformedDataException(
+          "this port serves the IntervalKV protocol, but the input lacks its magic number");
+    }
+    if (inputBytes < HANDSHAKE_BYTES) {
+      return null;
+    }
+    int minVersion = reader.readInt();
+    int maxVersion = reader.readInt();
+    int version = Math.min(maxVersion, MAX_VERSION);
+    if (version < Math.max(minVersion, MIN_VERSION)) {
+      throw new MalformedDataException(
+          "protocol versions %d to %d are not supported; this node supports %d to %d"
+              .formatted(minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
+    }
+    Handshake handshake =
+        new Handshake(
+            reader.readEnum(Handshake.Purpose.values()),
+            reader.readLong(),
+            reader.readInt(),
+            reader.readInt());
+    reader.requireEnd();
+    if (handshake.sourceEndpoint() < 0 || handshake.targetEndpoint() < 0) {
+      throw new MalformedDataException("negative endpoint in " + handshake);
+    }
+    return new Negotiation(handshake, version);
+  }
+
+  static ByteBuf encodeAcceptance(int version) {
+    return encodeControlFrame(ControlType.ACCEPTED, writer -> writer.writeInt(version));
+  }
+
+  static ByteBuf encodeReason(ControlType type, String reason) {
+    return encodeControlFrame(type, writer -> writer.writeString(sanitizeReason(reason)));
+  }
+
+  /** Bounds a reason and removes control characters, because it ends up in logs. */
+  static String sanitizeReason(String reason) {
+    return reason
+        .substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
+        .replaceAll("\\p{Cc}", "?");
+  }
+
+  /**
+   * Writes {@code lastBytes}, and closes {@code channel} when the other side does, or after a
+   * timeout. An immediate close with unread input would send a reset, which discards written bytes.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer closes the channel on any failure.
+  static void closeGracefully(DuplexChannel channel, ByteBuf lastBytes) {
+    channel.config().setAutoRead(true);
+    channel.writeAndFlush(lastBytes).addListener(ignored -> channel.shutdownOutput());
+    Future<?> timer =
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(ignored -> timer.cancel(false));
+  }
+
+  private static ByteBuf encodeControlFrame(ControlType type, Encodable body) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeInt(0);
+    writer.writeEnum(type);
+    body.encode(writer);
+    writer.setInt(0, CONTROL_FLAG | (writer.getSize() - HEADER_BYTES));
+    return Unpooled.wrappedBuffer(writer.toByteArray());
+  }
+}
