@@ -11,7 +11,9 @@ import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -67,6 +69,9 @@ public final class ReplicaState implements ShardState {
 
   /** The length of the prefix of {@link #mutations} that belongs to completely applied entries. */
   private int appliedMutationCount;
+
+  /** The indexes in {@link #mutations} of the votes of applied entries. */
+  private final Map<AttemptId, Integer> voteIndexes = new HashMap<>();
 
   private long unappliedBytes;
   private RetentionBounds bounds;
@@ -157,10 +162,29 @@ public final class ReplicaState implements ShardState {
               .formatted(keys.shardId(), position.index(), getAppliedIndex()));
     }
     appliedPosition = new AppliedPosition(position, membership);
+    releaseRemovedVotes();
     appliedMutationCount = mutations.size();
     appliedBounds = bounds;
     writeScheduler.markDirty(this, unappliedBytes);
     unappliedBytes = 0;
+  }
+
+  /**
+   * A vote's size is unknown until it is encoded. If the buffer retained the votes of aborted
+   * transactions, their values would accumulate behind a slow writer without causing backpressure.
+   */
+  private void releaseRemovedVotes() {
+    for (int index = appliedMutationCount; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
+      if (mutation instanceof Mutation.PutVote put) {
+        voteIndexes.put(put.id(), index);
+      } else if (mutation instanceof Mutation.RemoveVote removal) {
+        Integer voteIndex = voteIndexes.remove(removal.id());
+        if (voteIndex != null) {
+          mutations.set(voteIndex, removal);
+        }
+      }
+    }
   }
 
   private long getAppliedIndex() {
@@ -336,6 +360,7 @@ public final class ReplicaState implements ShardState {
     generation++;
     mutations = new ArrayList<>();
     appliedMutationCount = 0;
+    voteIndexes.clear();
     unappliedBytes = 0;
     readPins.clear();
     writeScheduler.excludeReplica(this);
@@ -348,6 +373,7 @@ public final class ReplicaState implements ShardState {
     mutations = new ArrayList<>(unapplied);
     unapplied.clear();
     appliedMutationCount = 0;
+    voteIndexes.clear();
     RetentionBounds deletionBounds =
         readPins.isEmpty() ? appliedBounds : readPins.getFirst().bounds;
     return new ReplicaBatch(

@@ -1,0 +1,136 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDbEngineTest {
+  private static final byte[] END_KEY = {-1};
+
+  private final RocksDbResources resources =
+      new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  private static byte[] createKey(long prefix, long suffix) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(prefix).putLong(suffix).array();
+  }
+
+  private static void writeBatch(StorageEngine engine, int batchIndex, int rowBytes) {
+    EngineBatch batch = new EngineBatch();
+    for (KeySpace keySpace : KeySpace.values()) {
+      byte[] value = new byte[keySpace == KeySpace.ROWS ? rowBytes : 1];
+      batch.put(keySpace, createKey(batchIndex, 0), value);
+    }
+    engine.write(batch);
+  }
+
+  private static int countEntries(StorageEngine engine, KeySpace keySpace) {
+    int entryCount = 0;
+    try (EngineCursor cursor = engine.openCursor(keySpace)) {
+      for (boolean isValid = cursor.seek(new byte[0], END_KEY); isValid; isValid = cursor.next()) {
+        entryCount++;
+      }
+    }
+    return entryCount;
+  }
+
+  /** Only the rows fill their memtable. Writes block once four memtables wait for a flush. */
+  @Test
+  void recoversOneBatchPrefixInAllKeySpacesAfterAutomaticFlushes() {
+    int batchCount = 201;
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+        writeBatch(engine, batchIndex, 100_000);
+      }
+    }
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      int rowCount = countEntries(engine, KeySpace.ROWS);
+      assertThat(rowCount).isBetween(1, batchCount - 1);
+      assertThat(countEntries(engine, KeySpace.METADATA)).isEqualTo(rowCount);
+      assertThat(countEntries(engine, KeySpace.OUTCOMES)).isEqualTo(rowCount);
+      assertThat(engine.get(KeySpace.ROWS, createKey(rowCount - 1, 0))).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void appliesNewUpperBoundAtEachSeekAcrossBlocksAndFiles() {
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      int keyCount = 30_000;
+      for (int fileIndex = 0; fileIndex < 5; fileIndex++) {
+        EngineBatch batch = new EngineBatch();
+        for (int keyIndex = fileIndex * 2; keyIndex < keyCount; keyIndex += 10) {
+          batch.put(KeySpace.ROWS, createKey(keyIndex / 100, keyIndex), new byte[100]);
+        }
+        engine.write(batch);
+        engine.flush();
+      }
+      try (EngineCursor cursor = engine.openRowLookupCursor()) {
+        for (int stride : new int[] {1, keyCount - 1, 7919}) {
+          for (int step = 0; step < keyCount; step++) {
+            int keyIndex = step * stride % keyCount;
+            byte[] endKey = createKey(keyIndex / 100, keyIndex + 1L);
+            assertThat(cursor.seek(createKey(keyIndex / 100, keyIndex), endKey))
+                .isEqualTo(keyIndex % 2 == 0);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void reportsDamagedTableInsteadOfAbsentKey() throws IOException {
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      writeBatch(engine, 1, 1000);
+      engine.flush();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+        byte[] content = Files.readAllBytes(table);
+        content[10] ^= 1;
+        Files.write(table, content);
+      }
+    }
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources);
+        EngineCursor cursor = engine.openRowLookupCursor()) {
+      assertThatThrownBy(() -> cursor.seek(createKey(1, 0), createKey(1, 1)))
+          .isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  @Test
+  void rejectsDirectoryInUseAndClosesWithOpenSnapshot() {
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      engine.openSnapshot();
+      assertThatThrownBy(() -> RocksDbEngine.open(directory, resources))
+          .isInstanceOf(StorageIoException.class)
+          .hasMessageContaining("LOCK");
+    }
+  }
+
+  @Test
+  void deletesExtractedNativeLibrary() throws IOException {
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(mapping -> mapping.contains("librocksdbjni"))
+        .isNotEmpty()
+        .allMatch(mapping -> mapping.endsWith("(deleted)"));
+  }
+}

@@ -1,0 +1,148 @@
+package io.intervalkv.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** A store that applies the logs of {@link ShardModel}s and checks every result against them. */
+final class ModelNode {
+  /** What the host knows of one replica. */
+  final class Replica {
+    final ShardModel model;
+    ReplicaState state;
+    int appliedIndex;
+    boolean isIncomplete;
+
+    Replica(ShardModel model) {
+      this.model = model;
+      openState();
+    }
+
+    void openState() {
+      RecoveredReplica recovered = store.openReplica(model.shardId, model.hashRange);
+      state = recovered.state();
+      isIncomplete = recovered.isInstallInterrupted();
+      AppliedPosition position = recovered.appliedPosition();
+      appliedIndex = position == null ? 0 : (int) position.position().index();
+      if (position != null) {
+        assertThat(position).isEqualTo(ShardModel.getPosition(appliedIndex));
+      }
+      if (!isIncomplete) {
+        verifyImage(recovered.memoryImage());
+      }
+    }
+
+    void verifyImage(ShardState.MemoryImage image) {
+      ShardModel.Entry entry = model.getEntry(appliedIndex);
+      assertThat(image.header()).isEqualTo(entry.header());
+      assertThat(image.votes()).containsExactlyInAnyOrderElementsOf(entry.votes().values());
+    }
+
+    void applyEntry() {
+      for (Consumer<ShardState> command : model.getEntry(appliedIndex + 1).commands()) {
+        command.accept(state);
+        // A batch that is sealed here must exclude this entry.
+        if (random.nextInt(20) == 0) {
+          runtime.runStep();
+        }
+      }
+      appliedIndex++;
+      state.markApplied(ShardModel.getPosition(appliedIndex).position(), ShardModel.MEMBERSHIP);
+    }
+
+    /** All results of one call must be correct between the written and the applied index. */
+    void startRowCheck() {
+      long gcVersion = model.getEntry(appliedIndex).bounds().gcVersion();
+      List<RowQuery> queries = new ArrayList<>();
+      for (Key key : model.keys) {
+        queries.add(new RowQuery(key, Long.MAX_VALUE));
+        queries.add(new RowQuery(key, gcVersion + random.nextInt(100)));
+      }
+      int minIndex = (int) state.getWrittenIndex();
+      state.readRows(
+          queries,
+          Integer.MAX_VALUE,
+          Integer.MAX_VALUE,
+          rows -> {
+            boolean isCorrect = false;
+            for (int index = minIndex; index <= appliedIndex && !isCorrect; index++) {
+              isCorrect = areCorrectRows(queries, rows, index);
+            }
+            assertThat(isCorrect)
+                .as("rows at an index in [%d, %d]", minIndex, appliedIndex)
+                .isTrue();
+            checkedReadCount++;
+          });
+    }
+
+    private boolean areCorrectRows(List<RowQuery> queries, List<StoredRow> rows, int index) {
+      for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+        if (!model.isCorrectRow(queries.get(queryIndex), rows.get(queryIndex), index)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    void startOutcomeCheck() {
+      RetentionBounds bounds = model.getEntry(appliedIndex).bounds();
+      List<OutcomeClass> allClasses = List.of(OutcomeClass.values());
+      for (ShardModel.Outcome outcome : model.outcomes) {
+        AttemptId id = outcome.id();
+        if (outcome.index() <= state.getWrittenIndex()
+            && id.creationMicros() >= bounds.getOutcomeMicros(outcome.outcomeClass())) {
+          state.findOutcome(
+              id, allClasses, version -> assertThat(version).isEqualTo(outcome.version()));
+          state.findOutcome(
+              new AttemptId(id.creationMicros(), id.nonce(), id.homePosition() + 1),
+              allClasses,
+              version -> assertThat(version).isEqualTo(ShardState.NO_OUTCOME));
+        }
+      }
+    }
+  }
+
+  final List<Replica> replicas = new ArrayList<>();
+  StorageEngine engine;
+  SeededRuntime runtime;
+  StateStore store;
+  int checkedReadCount;
+  private final RandomGenerator random;
+  private final UnaryOperator<StorageEngine> crashFunction;
+
+  ModelNode(
+      StorageEngine engine,
+      UnaryOperator<StorageEngine> crashFunction,
+      List<ShardModel> models,
+      RandomGenerator random) {
+    this.engine = engine;
+    this.crashFunction = crashFunction;
+    this.random = random;
+    openStore();
+    models.forEach(model -> replicas.add(new Replica(model)));
+  }
+
+  private void openStore() {
+    runtime = new SeededRuntime(random);
+    StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
+    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 10_000, 100_000));
+  }
+
+  void crashAndRestart() {
+    engine = crashFunction.apply(engine);
+    openStore();
+    for (Replica replica : replicas) {
+      long flushedIndex = replica.state.getFlushedIndex();
+      replica.openState();
+      assertThat((long) replica.appliedIndex).isGreaterThanOrEqualTo(flushedIndex);
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package io.intervalkv.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
+import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs two nodes through the same logs, with crashes, snapshot installs and deletions. */
+class StateStoreModelTest {
+  private static final int STEP_COUNT = 600;
+
+  private final Map<String, Long> checksumsByPosition = new HashMap<>();
+  private RandomGenerator random;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelOnMemoryEngine(int seed) {
+    List<ShardModel> models = createModels(seed);
+    runScenario(createMemoryNode(models), createMemoryNode(models));
+  }
+
+  /** The second node also shows that both engines produce the same chunks and checksums. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 101, 102, 103})
+  void matchesModelOnRocksDb(int seed, @TempDir Path directory) {
+    List<ShardModel> models = createModels(seed);
+    try (RocksDbResources resources = new RocksDbResources(32L << 20)) {
+      ModelNode node =
+          new ModelNode(
+              RocksDbEngine.open(directory, resources),
+              engine -> {
+                engine.close();
+                return RocksDbEngine.open(directory, resources);
+              },
+              models,
+              random);
+      try {
+        runScenario(node, createMemoryNode(models));
+      } finally {
+        node.engine.close();
+      }
+    }
+  }
+
+  private List<ShardModel> createModels(int seed) {
+    random = new SplittableRandom(seed);
+    long splitPosition = HashRange.SPACE_SIZE / 2;
+    return List.of(
+        new ShardModel(0, new HashRange(0, splitPosition), random),
+        new ShardModel(255, new HashRange(splitPosition, HashRange.SPACE_SIZE), random));
+  }
+
+  private ModelNode createMemoryNode(List<ShardModel> models) {
+    return new ModelNode(
+        new MemoryEngine(),
+        engine -> {
+          MemoryEngine copy = ((MemoryEngine) engine).copy();
+          copy.crash(random);
+          return copy;
+        },
+        models,
+        random);
+  }
+
+  private void runScenario(ModelNode firstNode, ModelNode secondNode) {
+    for (int step = 0; step < STEP_COUNT; step++) {
+      boolean isFirst = random.nextBoolean();
+      runRandomAction(isFirst ? firstNode : secondNode, isFirst ? secondNode : firstNode);
+    }
+    for (int shardIndex = 0; shardIndex < firstNode.replicas.size(); shardIndex++) {
+      int finalIndex =
+          1
+              + Math.max(
+                  firstNode.replicas.get(shardIndex).appliedIndex,
+                  secondNode.replicas.get(shardIndex).appliedIndex);
+      assertThat(catchUpAndVerify(firstNode, shardIndex, finalIndex))
+          .isEqualTo(catchUpAndVerify(secondNode, shardIndex, finalIndex));
+    }
+    assertThat(firstNode.checkedReadCount).isGreaterThan(5);
+    assertThat(firstNode.store.getPendingBytes()).isZero();
+  }
+
+  private void runRandomAction(ModelNode node, ModelNode peer) {
+    int shardIndex = random.nextInt(node.replicas.size());
+    ModelNode.Replica replica = node.replicas.get(shardIndex);
+    int choice = random.nextInt(100);
+    if (choice < 2) {
+      node.crashAndRestart();
+    } else if (choice < 5 || replica.isIncomplete) {
+      installSnapshot(peer, node, shardIndex);
+    } else if (choice < 6 && random.nextInt(3) == 0) {
+      recreateReplica(node, replica);
+    } else if (choice < 9) {
+      node.store.flush(() -> {});
+    } else if (choice < 20) {
+      replica.startRowCheck();
+    } else if (choice < 24) {
+      replica.startOutcomeCheck();
+    } else if (choice < 34 && replica.appliedIndex > 0) {
+      startChecksumCheck(replica);
+    } else {
+      replica.applyEntry();
+    }
+    for (int stepCount = random.nextInt(5); stepCount > 0; stepCount--) {
+      node.runtime.runStep();
+    }
+  }
+
+  private void startChecksumCheck(ModelNode.Replica replica) {
+    int appliedIndex = replica.appliedIndex;
+    replica.state.computeChecksum(
+        result -> {
+          assertThat(result.appliedIndex()).isEqualTo(appliedIndex);
+          String position = replica.model.shardId + "@" + appliedIndex;
+          checksumsByPosition.putIfAbsent(position, result.checksum());
+          assertThat(result.checksum()).as(position).isEqualTo(checksumsByPosition.get(position));
+        });
+  }
+
+  private static void recreateReplica(ModelNode node, ModelNode.Replica replica) {
+    node.runtime.awaitCompletion(replica.state::delete);
+    replica.openState();
+    assertThat(replica.appliedIndex).isZero();
+    assertThat(replica.isIncomplete).isFalse();
+  }
+
+  /** Leaves some installs unfinished, so that they are restarted or interrupted by a crash. */
+  private void installSnapshot(ModelNode sender, ModelNode receiver, int shardIndex) {
+    ModelNode.Replica source = sender.replicas.get(shardIndex);
+    ModelNode.Replica target = receiver.replicas.get(shardIndex);
+    if (source.isIncomplete) {
+      return;
+    }
+    do {
+      source.applyEntry();
+    } while (source.appliedIndex <= target.appliedIndex);
+    int snapshotIndex = source.appliedIndex;
+    SnapshotReader reader = sender.runtime.awaitResult(source.state::openSnapshot);
+    assertThat(reader.getPosition()).isEqualTo(ShardModel.getPosition(snapshotIndex));
+    source.applyEntry();
+    target.state.beginInstall();
+    target.isIncomplete = true;
+    SnapshotChunk chunk;
+    do {
+      int targetBytes = 1 + random.nextInt(5000);
+      chunk = sender.runtime.awaitResult(callback -> reader.readChunk(targetBytes, callback));
+      target.state.writeSnapshotChunk(chunk.data(), () -> {});
+      receiver.runtime.runStep();
+    } while (!chunk.isLast() && random.nextInt(15) != 0);
+    reader.close();
+    if (chunk.isLast()) {
+      ShardState.MemoryImage image =
+          receiver.runtime.awaitResult(
+              callback -> target.state.finishInstall(reader.getPosition(), callback));
+      target.appliedIndex = snapshotIndex;
+      target.isIncomplete = false;
+      target.verifyImage(image);
+      assertThat(target.state.getFlushedIndex()).isEqualTo(snapshotIndex);
+    } else if (random.nextBoolean()) {
+      receiver.crashAndRestart();
+    }
+  }
+
+  private static ReplicaChecksum catchUpAndVerify(ModelNode node, int shardIndex, int finalIndex) {
+    ModelNode.Replica replica = node.replicas.get(shardIndex);
+    if (replica.isIncomplete) {
+      recreateReplica(node, replica);
+    }
+    while (replica.appliedIndex < finalIndex) {
+      replica.applyEntry();
+    }
+    node.runtime.runUntilIdle();
+    assertThat(replica.state.getWrittenIndex()).isEqualTo(finalIndex);
+    replica.startRowCheck();
+    replica.startOutcomeCheck();
+    node.runtime.runUntilIdle();
+    return node.runtime.awaitResult(replica.state::computeChecksum);
+  }
+}

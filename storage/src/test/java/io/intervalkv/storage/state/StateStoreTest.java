@@ -1,0 +1,275 @@
+package io.intervalkv.storage.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StateStoreTest {
+  private static final HashRange ALL_POSITIONS = new HashRange(0, HashRange.SPACE_SIZE);
+  private static final Key KEY = Key.of("bin");
+  private static final AttemptId ID = new AttemptId(1_000_000, 7, 9);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final MemoryEngine engine = new MemoryEngine();
+  private SeededRuntime runtime;
+  private StateStore store;
+  private ReplicaState state;
+  private int appliedIndex;
+
+  @BeforeEach
+  void openEmptyReplica() {
+    openReplica(null);
+  }
+
+  private RecoveredReplica openReplica(@Nullable BlockingExecutor readExecutor) {
+    runtime = new SeededRuntime(random);
+    StateExecutors executors =
+        new StateExecutors(runtime, readExecutor == null ? runtime : readExecutor, runtime);
+    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
+    RecoveredReplica recovered = store.openReplica(1, ALL_POSITIONS);
+    state = recovered.state();
+    return recovered;
+  }
+
+  private void markApplied() {
+    appliedIndex++;
+    state.markApplied(ShardModel.getPosition(appliedIndex).position(), ShardModel.MEMBERSHIP);
+  }
+
+  private void writeEntry() {
+    markApplied();
+    runtime.runUntilIdle();
+  }
+
+  private int countEntries(KeySpace keySpace) {
+    int entryCount = 0;
+    try (EngineCursor cursor = engine.openCursor(keySpace)) {
+      for (boolean isValid = cursor.seek(new byte[0], RowFormat.END_KEY);
+          isValid;
+          isValid = cursor.next()) {
+        entryCount++;
+      }
+    }
+    return entryCount;
+  }
+
+  private long computeChecksum() {
+    markApplied();
+    return runtime.<ReplicaChecksum>awaitResult(state::computeChecksum).checksum();
+  }
+
+  @Test
+  void deletesSupersededRowsAndTombstonesAcrossRestart() {
+    int keyCount = 5000;
+    for (int version = 1; version <= 3; version++) {
+      for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+        byte[] value = version == 3 && keyIndex % 2 == 0 ? null : new byte[1];
+        state.putRow(Key.of("key" + keyIndex), version, value, version - 1);
+        if (keyIndex % 500 == 499) {
+          writeEntry();
+        }
+      }
+    }
+    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(3 * keyCount);
+    state.setGcVersion(2);
+    writeEntry();
+    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(2 * keyCount);
+
+    openReplica(null);
+    state.setGcVersion(3);
+    markApplied();
+    runtime.awaitCompletion(state::runAfterWritten);
+    assertThat(countEntries(KeySpace.ROWS)).as("after one bounded step").isGreaterThan(keyCount);
+    runtime.runUntilIdle();
+    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(keyCount / 2);
+    assertThat(countEntries(KeySpace.METADATA)).as("format, position and bounds").isEqualTo(3);
+  }
+
+  @Test
+  void retainsDataForReadsIssuedBeforeBoundsAdvanced() {
+    SeededRuntime readExecutor = new SeededRuntime(random);
+    openReplica(readExecutor);
+    state.putRow(KEY, 5, new byte[1], 0);
+    state.putRow(KEY, 9, null, 5);
+    state.putOutcome(OutcomeClass.HOME, ID, 5);
+    writeEntry();
+    List<Long> versions = new ArrayList<>();
+    state.readRows(
+        List.of(new RowQuery(KEY, 6)), 10, 10, rows -> versions.add(rows.getFirst().version()));
+    state.findOutcome(ID, List.of(OutcomeClass.HOME), versions::add);
+
+    state.setGcVersion(9);
+    state.dropOutcomesBefore(OutcomeClass.HOME, 60_000_000);
+    markApplied();
+    runtime.awaitCompletion(state::runAfterWritten);
+    readExecutor.runUntilIdle();
+    runtime.runUntilIdle();
+
+    assertThat(versions).containsExactly(5L, 5L);
+    assertThat(readExecutor.getSubmittedTaskCount()).as("tasks for both reads").isEqualTo(1);
+    assertThat(countEntries(KeySpace.ROWS)).isZero();
+    assertThat(countEntries(KeySpace.OUTCOMES)).isZero();
+  }
+
+  @Test
+  void packsOutcomesAndDropsOnlyTheRequestedClass() {
+    for (int nonce = 0; nonce < 100; nonce++) {
+      state.putOutcome(OutcomeClass.PARTICIPANT, new AttemptId(1_000_000 + nonce, nonce, 0), 5);
+    }
+    state.putOutcome(OutcomeClass.HOME, ID, ShardState.ABORTED);
+    writeEntry();
+    assertThat(countEntries(KeySpace.OUTCOMES)).isEqualTo(2);
+
+    state.dropOutcomesBefore(OutcomeClass.PARTICIPANT, 60_000_000);
+    writeEntry();
+    assertThat(countEntries(KeySpace.OUTCOMES)).isEqualTo(1);
+    long version =
+        runtime.<Long>awaitResult(
+            callback -> state.findOutcome(ID, List.of(OutcomeClass.HOME), callback::accept));
+    assertThat(version).isEqualTo(ShardState.ABORTED);
+  }
+
+  @Test
+  void skipsEncodingOfVoteRemovedWithinOneBatch() {
+    state.putVote(
+        ID,
+        _ -> {
+          throw new AssertionError("the removed vote was encoded");
+        });
+    markApplied();
+    state.removeVote(ID);
+    writeEntry();
+    assertThat(openReplica(null).memoryImage().votes()).isEmpty();
+  }
+
+  @Test
+  void loadsValuesWithinBothLimits() {
+    List<RowQuery> queries = new ArrayList<>();
+    for (int valueLength : new int[] {11, 10, 6, 5, 0}) {
+      Key key = Key.of("key" + valueLength);
+      state.putRow(key, 1, new byte[valueLength], 0);
+      queries.add(new RowQuery(key, 1));
+    }
+    writeEntry();
+    List<StoredRow> rows =
+        runtime.awaitResult(callback -> state.readRows(queries, 10, 15, callback));
+    assertThat(rows).extracting(StoredRow::valueLength).containsExactly(11, 10, 6, 5, 0);
+    assertThat(rows)
+        .extracting(row -> row.value() != null)
+        .containsExactly(false, true, false, true, true);
+  }
+
+  @Test
+  void reportsBackpressureUntilWritten() {
+    state.putRow(KEY, 1, new byte[20_000], 0);
+    markApplied();
+    assertThat(store.isBackpressureActive()).isTrue();
+    runtime.runUntilIdle();
+    assertThat(store.isBackpressureActive()).isFalse();
+    assertThat(state.getWrittenIndex()).isEqualTo(1);
+    assertThat(state.getFlushedIndex()).isZero();
+    runtime.awaitCompletion(store::flush);
+    assertThat(state.getFlushedIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void changesChecksumWithEachPartOfTheState() {
+    List<Long> checksums = new ArrayList<>(List.of(computeChecksum()));
+    List<Runnable> mutations =
+        List.of(
+            () -> state.putRow(KEY, 1, new byte[0], 0),
+            () -> state.putRow(KEY, 2, null, 1),
+            () -> state.putVote(ID, ID),
+            () -> state.putHeader(ID),
+            () -> state.putOutcome(OutcomeClass.HOME, ID, 3),
+            () -> state.setGcVersion(1));
+    for (Runnable mutation : mutations) {
+      mutation.run();
+      checksums.add(computeChecksum());
+    }
+    assertThat(checksums).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsPositionOfInterruptedInstall() {
+    state.putRow(KEY, 1, new byte[1], 0);
+    state.putHeader(ID);
+    writeEntry();
+    List<String> callbackNames = new ArrayList<>();
+    state.readRows(List.of(new RowQuery(KEY, 1)), 1, 1, _ -> callbackNames.add("read"));
+    state.runAfterWritten(() -> callbackNames.add("written"));
+    state.beginInstall();
+    runtime.awaitCompletion(store::flush);
+    runtime.runUntilIdle();
+    assertThat(callbackNames).isEmpty();
+    engine.crash(random);
+
+    RecoveredReplica recovered = openReplica(null);
+    assertThat(recovered.isInstallInterrupted()).isTrue();
+    assertThat(recovered.appliedPosition()).isEqualTo(ShardModel.getPosition(1));
+    assertThat(countEntries(KeySpace.ROWS)).isZero();
+    assertThatThrownBy(() -> state.putHeader(ID)).hasMessageContaining("INTERRUPTED");
+  }
+
+  @Test
+  void rejectsMalformedAndForeignChunks() {
+    state.putRow(KEY, 1, new byte[10], 0);
+    markApplied();
+    SnapshotReader reader = runtime.awaitResult(state::openSnapshot);
+    byte[] chunk =
+        runtime.<SnapshotChunk>awaitResult(callback -> reader.readChunk(1000, callback)).data();
+    ReplicaState otherShard = store.openReplica(2, HashRange.EMPTY).state();
+    otherShard.beginInstall();
+    assertThatThrownBy(() -> otherShard.writeSnapshotChunk(chunk, () -> {}))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("does not belong to shardId=2");
+
+    state.beginInstall();
+    byte[] truncatedChunk = Arrays.copyOf(chunk, chunk.length - 1);
+    assertThatThrownBy(() -> state.writeSnapshotChunk(truncatedChunk, () -> {}))
+        .isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> state.writeSnapshotChunk(new byte[] {9}, () -> {}))
+        .hasMessageContaining("format version 9");
+    runtime.runUntilIdle();
+    assertThat(countEntries(KeySpace.ROWS)).isZero();
+  }
+
+  @Test
+  void rejectsUnknownFormatVersion() {
+    EngineBatch batch = new EngineBatch();
+    batch.put(KeySpace.METADATA, StateStore.FORMAT_VERSION_KEY, new byte[] {0, 0, 0, 99});
+    engine.write(batch);
+    assertThatThrownBy(() -> openReplica(null))
+        .isInstanceOf(UnknownFormatVersionException.class)
+        .hasMessageContaining("format version 99");
+  }
+
+  @Test
+  void ordersRowsBySortKeyThenDescendingVersion() {
+    byte[][] sortKeys = {{}, {0}, {0, 0}, {0, 1}, {0, -1}, {1}, {1, 0}, {-1}, {-1, -1}};
+    List<byte[]> rowKeys = new ArrayList<>();
+    for (byte[] sortKey : sortKeys) {
+      byte[] userKey = RowFormat.encodeUserKey(Key.of(new byte[] {7}, sortKey));
+      rowKeys.add(RowFormat.encodeRowKey(userKey, Long.MAX_VALUE));
+      rowKeys.add(RowFormat.encodeRowKey(userKey, 1));
+    }
+    assertThat(rowKeys).isSortedAccordingTo(Arrays::compareUnsigned);
+  }
+}
