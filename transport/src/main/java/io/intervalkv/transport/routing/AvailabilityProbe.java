@@ -1,0 +1,66 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads one key of a silent shard until a leader answers. This distinguishes a shard without a
+ * leader from requests that wait for a held key, and detects recovery without other traffic.
+ */
+final class AvailabilityProbe implements ShardRequester.ReplyHandler {
+  private static final String NAMESPACE = "intervalkv.probe";
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final ShardRouter router;
+  private final int shardId;
+  private boolean isActive;
+
+  AvailabilityProbe(EventLoop loop, ShardRouter router, int shardId) {
+    this.loop = loop;
+    this.router = router;
+    this.shardId = shardId;
+  }
+
+  boolean isActive() {
+    return isActive;
+  }
+
+  void sendProbe() {
+    isActive = true;
+    router.sendRequest(
+        shardId,
+        new Request.Read(0, Request.Read.LATEST, List.of(findKeyInShard())),
+        loop.getMonotonicNanos() + TIMEOUT_NANOS,
+        this);
+  }
+
+  @Override
+  public void handleReply(Reply reply) {
+    isActive = false;
+  }
+
+  @Override
+  public void handleTimeout(String lastError) {
+    isActive = false;
+    if (!router.isClosed() && !router.isFull() && router.getClusterMap().hasShard(shardId)) {
+      router.reloadClusterMap(); // The replicas may have moved.
+      sendProbe();
+    }
+  }
+
+  private Key findKeyInShard() {
+    HashRange range = router.getClusterMap().getShard(shardId).range();
+    for (long candidate = 0; ; candidate++) {
+      Key key = Key.of(Long.toString(candidate));
+      if (range.contains(key.getHashPosition())) {
+        return key.withNamespace(NAMESPACE);
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.intervalkv.transport.routing;
+
+import java.util.concurrent.TimeUnit;
+
+/** Derives how long a reply may take from measured latencies, like TCP's retransmission timer. */
+final class LatencyEstimator {
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Allows for a transfer and replication rate of 50 MB/s. */
+  private static final long NANOS_PER_BYTE = 20;
+
+  private long meanNanos;
+  private long deviationNanos;
+
+  void addSample(long latencyNanos) {
+    // The limit keeps a single stalled reply from delaying the next failover.
+    long errorNanos = Math.min(latencyNanos, 2 * getExpectedDelayNanos(0)) - meanNanos;
+    meanNanos += errorNanos / 8;
+    deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 4;
+  }
+
+  long getExpectedDelayNanos(long requestBytes) {
+    return Math.min(Math.max(meanNanos + 4 * deviationNanos, MIN_DELAY_NANOS), MAX_DELAY_NANOS)
+        + requestBytes * NANOS_PER_BYTE;
+  }
+}

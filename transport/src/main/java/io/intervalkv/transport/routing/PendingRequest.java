@@ -1,0 +1,100 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Request;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has no result yet, and its copies that may still be answered. */
+final class PendingRequest {
+  private static final int ENVELOPE_BYTES = 64;
+
+  /** One replica's copy of the request. */
+  static final class Copy {
+    final RequestChannel channel;
+    int closeCount;
+    long firstSendNanos;
+    long resendNanos;
+    private @Nullable Copy next;
+
+    private Copy(RequestChannel channel, @Nullable Copy next) {
+      this.channel = channel;
+      this.next = next;
+    }
+
+    boolean isLost() {
+      return closeCount != channel.getCloseCount();
+    }
+  }
+
+  final long requestId;
+  final ShardRoute route;
+  final Request request;
+  final long deadlineNanos;
+  final ShardRequester.ReplyHandler handler;
+  final long sizeBytes;
+
+  /** The end of the backoff after an {@code OVERLOADED} reply. */
+  long earliestSendNanos;
+
+  long overloadBackoffNanos;
+
+  private @Nullable Copy firstCopy;
+
+  PendingRequest(
+      long requestId,
+      ShardRoute route,
+      Request request,
+      long deadlineNanos,
+      ShardRequester.ReplyHandler handler) {
+    this.requestId = requestId;
+    this.route = route;
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.handler = handler;
+    this.sizeBytes = estimateSizeBytes(request);
+  }
+
+  @Nullable Copy findCopy(RequestChannel channel) {
+    Copy copy = firstCopy;
+    while (copy != null && copy.channel != channel) {
+      copy = copy.next;
+    }
+    return copy;
+  }
+
+  /** Records a copy on the current connection of {@code channel}, in place of any earlier one. */
+  Copy addCopy(RequestChannel channel, long nowNanos) {
+    removeCopy(channel);
+    Copy copy = new Copy(channel, firstCopy);
+    copy.closeCount = channel.getCloseCount();
+    copy.firstSendNanos = nowNanos;
+    firstCopy = copy;
+    return copy;
+  }
+
+  void removeCopy(RequestChannel channel) {
+    if (firstCopy != null && firstCopy.channel == channel) {
+      firstCopy = firstCopy.next;
+    }
+    for (Copy copy = firstCopy; copy != null; copy = copy.next) {
+      if (copy.next != null && copy.next.channel == channel) {
+        copy.next = copy.next.next;
+      }
+    }
+  }
+
+  private static long estimateSizeBytes(Request request) {
+    long sizeBytes = ENVELOPE_BYTES;
+    if (request instanceof Request.Prepare prepare) {
+      for (KeyAccess access : prepare.accesses()) {
+        sizeBytes += access.getSizeBytes();
+      }
+    } else if (request instanceof Request.Read read) {
+      for (Key key : read.keys()) {
+        sizeBytes += key.getSizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+}

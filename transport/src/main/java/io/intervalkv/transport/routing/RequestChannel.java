@@ -1,0 +1,139 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A lazy {@code REQUESTS} connection to one endpoint, which is reopened with backoff. */
+final class RequestChannel {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** After a partition, a new connection works long before TCP retransmits on the old one. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_QUEUED_BYTES = 8 * 1024 * 1024;
+
+  interface Listener {
+    void handleReply(RequestChannel channel, ReplyFrame frame);
+
+    void handleClose(RequestChannel channel);
+  }
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final NodeAddress address;
+  private final Handshake handshake;
+  private final Listener listener;
+  private @Nullable Connection connection;
+  private int closeCount;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long reconnectNanos;
+
+  /** The time of the first request that no frame has followed, or 0. */
+  private long silenceStartNanos;
+
+  private @Nullable String lastError;
+
+  RequestChannel(
+      EventLoop loop,
+      Connector connector,
+      NodeAddress address,
+      Handshake handshake,
+      Listener listener) {
+    this.loop = loop;
+    this.connector = connector;
+    this.address = address;
+    this.handshake = handshake;
+    this.listener = listener;
+  }
+
+  int getEndpoint() {
+    return handshake.targetEndpoint();
+  }
+
+  NodeAddress getAddress() {
+    return address;
+  }
+
+  /** Identifies the current connection. Requests that were sent under a lower count are lost. */
+  int getCloseCount() {
+    return closeCount;
+  }
+
+  /** Returns why the last connection ended, unless a frame has arrived since. */
+  @Nullable String getLastError() {
+    return lastError;
+  }
+
+  boolean isBackingOff(long nowNanos) {
+    return connection == null && nowNanos < reconnectNanos;
+  }
+
+  /** Returns false, and sends nothing, during the backoff or if too many bytes are queued. */
+  boolean trySend(RequestFrame frame, long nowNanos) {
+    if (silenceStartNanos != 0 && nowNanos - silenceStartNanos > MAX_SILENCE_NANOS) {
+      close();
+    }
+    if (isBackingOff(nowNanos)) {
+      return false;
+    }
+    if (connection == null) {
+      connection = connector.connect(address, handshake, new FrameListener());
+    }
+    boolean hasReply = frame.requestId() != 0;
+    // One-way requests are small, release held keys and are not repeated, so they get a reserve.
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES + (hasReply ? 0 : Limits.MAX_FRAME_BYTES)) {
+      return false;
+    }
+    connection.send(frame);
+    if (hasReply && silenceStartNanos == 0) {
+      silenceStartNanos = nowNanos;
+    }
+    return true;
+  }
+
+  /** Closes the current connection. A later request opens another one. */
+  void close() {
+    if (connection != null) {
+      connection.close();
+      discardConnection();
+    }
+  }
+
+  private void discardConnection() {
+    connection = null;
+    closeCount++;
+    silenceStartNanos = 0;
+  }
+
+  private final class FrameListener implements ConnectionListener {
+    @Override
+    public void handleFrame(BinaryReader frame) {
+      ReplyFrame reply = ReplyFrame.decode(frame);
+      silenceStartNanos = 0;
+      backoffNanos = MIN_BACKOFF_NANOS;
+      lastError = null;
+      listener.handleReply(RequestChannel.this, reply);
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {
+      discardConnection();
+      lastError = isRefused ? "connection refused by the node: " + reason : reason;
+      reconnectNanos =
+          loop.getMonotonicNanos() + loop.getRandom().nextLong(backoffNanos / 2, backoffNanos);
+      backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
+      listener.handleClose(RequestChannel.this);
+    }
+  }
+}

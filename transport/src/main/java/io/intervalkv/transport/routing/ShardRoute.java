@@ -1,0 +1,325 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.transport.routing.PendingRequest.Copy;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The presumed leader and the pending requests of one shard.
+ *
+ * <p>Requests go to the presumed leader only. While there is none, or it is silent, a <em>search
+ * round</em> periodically sends one request to the other replicas too. Their hints or their reply
+ * move all pending requests. So a failure costs one extra request per round, whatever the load.
+ */
+final class ShardRoute {
+  private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final int shardId;
+  private final LatencyEstimator latency;
+  private final Set<PendingRequest> requests = new LinkedHashSet<>();
+  private List<RequestChannel> replicas;
+  private long mapEpoch;
+  private long pendingBytes;
+
+  private @Nullable RequestChannel leader;
+  private RequestChannel lastLeader;
+  private long leaderChangeNanos;
+  private long lastReplyNanos;
+
+  /** Since when requests have been waiting without a reply from a leader, or 0. */
+  private long silenceStartNanos;
+
+  /** One hint is followed per reply or search round, so cyclic hints cannot cause a storm. */
+  private boolean canFollowHint = true;
+
+  private long lastSearchNanos;
+
+  /** No request needs to be sent or expired before this time. */
+  private long nextScanNanos = Long.MAX_VALUE;
+
+  private Reply.@Nullable Failure lastFailure;
+
+  ShardRoute(int shardId, List<RequestChannel> replicas, long mapEpoch, LatencyEstimator latency) {
+    this.shardId = shardId;
+    this.replicas = replicas;
+    this.mapEpoch = mapEpoch;
+    this.latency = latency;
+    this.lastLeader = replicas.get(0);
+    this.leader = lastLeader;
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  boolean hasRequests() {
+    return !requests.isEmpty();
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return silenceStartNanos == 0 ? 0 : nowNanos - silenceStartNanos;
+  }
+
+  /** Returns how long the pending requests may take on a healthy leader. */
+  long getExpectedDelayNanos() {
+    return latency.getExpectedDelayNanos(pendingBytes);
+  }
+
+  void updateReplicas(List<RequestChannel> newReplicas, long newMapEpoch) {
+    replicas = newReplicas;
+    mapEpoch = newMapEpoch;
+    if (!replicas.contains(lastLeader)) {
+      lastLeader = replicas.get(0);
+      leader = null;
+    }
+  }
+
+  void addRequest(PendingRequest request, long nowNanos) {
+    if (silenceStartNanos == 0) {
+      silenceStartNanos = nowNanos;
+    }
+    requests.add(request);
+    pendingBytes += request.sizeBytes;
+    nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+    if (leader != null) {
+      sendToLeader(request, leader, nowNanos);
+    }
+    if (leader == null) {
+      searchIfDue(nowNanos);
+    }
+  }
+
+  void sendOneWay(Request request, long nowNanos) {
+    lastLeader.trySend(new RequestFrame(0, shardId, mapEpoch, request), nowNanos);
+  }
+
+  /** Removes {@code request}, which {@code source} answered with a final reply. */
+  void completeRequest(
+      PendingRequest request, RequestChannel source, boolean isFromLeader, long nowNanos) {
+    requests.remove(request);
+    pendingBytes -= request.sizeBytes;
+    recordReply(nowNanos);
+    Copy copy = request.findCopy(source);
+    if (copy == null || !isFromLeader) {
+      return;
+    }
+    latency.addSample(nowNanos - copy.firstSendNanos);
+    // A late reply of a former leader must not move the requests back to it.
+    if (source != leader && (leader == null || copy.firstSendNanos >= leaderChangeNanos)) {
+      changeLeader(source, nowNanos);
+    }
+  }
+
+  /** Handles {@code NOT_LEADER} and {@code WRONG_SHARD}. */
+  void handleRedirect(
+      PendingRequest request, RequestChannel source, Reply.Failure failure, long nowNanos) {
+    Copy copy = request.findCopy(source);
+    if (copy == null) {
+      return;
+    }
+    request.removeCopy(source);
+    lastFailure = failure;
+    if (source == leader) {
+      leader = null;
+    } else if (leader != null
+        && copy.firstSendNanos < Math.max(leaderChangeNanos, lastReplyNanos)) {
+      return; // The hint may be older than what is known about the presumed leader.
+    }
+    RequestChannel hinted = findReplica(failure.leaderHint());
+    if (canFollowHint
+        && hinted != null
+        && hinted != source
+        && hinted != leader
+        && !hinted.isBackingOff(nowNanos)) {
+      canFollowHint = false;
+      changeLeader(hinted, nowNanos);
+    } else if (leader == null) {
+      searchIfDue(nowNanos);
+    }
+  }
+
+  void handleOverload(
+      PendingRequest request,
+      RequestChannel source,
+      Reply.Failure failure,
+      RandomGenerator random,
+      long nowNanos) {
+    if (request.findCopy(source) == null) {
+      return;
+    }
+    request.removeCopy(source);
+    if (source == leader) {
+      // The silence continues: a former leader that stays overloaded must not end the search.
+      long backoffNanos = Math.max(request.overloadBackoffNanos, MIN_OVERLOAD_BACKOFF_NANOS);
+      request.earliestSendNanos = nowNanos + random.nextLong(backoffNanos / 2, backoffNanos);
+      request.overloadBackoffNanos = Math.min(backoffNanos * 2, MAX_OVERLOAD_BACKOFF_NANOS);
+      nextScanNanos = Math.min(nextScanNanos, request.earliestSendNanos);
+    }
+    lastFailure = failure;
+  }
+
+  void handleClose(RequestChannel channel, long nowNanos) {
+    if (channel == leader) {
+      leader = null;
+      lastSearchNanos = 0;
+      searchIfDue(nowNanos);
+    }
+  }
+
+  /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
+  void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
+    if (nowNanos >= nextScanNanos) {
+      nextScanNanos = Long.MAX_VALUE;
+      for (Iterator<PendingRequest> iterator = requests.iterator(); iterator.hasNext(); ) {
+        PendingRequest request = iterator.next();
+        if (nowNanos >= request.deadlineNanos) {
+          iterator.remove();
+          pendingBytes -= request.sizeBytes;
+          expiredRequests.add(request);
+          continue;
+        }
+        nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+        if (leader != null) {
+          sendToLeader(request, leader, nowNanos);
+        }
+      }
+    }
+    searchIfDue(nowNanos);
+  }
+
+  /** Ends the silence of a shard without requests, about which nothing more will be learned. */
+  void resetSilence() {
+    silenceStartNanos = 0;
+  }
+
+  List<PendingRequest> removeAllRequests() {
+    List<PendingRequest> removed = List.copyOf(requests);
+    requests.clear();
+    pendingBytes = 0;
+    return removed;
+  }
+
+  @Nullable RequestChannel findReplica(int endpoint) {
+    for (RequestChannel replica : replicas) {
+      if (replica.getEndpoint() == endpoint) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  /** Describes why requests are not being answered. */
+  String describeErrors() {
+    List<String> errors = new ArrayList<>();
+    if (lastFailure != null) {
+      errors.add("the last reply was " + lastFailure.code() + " (" + lastFailure.message() + ")");
+    }
+    for (RequestChannel replica : replicas) {
+      if (replica.getLastError() != null) {
+        errors.add(replica.getAddress() + ": " + replica.getLastError());
+      }
+    }
+    return errors.isEmpty()
+        ? "no reply from " + lastLeader.getAddress()
+        : String.join("; ", errors);
+  }
+
+  private void recordReply(long nowNanos) {
+    lastReplyNanos = nowNanos;
+    silenceStartNanos = requests.isEmpty() ? 0 : nowNanos;
+    canFollowHint = true;
+    lastFailure = null;
+  }
+
+  private void changeLeader(RequestChannel newLeader, long nowNanos) {
+    leader = newLeader;
+    lastLeader = newLeader;
+    leaderChangeNanos = nowNanos;
+    for (PendingRequest request : requests) {
+      sendToLeader(request, newLeader, nowNanos);
+    }
+  }
+
+  private void searchIfDue(long nowNanos) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    long intervalNanos =
+        Math.min(Math.max(silenceNanos / 4, MIN_SEARCH_INTERVAL_NANOS), MAX_SEARCH_INTERVAL_NANOS);
+    if (requests.isEmpty()
+        || (lastSearchNanos != 0 && nowNanos - lastSearchNanos < intervalNanos)
+        || (leader != null && silenceNanos < getExpectedDelayNanos())) {
+      return;
+    }
+    lastSearchNanos = nowNanos;
+    canFollowHint = true;
+    for (RequestChannel replica : replicas) {
+      PendingRequest request = replica == leader ? null : selectSearchRequest(replica, nowNanos);
+      if (request != null) {
+        sendCopy(request, replica, nowNanos);
+      }
+    }
+  }
+
+  /** Returns the smallest request that {@code replica} is not working on. */
+  private @Nullable PendingRequest selectSearchRequest(RequestChannel replica, long nowNanos) {
+    PendingRequest smallest = null;
+    for (PendingRequest request : requests) {
+      if ((smallest == null || request.sizeBytes < smallest.sizeBytes)
+          && !isCopyInFlight(request.findCopy(replica), nowNanos)) {
+        smallest = request;
+      }
+    }
+    return smallest;
+  }
+
+  private void sendToLeader(PendingRequest request, RequestChannel target, long nowNanos) {
+    long dueNanos =
+        nowNanos < request.earliestSendNanos
+            ? request.earliestSendNanos
+            : sendCopy(request, target, nowNanos);
+    nextScanNanos = Math.min(nextScanNanos, dueNanos);
+    if (target.isBackingOff(nowNanos)) {
+      leader = null;
+    }
+  }
+
+  /** Sends a copy unless {@code target} has one, and returns when to try again. */
+  private long sendCopy(PendingRequest request, RequestChannel target, long nowNanos) {
+    Copy copy = request.findCopy(target);
+    if (copy != null && isCopyInFlight(copy, nowNanos)) {
+      return copy.resendNanos;
+    }
+    int closeCount = target.getCloseCount();
+    if (!target.trySend(
+        new RequestFrame(request.requestId, shardId, mapEpoch, request.request), nowNanos)) {
+      return nowNanos;
+    }
+    if (closeCount != target.getCloseCount()) {
+      nextScanNanos = nowNanos; // The channel replaced a silent connection, with all its copies.
+    }
+    if (copy == null || copy.isLost()) {
+      copy = request.addCopy(target, nowNanos);
+    }
+    // A repetition on one connection only helps if the node dropped the request, which is rare.
+    // The delay triples each time, so that a slow leader gets few duplicates.
+    long delayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 4 * getExpectedDelayNanos());
+    copy.resendNanos = nowNanos + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
+    return copy.resendNanos;
+  }
+
+  private static boolean isCopyInFlight(@Nullable Copy copy, long nowNanos) {
+    return copy != null && !copy.isLost() && nowNanos < copy.resendNanos;
+  }
+}

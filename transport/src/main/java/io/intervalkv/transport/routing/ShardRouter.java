@@ -1,0 +1,352 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes requests to shard leaders for a client or a server loop. Deterministic, and confined to
+ * one event loop. {@link ShardRoute} describes how it finds a leader.
+ */
+public final class ShardRouter implements ShardRequester {
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final int sourceEndpoint;
+  private final List<NodeAddress> seeds;
+  private final ServerClock clock;
+  private final LatencyEstimator latency = new LatencyEstimator();
+  private final RequestTable requests = new RequestTable();
+  private final RequestChannel.Listener channelListener = new ChannelListener();
+  private final Map<Integer, RequestChannel> channelsByEndpoint = new LinkedHashMap<>();
+  private final Map<Integer, ShardRoute> routesByNodeId = new HashMap<>();
+  private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
+  private final List<ShardRoute> routes = new ArrayList<>();
+  private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
+  private ClusterMap map;
+  private @Nullable ClusterMapLoader mapLoader;
+  private long nextReloadNanos;
+  private boolean isSweepScheduled;
+  private boolean isClosed;
+
+  /**
+   * Creates a router for a known map. It opens no connection before the first request.
+   *
+   * @param sourceEndpoint the loop's endpoint on a node, or {@link Endpoints#NONE} on a client
+   */
+  public ShardRouter(EventLoop loop, Connector connector, ClusterMap map, int sourceEndpoint) {
+    this(loop, connector, map, sourceEndpoint, List.of());
+  }
+
+  private ShardRouter(
+      EventLoop loop,
+      Connector connector,
+      ClusterMap map,
+      int sourceEndpoint,
+      List<NodeAddress> seeds) {
+    this.loop = loop;
+    this.connector = connector;
+    this.map = map;
+    this.sourceEndpoint = sourceEndpoint;
+    this.seeds = List.copyOf(seeds);
+    this.clock = new ServerClock(loop);
+  }
+
+  /**
+   * Loads the cluster map from any of {@code seeds}, and creates a client's router. Calls one of
+   * the handlers once; {@code timeoutHandler} receives the last error of each seed.
+   */
+  public static void connect(
+      EventLoop loop,
+      Connector connector,
+      List<NodeAddress> seeds,
+      long timeoutNanos,
+      Consumer<ShardRouter> routerHandler,
+      Consumer<String> timeoutHandler) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds is empty");
+    }
+    List<EventLoop.Timer> timers = new ArrayList<>();
+    ClusterMapLoader loader =
+        new ClusterMapLoader(
+            loop,
+            connector,
+            seeds,
+            new Handshake(Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE),
+            (map, serverMicros) -> {
+              timers.forEach(EventLoop.Timer::cancel);
+              ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, seeds);
+              router.clock.addSample(0, serverMicros, loop.getMonotonicNanos());
+              routerHandler.accept(router);
+            });
+    timers.add(
+        loop.schedule(
+            timeoutNanos,
+            () -> {
+              loader.close();
+              timeoutHandler.accept(loader.describeErrors());
+            }));
+    loader.sendNextRequest();
+  }
+
+  public ClusterMap getClusterMap() {
+    return map;
+  }
+
+  /** Adopts {@code newMap} if it is a later epoch of the same cluster. */
+  public void updateClusterMap(ClusterMap newMap) {
+    if (newMap.getClusterId() != map.getClusterId() || newMap.getEpoch() <= map.getEpoch()) {
+      return;
+    }
+    map = newMap;
+    for (ShardRoute route : routesByShardId) {
+      if (route != null && map.hasShard(route.getShardId())) {
+        route.updateReplicas(getReplicaChannels(route.getShardId()), map.getEpoch());
+      }
+    }
+  }
+
+  /** Returns the cluster time, or the local time until a node has reported one. */
+  public long getServerMicros() {
+    return clock.getServerMicros();
+  }
+
+  /**
+   * Returns whether no leader of the data shard has answered for about a second. Only a client's
+   * router probes such a shard, and so only it keeps this current while it has no requests.
+   */
+  public boolean isShardUnavailable(int shardId) {
+    ShardRoute route = getRoute(shardId);
+    return route.getSilenceNanos(loop.getMonotonicNanos())
+        > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
+  }
+
+  /** Returns whether so much is pending that a new request would time out without being sent. */
+  public boolean isFull() {
+    return requests.isFull();
+  }
+
+  @Override
+  public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
+    addRequest(getRoute(shardId), request, deadlineNanos, handler);
+  }
+
+  /** Like {@link #sendRequest}, but to loop 0 of one node, for requests that concern no shard. */
+  public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
+    ShardRoute route = routesByNodeId.get(nodeId);
+    if (route == null) {
+      RequestChannel channel = getChannel(Endpoints.createEndpoint(nodeId, 0));
+      route = new ShardRoute(0, List.of(channel), map.getEpoch(), new LatencyEstimator());
+      routesByNodeId.put(nodeId, route);
+      routes.add(route);
+    }
+    addRequest(route, request, deadlineNanos, handler);
+  }
+
+  @Override
+  public void sendOneWay(int shardId, Request request) {
+    if (!isClosed) {
+      getRoute(shardId).sendOneWay(request, loop.getMonotonicNanos());
+    }
+  }
+
+  /** Closes the connections after the frames sent so far. Pending and later requests time out. */
+  public void close() {
+    isClosed = true;
+    if (mapLoader != null) {
+      mapLoader.close();
+    }
+    channelsByEndpoint.values().forEach(RequestChannel::close);
+    for (ShardRoute route : List.copyOf(routes)) {
+      for (PendingRequest request : route.removeAllRequests()) {
+        requests.removeRequest(request);
+        request.handler.handleTimeout("the connection to the cluster was closed locally");
+      }
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void reloadClusterMap() {
+    if (mapLoader != null || loop.getMonotonicNanos() < nextReloadNanos) {
+      return;
+    }
+    Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
+    map.getNodes().forEach(node -> addresses.add(node.address()));
+    mapLoader =
+        new ClusterMapLoader(
+            loop,
+            connector,
+            List.copyOf(addresses),
+            createHandshake(Endpoints.NONE),
+            (newMap, serverMicros) -> {
+              mapLoader = null;
+              nextReloadNanos = loop.getMonotonicNanos() + MIN_RELOAD_INTERVAL_NANOS;
+              updateClusterMap(newMap);
+            });
+    mapLoader.sendNextRequest();
+  }
+
+  private void addRequest(
+      ShardRoute route, Request request, long deadlineNanos, ReplyHandler handler) {
+    if (isClosed || requests.isFull()) {
+      String error = isClosed ? "the router is closed" : "too many requests are pending";
+      // The delay keeps a caller that repeats its request from spinning.
+      loop.schedule(SWEEP_INTERVAL_NANOS, () -> handler.handleTimeout(error));
+      return;
+    }
+    PendingRequest pending =
+        new PendingRequest(requests.allocateRequestId(), route, request, deadlineNanos, handler);
+    requests.addRequest(pending);
+    route.addRequest(pending, loop.getMonotonicNanos());
+    scheduleSweep();
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !requests.isEmpty()) {
+      isSweepScheduled = true;
+      loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepRoutes);
+    }
+  }
+
+  private void sweepRoutes() {
+    isSweepScheduled = false;
+    long nowNanos = loop.getMonotonicNanos();
+    List<PendingRequest> expiredRequests = new ArrayList<>();
+    for (ShardRoute route : routes) {
+      if (route.hasRequests()) {
+        probeIfSilent(route, nowNanos);
+        route.sweepRequests(nowNanos, expiredRequests);
+      }
+    }
+    expiredRequests.forEach(requests::removeRequest);
+    for (PendingRequest request : expiredRequests) {
+      request.handler.handleTimeout(request.route.describeErrors());
+    }
+    for (PendingRequest request : expiredRequests) {
+      if (!request.route.hasRequests()) {
+        request.route.resetSilence();
+      }
+    }
+    scheduleSweep();
+  }
+
+  private void probeIfSilent(ShardRoute route, long nowNanos) {
+    int shardId = route.getShardId();
+    if (sourceEndpoint != Endpoints.NONE
+        || shardId == ClusterMap.METADATA_SHARD_ID
+        || route.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS + route.getExpectedDelayNanos()
+        || !map.hasShard(shardId)) {
+      return;
+    }
+    AvailabilityProbe probe =
+        probesByShardId.computeIfAbsent(shardId, id -> new AvailabilityProbe(loop, this, id));
+    if (!probe.isActive()) {
+      probe.sendProbe();
+    }
+  }
+
+  private ShardRoute getRoute(int shardId) {
+    ShardRoute route = shardId < routesByShardId.length ? routesByShardId[shardId] : null;
+    if (route == null) {
+      route = new ShardRoute(shardId, getReplicaChannels(shardId), map.getEpoch(), latency);
+      if (shardId >= routesByShardId.length) {
+        routesByShardId = Arrays.copyOf(routesByShardId, shardId * 2 + 1);
+      }
+      routesByShardId[shardId] = route;
+      routes.add(route);
+    }
+    return route;
+  }
+
+  private List<RequestChannel> getReplicaChannels(int shardId) {
+    return map.getShard(shardId).replicas().stream().map(this::getChannel).toList();
+  }
+
+  private RequestChannel getChannel(int endpoint) {
+    NodeAddress address = map.getNode(Endpoints.getNodeId(endpoint)).address();
+    return channelsByEndpoint.computeIfAbsent(
+        endpoint,
+        target ->
+            new RequestChannel(loop, connector, address, createHandshake(target), channelListener));
+  }
+
+  private Handshake createHandshake(int targetEndpoint) {
+    return new Handshake(
+        Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, targetEndpoint);
+  }
+
+  private final class ChannelListener implements RequestChannel.Listener {
+    @Override
+    public void handleReply(RequestChannel channel, ReplyFrame frame) {
+      long nowNanos = loop.getMonotonicNanos();
+      clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
+      PendingRequest request = requests.findRequest(frame.requestId());
+      if (request == null) {
+        return;
+      }
+      Reply reply = frame.reply();
+      if (reply instanceof Reply.Failure failure
+          && retryRequest(request, channel, failure, nowNanos)) {
+        return;
+      }
+      requests.removeRequest(request);
+      request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);
+      request.handler.handleReply(reply);
+    }
+
+    @Override
+    public void handleClose(RequestChannel channel) {
+      long nowNanos = loop.getMonotonicNanos();
+      for (ShardRoute route : routes) {
+        route.handleClose(channel, nowNanos);
+      }
+    }
+
+    /** Returns false if repeating the request cannot cure {@code failure}. */
+    private boolean retryRequest(
+        PendingRequest request, RequestChannel channel, Reply.Failure failure, long nowNanos) {
+      ShardRoute route = request.route;
+      return switch (failure.code()) {
+        case NOT_LEADER, WRONG_SHARD -> {
+          int hint = failure.leaderHint();
+          if (failure.code() == ErrorCode.WRONG_SHARD
+              || (hint != Endpoints.NONE && route.findReplica(hint) == null)) {
+            reloadClusterMap();
+          }
+          route.handleRedirect(request, channel, failure, nowNanos);
+          yield true;
+        }
+        case OVERLOADED -> {
+          route.handleOverload(request, channel, failure, loop.getRandom(), nowNanos);
+          yield true;
+        }
+        case SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST -> false;
+      };
+    }
+  }
+}
