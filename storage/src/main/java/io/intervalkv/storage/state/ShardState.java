@@ -42,7 +42,10 @@ public interface ShardState {
    */
   void putRow(Key key, long version, byte @Nullable [] value, long previousVersion);
 
-  /** Stores an undecided vote. It is encoded only if it is not removed within the same batch. */
+  /**
+   * Stores an undecided vote. It is immutable, and is encoded on another thread unless it is
+   * removed within the same batch.
+   */
   void putVote(AttemptId id, Encodable vote);
 
   void removeVote(AttemptId id);
