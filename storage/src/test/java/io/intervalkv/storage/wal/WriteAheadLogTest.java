@@ -1,0 +1,327 @@
+package io.intervalkv.storage.wal;
+
+import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
+import static io.intervalkv.storage.wal.TestEntries.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.RaftLogStore;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.file.InMemoryDirectory.Fault;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WriteAheadLogTest {
+  private static final LogSettings SETTINGS = new LogSettings(1024, 2048);
+  private static final int GROUP_ID = 7;
+  private static final String FIRST_SEGMENT = "segment-0000000000000001.log";
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final InMemoryDirectory directory = new InMemoryDirectory(1);
+  private final List<LogEntry> appendedEntries = new ArrayList<>();
+  private WriteAheadLog log = openLog(directory, LogPosition.START);
+
+  @Test
+  void batchesOneIterationAndEverythingThatArrivesDuringASync() {
+    List<String> events = new ArrayList<>();
+    log.getLogStore(1).appendEntry(createEntry(1, 1, 10));
+    log.getLogStore(2).saveHardState(new HardState(1, 2));
+    scheduler.runLoopTasks();
+    log.runAfterDurable(() -> events.add("first"));
+    for (int index = 2; index < 5; index++) {
+      log.getLogStore(1).appendEntry(createEntry(index, 1, 10));
+      scheduler.runLoopTasks();
+    }
+    log.runAfterDurable(() -> events.add("second"));
+    scheduler.nowNanos += 800;
+    assertThat(scheduler.syncExecutor.tasks).hasSize(1);
+    assertThat(log.getInFlightSyncNanos()).isEqualTo(800);
+    assertThat(log.getPendingBytes()).isGreaterThan(40);
+    assertThat(events).isEmpty();
+
+    scheduler.syncExecutor.runTasks();
+    scheduler.runLoopTasks();
+    assertThat(events).containsExactly("first");
+    assertThat(log.getSmoothedSyncNanos()).isEqualTo(800);
+
+    scheduler.runUntilIdle();
+    log.runAfterDurable(() -> events.add("idle"));
+    assertThat(events).containsExactly("first", "second");
+    scheduler.runUntilIdle();
+    assertThat(events).containsExactly("first", "second", "idle");
+    assertThat(log.getSyncCount()).isEqualTo(2);
+    assertThat(log.getPendingBytes()).isZero();
+    assertThat(log.getInFlightSyncNanos()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fault.class)
+  void neverRetriesOrReportsAFailedBatch(Fault fault) {
+    List<String> events = new ArrayList<>();
+    directory.injectFault(fault, 0);
+    log.getLogStore(GROUP_ID).appendEntry(createEntry(1, 1, 10));
+    log.runAfterDurable(() -> events.add("failed"));
+    assertThatThrownBy(scheduler::runUntilIdle).isInstanceOf(StorageIoException.class);
+    directory.clearFault();
+    log.getLogStore(GROUP_ID).appendEntry(createEntry(2, 1, 10));
+    log.runAfterDurable(() -> events.add("later"));
+    scheduler.runUntilIdle();
+    assertThat(events).isEmpty();
+    assertThat(log.getDurablePosition()).isEqualTo(DurablePosition.START);
+  }
+
+  @Test
+  void detectsEveryDamagedByteBeforeTheLastBatch() {
+    appendEntries(8, 200);
+    log = openLog(directory, LogPosition.START);
+    log.getLogStore(GROUP_ID).saveHardState(new HardState(2, 1));
+    scheduler.runSyncs();
+    int detectedCount = 0;
+    for (String name : directory.listFiles()) {
+      for (int offset = 0; offset < readFile(name).length; offset++) {
+        InMemoryDirectory copy = directory.copyDirectory();
+        copy.corruptByte(name, offset);
+        try {
+          // Damage in unused space or in the last batch loses no entry.
+          assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries);
+        } catch (CorruptStorageException _) {
+          detectedCount++;
+        }
+      }
+    }
+    assertThat(detectedCount).isGreaterThan(8 * 200);
+  }
+
+  @Test
+  void distinguishesATornTailFromDamageInsideTheLastSegment() {
+    for (int index = 1; index <= 2; index++) {
+      appendEntry(100);
+      scheduler.runSyncs();
+    }
+    InMemoryDirectory copy = directory.copyDirectory();
+    copy.corruptByte(FIRST_SEGMENT, readFile(FIRST_SEGMENT).length - 20);
+    assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries.subList(0, 1));
+
+    directory.corruptByte(FIRST_SEGMENT, Segment.HEADER_BYTES + 50);
+    assertThatThrownBy(() -> openLog(directory, LogPosition.START))
+        .isInstanceOf(CorruptStorageException.class)
+        .hasMessageContaining(FIRST_SEGMENT);
+  }
+
+  @Test
+  void ignoresABatchInsideTheValueOfATornBatch() {
+    for (int paddingBytes = 0; paddingBytes < BatchFormat.ALIGNMENT_BYTES; paddingBytes++) {
+      BinaryWriter batch = new BinaryWriter();
+      BatchFormat.startBatch(batch);
+      LogRecords.writeIncarnation(batch, 5);
+      BatchFormat.endRecords(batch);
+      BatchFormat.sealBatch(batch, 12345, 2);
+      byte[] payload = new byte[paddingBytes + batch.getSize()];
+      System.arraycopy(batch.getBuffer(), 0, payload, paddingBytes, batch.getSize());
+      InMemoryDirectory otherDirectory = new InMemoryDirectory(paddingBytes);
+      openLog(otherDirectory, LogPosition.START)
+          .getLogStore(GROUP_ID)
+          .appendEntry(new LogEntry(1, 1, LogEntry.Type.COMMAND, payload));
+      scheduler.runSyncs();
+      otherDirectory.corruptByte(FIRST_SEGMENT, Segment.HEADER_BYTES);
+      assertThat(recoverEntries(otherDirectory, LogPosition.START)).isEmpty();
+    }
+  }
+
+  @Test
+  void detectsEveryMissingFile() {
+    appendEntries(12, 200);
+    assertThat(directory.listFiles()).hasSizeGreaterThan(4);
+    for (String name : directory.listFiles()) {
+      InMemoryDirectory copy = directory.copyDirectory();
+      copy.deleteFile(name);
+      assertThatThrownBy(() -> openLog(copy, LogPosition.START))
+          .isInstanceOf(CorruptStorageException.class)
+          .hasMessageContaining(name);
+    }
+  }
+
+  @Test
+  void refusesAnUnknownFormatVersionWithoutModifyingFiles() {
+    appendEntries(2, 200);
+    byte[] header =
+        new FileFormat(SegmentFiles.SEGMENT_FORMAT.magic(), 2)
+            .encodeEnvelope(writer -> writer.writeRawBytes(new byte[20], 0, 20));
+    directory.openFile(FIRST_SEGMENT).writeBytes(0, header, 0, header.length);
+    // Any modification would throw StorageIoException instead.
+    directory.injectFault(Fault.IO_ERROR, 0);
+    assertThatThrownBy(() -> openLog(directory, LogPosition.START))
+        .isInstanceOf(UnknownFormatVersionException.class)
+        .hasMessageContainingAll(FIRST_SEGMENT, "format version 2", "supports version 1");
+  }
+
+  @Test
+  void truncatesOnlyFlushedEntriesAndKeepsTheHardState() {
+    log.setIncarnation(3);
+    log.getLogStore(1).saveHardState(new HardState(9, 2));
+    appendEntries(40, 200);
+    assertThat(log.isTruncationBlocked()).isTrue();
+    assertSameEntries(readEntries(1, 40, Integer.MAX_VALUE), appendedEntries);
+    assertSameEntries(readEntries(3, 40, 500), appendedEntries.subList(2, 4));
+
+    log.reportFlushedIndex(GROUP_ID, 40);
+    scheduler.runUntilIdle();
+    assertThat(log.isTruncationBlocked()).isFalse();
+    assertThat(readEntries(1, 40, 0)).isEmpty();
+    assertSameEntries(readEntries(36, 40, 0), appendedEntries.subList(35, 36));
+    assertThat(directory.listFiles()).hasSizeLessThanOrEqualTo(6);
+
+    assertThatThrownBy(() -> openLog(directory, new LogPosition(5, 1)))
+        .isInstanceOf(CorruptStorageException.class)
+        .hasMessageContaining("applied through index 5");
+    log = openLog(directory, new LogPosition(40, 1));
+    assertThat(log.takeRecoveredLog(1).hardState()).isEqualTo(new HardState(9, 2));
+    assertThat(log.getDurablePosition()).isEqualTo(new DurablePosition(3, 40));
+  }
+
+  @Test
+  void doesNotRecycleASegmentDuringARead() {
+    appendEntries(40, 200);
+    List<LogEntry> entries = new ArrayList<>();
+    log.getLogStore(GROUP_ID).readEntries(1, 40, Integer.MAX_VALUE, entries::addAll);
+    Runnable readTask = scheduler.backgroundExecutor.tasks.removeLast();
+    log.reportFlushedIndex(GROUP_ID, 40);
+    scheduler.runUntilIdle();
+    readTask.run();
+    scheduler.runUntilIdle();
+    assertSameEntries(entries, appendedEntries);
+    assertThat(readEntries(1, 40, 0)).isEmpty();
+  }
+
+  @Test
+  void detectsADamagedEntryWhenReadingIt() {
+    appendEntries(2, 200);
+    directory.corruptByte(FIRST_SEGMENT, 150);
+    assertThatThrownBy(() -> readEntries(1, 2, 0)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void resetsADivergentLogWithoutAdvancingTheDurablePosition() {
+    appendEntries(5, 10);
+    DurablePosition position = log.getDurablePosition();
+    for (LogPosition applied : List.of(new LogPosition(3, 2), new LogPosition(9, 2))) {
+      log = openLog(directory, applied);
+      assertThat(log.takeRecoveredLog(GROUP_ID).entries()).isEmpty();
+      assertThat(readEntries(1, 5, 1000)).isEmpty();
+      assertThat(log.getDurablePosition()).isEqualTo(position);
+    }
+  }
+
+  @Test
+  void reportsALowerPositionOnAnOldDisk() {
+    appendEntries(2, 10);
+    InMemoryDirectory oldDirectory = directory.copyDirectory();
+    log.getLogStore(GROUP_ID).saveHardState(new HardState(2, 1));
+    scheduler.runUntilIdle();
+    DurablePosition position =
+        DurablePosition.decode(new BinaryReader(log.getDurablePosition().encodeToBytes()));
+    assertThat(openLog(oldDirectory, LogPosition.START).getDurablePosition()).isLessThan(position);
+    assertThat(new DurablePosition(1, 0)).isGreaterThan(position);
+  }
+
+  @Test
+  void rejectsInvalidCalls() {
+    RaftLogStore store = log.getLogStore(GROUP_ID);
+    assertThatThrownBy(() -> store.appendEntry(createEntry(2, 1, 0)))
+        .isInstanceOf(InvariantViolationError.class);
+    assertThatThrownBy(() -> log.setIncarnation(0)).isInstanceOf(IllegalArgumentException.class);
+    log.removeGroup(GROUP_ID);
+    assertThat(log.getGroupIds()).isEmpty();
+    assertThatThrownBy(() -> store.appendEntry(createEntry(1, 1, 0)))
+        .isInstanceOf(InvariantViolationError.class);
+  }
+
+  @Test
+  void runsNoTaskOrCallbackAfterClose() {
+    List<String> events = new ArrayList<>();
+    appendEntry(10);
+    log.runAfterDurable(() -> events.add("durable"));
+    scheduler.runLoopTasks();
+    log.close();
+    scheduler.runUntilIdle();
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void recoversRecycledSegmentsAndLargeEntriesFromLocalFiles(@TempDir Path path) {
+    LocalDirectory localDirectory = LocalDirectory.openDirectory(path.resolve("logs/loop-0"));
+    log = openLog(localDirectory, LogPosition.START);
+    for (int index = 1; index <= 60; index++) {
+      appendEntries(1, 200);
+      log.reportFlushedIndex(GROUP_ID, index);
+    }
+    assertThat(localDirectory.listFiles())
+        .hasSizeLessThanOrEqualTo(7)
+        .doesNotContain(FIRST_SEGMENT);
+    appendEntries(1, 17 << 20);
+    appendEntries(2, 200);
+    assertSameEntries(readEntries(61, 63, 1000), appendedEntries.subList(60, 61));
+    log.close();
+    assertSameEntries(
+        recoverEntries(localDirectory, new LogPosition(60, 1)), appendedEntries.subList(60, 63));
+  }
+
+  private WriteAheadLog openLog(StorageDirectory logDirectory, LogPosition applied) {
+    return scheduler.openLog(logDirectory, SETTINGS, Map.of(GROUP_ID, applied));
+  }
+
+  private List<LogEntry> recoverEntries(StorageDirectory logDirectory, LogPosition applied) {
+    try (WriteAheadLog recoveredLog = openLog(logDirectory, applied)) {
+      return recoveredLog.takeRecoveredLog(GROUP_ID).entries();
+    }
+  }
+
+  private void appendEntry(int payloadBytes) {
+    appendedEntries.add(createEntry(appendedEntries.size() + 1L, 1, payloadBytes));
+    log.getLogStore(GROUP_ID).appendEntry(appendedEntries.getLast());
+  }
+
+  /** Appends each entry in a batch of its own. */
+  private void appendEntries(int entryCount, int payloadBytes) {
+    for (int index = 0; index < entryCount; index++) {
+      appendEntry(payloadBytes);
+      scheduler.runUntilIdle();
+    }
+  }
+
+  private List<LogEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+    List<List<LogEntry>> results = new ArrayList<>();
+    log.getLogStore(GROUP_ID).readEntries(firstIndex, lastIndex, maxBytes, results::add);
+    assertThat(results).isEmpty();
+    scheduler.runUntilIdle();
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  private byte[] readFile(String name) {
+    try (StorageFile file = directory.openFile(name)) {
+      byte[] bytes = new byte[(int) file.getSizeBytes()];
+      file.readBytes(0, bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+}
