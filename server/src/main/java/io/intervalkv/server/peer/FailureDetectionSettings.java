@@ -25,7 +25,7 @@ public record FailureDetectionSettings(
     Duration leaderReturnDelay) {
   public static final FailureDetectionSettings DEFAULT =
       new FailureDetectionSettings(
-          Duration.ofMillis(20),
+          Duration.ofMillis(15),
           Duration.ofMillis(100),
           Duration.ofSeconds(3),
           Duration.ofMillis(800),

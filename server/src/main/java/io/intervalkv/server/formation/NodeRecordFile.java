@@ -1,0 +1,66 @@
+package io.intervalkv.server.formation;
+
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.storage.file.AtomicFile;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.StorageDirectory;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
+public final class NodeRecordFile implements NodeRecordStore {
+  private static final String FILE_NAME = "node.meta";
+  private static final FileFormat FORMAT = new FileFormat(0x494B564E, 1); // "IKVN"
+
+  private record PendingWrite(NodeRecord record, Runnable onDurable) {}
+
+  private final StorageDirectory directory;
+  private final BlockingExecutor executor;
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+  public NodeRecordFile(StorageDirectory directory, BlockingExecutor executor) {
+    this.directory = directory;
+    this.executor = executor;
+  }
+
+  /** Returns the record in {@code directory}, if there is one. Blocks, and modifies nothing. */
+  public static Optional<NodeRecord> readRecord(StorageDirectory directory) {
+    return new AtomicFile(directory, FILE_NAME, FORMAT).readContent(NodeRecord::decode);
+  }
+
+  @Override
+  public void loadRecord(Consumer<Optional<NodeRecord>> callback) {
+    executor.submit(
+        () -> {
+          // A crashed process may have renamed the file without making the rename durable.
+          directory.syncDirectory();
+          return readRecord(directory);
+        },
+        callback);
+  }
+
+  @Override
+  public void saveRecord(NodeRecord record, Runnable onDurable) {
+    pendingWrites.add(new PendingWrite(record, onDurable));
+    if (pendingWrites.size() == 1) {
+      writeFirstRecord();
+    }
+  }
+
+  private void writeFirstRecord() {
+    PendingWrite write = pendingWrites.getFirst();
+    executor.submit(
+        () -> {
+          new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(write.record());
+          return true;
+        },
+        _ -> {
+          pendingWrites.removeFirst();
+          if (!pendingWrites.isEmpty()) {
+            writeFirstRecord();
+          }
+          write.onDurable().run();
+        });
+  }
+}

@@ -1,0 +1,212 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.metadata.MetadataStateMachine;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.peer.PeerMonitor;
+import io.intervalkv.server.replica.ReplicaDriver;
+import io.intervalkv.server.replica.ReplicaEnvironment;
+import io.intervalkv.server.replica.SnapshotScheduler;
+import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.server.shard.ShardStateMachine;
+import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRouter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A running event loop: its replicas, and the services that they share. */
+final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
+  private final Node node;
+  private final NodeTuning tuning;
+  private final ClusterMap map;
+  private final int endpoint;
+  private final EventLoop loop;
+  private final LoopStorage storage;
+  private final PeerMonitor peerMonitor;
+  private final ShardRouter router;
+  private final SnapshotScheduler snapshotScheduler;
+  private final List<ReplicaDriver> replicas = new ArrayList<>();
+  private final Map<String, long[]> counters = new HashMap<>();
+  private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
+  private int leaderCount;
+
+  LoopRuntime(
+      Node node,
+      NodeTuning tuning,
+      ClusterMap map,
+      int endpoint,
+      NodeEnvironment.LoopResources resources,
+      LoopStorage storage) {
+    this.node = node;
+    this.tuning = tuning;
+    this.map = map;
+    this.endpoint = endpoint;
+    this.loop = resources.eventLoop();
+    this.storage = storage;
+    this.peerMonitor =
+        new PeerMonitor(
+            loop,
+            resources.connector(),
+            tuning.failureDetection(),
+            map,
+            endpoint,
+            this::routeFrame);
+    this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
+    this.snapshotScheduler = new SnapshotScheduler(tuning.snapshot());
+    counters.put(CounterNames.ELECTIONS_WON, new long[1]);
+  }
+
+  void addReplica(ShardInfo shard, boolean isRecovering) {
+    int shardId = shard.shardId();
+    ReplicaDriver replica =
+        new ReplicaDriver(
+            this,
+            new ReplicaDriver.Settings(tuning.raft(), tuning.snapshot(), tuning.failureDetection()),
+            shard,
+            storage.takeReplicaStorage(shardId),
+            isRecovering);
+    replicas.add(replica);
+    if (shardId >= replicasByShardId.length) {
+      replicasByShardId = Arrays.copyOf(replicasByShardId, shardId + 1);
+    }
+    replicasByShardId[shardId] = replica;
+  }
+
+  void start() {
+    tick();
+  }
+
+  private void tick() {
+    long nowNanos = loop.getMonotonicNanos();
+    // Ticks at multiples of the interval put each ping and its heartbeats into one packet.
+    long intervalNanos = tuning.failureDetection().tickInterval().toNanos();
+    loop.schedule(intervalNanos - nowNanos % intervalNanos, this::tick);
+    peerMonitor.tick(nowNanos);
+    int servingCount = 0;
+    for (ReplicaDriver replica : replicas) {
+      replica.tick(nowNanos);
+      servingCount += replica.isServing() ? 1 : 0;
+    }
+    leaderCount = servingCount;
+    snapshotScheduler.tick(nowNanos);
+    storage.flushIfRequired(nowNanos);
+  }
+
+  private void routeFrame(Peer sender, PeerFrame.ShardFrame frame) {
+    ReplicaDriver replica = findReplica(frame.shardId());
+    if (replica != null) {
+      replica.handleFrame(sender, frame);
+    }
+  }
+
+  void addStatus(NodeStatus status) {
+    replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
+    counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));
+    status.counters().merge(CounterNames.LOG_SYNCS, storage.getLog().getSyncCount(), Long::sum);
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  @Override
+  public ClusterMap getClusterMap() {
+    return map;
+  }
+
+  @Override
+  public ShardRequester getRequester() {
+    return router;
+  }
+
+  @Override
+  public long getClusterMicros() {
+    return peerMonitor.getClock().getClusterMicros();
+  }
+
+  @Override
+  public void observeLoggedTime(long micros) {
+    peerMonitor.getClock().observeLoggedTime(micros);
+  }
+
+  @Override
+  public long getRoundTripNanos() {
+    return peerMonitor.getRoundTripNanos();
+  }
+
+  @Override
+  public long getRowCacheBytesPerLeader() {
+    return node.getRowCacheBytesPerLoop() / Math.max(1, leaderCount);
+  }
+
+  @Override
+  public void countEvent(String counterName) {
+    counters.computeIfAbsent(counterName, _ -> new long[1])[0]++;
+  }
+
+  @Override
+  public int getEndpoint() {
+    return endpoint;
+  }
+
+  @Override
+  public PeerMonitor getPeerMonitor() {
+    return peerMonitor;
+  }
+
+  @Override
+  public SnapshotScheduler getSnapshotScheduler() {
+    return snapshotScheduler;
+  }
+
+  @Override
+  public StateMachine createStateMachine(
+      ShardInfo shard, ShardState state, ShardState.MemoryImage image) {
+    return shard.shardId() == ClusterMap.METADATA_SHARD_ID
+        ? new MetadataStateMachine(this, state, image)
+        : new ShardStateMachine(this, tuning.shard(), shard, state, image);
+  }
+
+  @Override
+  public boolean admitEntry(int payloadBytes) {
+    return storage.admitEntry(payloadBytes);
+  }
+
+  @Override
+  public void completeRecovery(int shardId) {
+    node.completeRecovery(shardId);
+  }
+
+  @Override
+  public long getServerMicros() {
+    return peerMonitor.isClockVerified() ? getClusterMicros() : 0;
+  }
+
+  @Override
+  public @Nullable ReplicaDriver findReplica(int shardId) {
+    return shardId < replicasByShardId.length ? replicasByShardId[shardId] : null;
+  }
+
+  @Override
+  public List<ReplicaDriver> getReplicas() {
+    return replicas;
+  }
+
+  @Override
+  public void collectNodeStatus(Consumer<NodeStatus> callback) {
+    node.collectStatus(loop, callback);
+  }
+}

@@ -1,0 +1,117 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.server.replica.ReplicaDriver;
+import io.intervalkv.storage.state.RecoveredReplica;
+import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.StateStore;
+import io.intervalkv.storage.wal.WriteAheadLog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** The log and the state store of one loop, and the flushes that let the log be truncated. */
+final class LoopStorage {
+  /** Limits the flushes while entries that cannot be applied yet block the truncation. */
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Approximates the replay cost of an entry, apart from its payload. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final WriteAheadLog log;
+  private final StateStore stateStore;
+  private final long maxReplayBytes;
+  private final Map<Integer, RecoveredReplica> recoveredReplicas;
+  private final Map<Integer, ReplicaState> states = new LinkedHashMap<>();
+  private long unflushedBytes;
+  private long nextFlushNanos;
+  private boolean isFlushing;
+
+  private LoopStorage(
+      WriteAheadLog log,
+      StateStore stateStore,
+      long maxReplayBytes,
+      Map<Integer, RecoveredReplica> recoveredReplicas) {
+    this.log = log;
+    this.stateStore = stateStore;
+    this.maxReplayBytes = maxReplayBytes;
+    this.recoveredReplicas = recoveredReplicas;
+  }
+
+  /** Blocks, so it runs on an executor, before the loop uses the result. */
+  static LoopStorage openStorage(
+      NodeEnvironment.LoopResources resources,
+      NodeTuning tuning,
+      List<ShardInfo> shards,
+      long saltSeed) {
+    StateStore stateStore =
+        StateStore.open(
+            resources.eventLoop(),
+            resources.engine(),
+            resources.stateExecutors(),
+            tuning.stateStore());
+    Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
+    Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
+    for (ShardInfo shard : shards) {
+      RecoveredReplica replica = stateStore.openReplica(shard.shardId(), shard.range());
+      AppliedPosition applied = replica.appliedPosition();
+      replicas.put(shard.shardId(), replica);
+      appliedPositions.put(
+          shard.shardId(), applied == null ? LogPosition.START : applied.position());
+    }
+    WriteAheadLog log =
+        WriteAheadLog.openLog(
+            resources.logDirectory(),
+            tuning.log(),
+            appliedPositions,
+            saltSeed,
+            resources.eventLoop(),
+            resources.logWriteExecutor(),
+            resources.stateExecutors().backgroundExecutor());
+    return new LoopStorage(log, stateStore, tuning.maxReplayBytes(), replicas);
+  }
+
+  WriteAheadLog getLog() {
+    return log;
+  }
+
+  /** Hands over what the storage held for one shard at startup. */
+  ReplicaDriver.Storage takeReplicaStorage(int shardId) {
+    RecoveredReplica replica = Objects.requireNonNull(recoveredReplicas.remove(shardId));
+    states.put(shardId, replica.state());
+    return new ReplicaDriver.Storage(
+        replica, log.takeRecoveredLog(shardId), log.getLogStore(shardId));
+  }
+
+  /** See {@link ReplicaEnvironment#admitEntry}. */
+  boolean admitEntry(int payloadBytes) {
+    if (stateStore.isBackpressureActive()) {
+      return false;
+    }
+    unflushedBytes += payloadBytes + ENTRY_OVERHEAD_BYTES;
+    return true;
+  }
+
+  void flushIfRequired(long nowNanos) {
+    if (isFlushing
+        || nowNanos < nextFlushNanos
+        || unflushedBytes == 0
+        || (unflushedBytes < maxReplayBytes && !log.isTruncationBlocked())) {
+      return;
+    }
+    isFlushing = true;
+    unflushedBytes = 0;
+    nextFlushNanos = nowNanos + MIN_FLUSH_INTERVAL_NANOS;
+    stateStore.flush(
+        () -> {
+          isFlushing = false;
+          states.forEach(
+              (shardId, state) -> log.reportFlushedIndex(shardId, state.getFlushedIndex()));
+        });
+  }
+}

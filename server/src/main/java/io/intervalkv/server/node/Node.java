@@ -1,0 +1,130 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.formation.ClusterFormation;
+import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a cluster. It is deterministic: all time, randomness, network and disk access comes
+ * from its {@link NodeEnvironment}. Its loops share no mutable state, and communicate only through
+ * {@link EventLoop#execute}.
+ */
+public final class Node {
+  private final NodeConfig config;
+  private final NodeEnvironment environment;
+  private final NodeInfo localNode;
+  private final List<NodeLoop> loops = new ArrayList<>();
+
+  // Confined to loop 0.
+  private final NodeRecordStore recordStore;
+  private final ClusterFormation formation;
+  private @Nullable NodeRecord record;
+
+  public Node(NodeConfig config, NodeEnvironment environment) {
+    List<NodeEnvironment.LoopResources> resources = environment.getLoops();
+    if (config.loopCount() != NodeConfig.AUTOMATIC_LOOP_COUNT
+        && config.loopCount() != resources.size()) {
+      throw new IllegalArgumentException(
+          "loopCount=" + config.loopCount() + ", but the environment has " + resources.size());
+    }
+    this.config = config;
+    this.environment = environment;
+    this.localNode = config.describeNode(resources.size());
+    NodeEnvironment.LoopResources first = resources.getFirst();
+    recordStore =
+        new NodeRecordFile(
+            environment.getNodeDirectory(), first.stateExecutors().backgroundExecutor());
+    formation =
+        new ClusterFormation(
+            first.eventLoop(),
+            first.connector(),
+            recordStore,
+            config.cluster(),
+            localNode,
+            this::startLoops);
+    for (int loopIndex = 0; loopIndex < resources.size(); loopIndex++) {
+      int endpoint = Endpoints.createEndpoint(localNode.nodeId(), loopIndex);
+      loops.add(new NodeLoop(this, config.tuning(), endpoint, resources.get(loopIndex)));
+    }
+  }
+
+  /** Listens, and starts to form or rejoin the cluster. May be called on any thread, once. */
+  public void start() {
+    environment.listen(List.copyOf(loops));
+    loops.getFirst().getEventLoop().execute(formation::start);
+  }
+
+  /** Closes the log files. Call it after the loops and the executors have stopped. */
+  public void close() {
+    loops.forEach(NodeLoop::closeLog);
+  }
+
+  private void startLoops(NodeRecord joinedRecord) {
+    record = joinedRecord;
+    for (NodeLoop loop : loops) {
+      loop.getEventLoop().execute(() -> loop.start(joinedRecord));
+    }
+  }
+
+  /** Called on loop 0. */
+  ConnectionListener acceptFormationConnection(Connection connection) {
+    return formation.acceptConnection(connection);
+  }
+
+  /**
+   * Records that a replica has left recovery mode. A crash before the record is durable only
+   * repeats the recovery. Called on any loop.
+   */
+  void completeRecovery(int shardId) {
+    loops
+        .getFirst()
+        .getEventLoop()
+        .execute(
+            () -> {
+              record = Objects.requireNonNull(record).completeRecovery(shardId);
+              recordStore.saveRecord(record, () -> {});
+            });
+  }
+
+  long getRowCacheBytesPerLoop() {
+    return config.getRowCacheBytes() / loops.size();
+  }
+
+  /** Visits all loops in turn, and then runs {@code callback} on {@code callerLoop}. */
+  void collectStatus(EventLoop callerLoop, Consumer<NodeStatus> callback) {
+    NodeStatus status =
+        new NodeStatus(
+            localNode.nodeId(), new ArrayList<>(), new TreeMap<>(environment.getProcessCounters()));
+    visitLoop(0, status, () -> callerLoop.execute(() -> callback.accept(status)));
+  }
+
+  private void visitLoop(int loopIndex, NodeStatus status, Runnable onComplete) {
+    if (loopIndex == loops.size()) {
+      status.replicas().sort(Comparator.comparingInt(ReplicaStatus::shardId));
+      onComplete.run();
+      return;
+    }
+    NodeLoop loop = loops.get(loopIndex);
+    loop.getEventLoop()
+        .execute(
+            () -> {
+              loop.addStatus(status);
+              visitLoop(loopIndex + 1, status, onComplete);
+            });
+  }
+}

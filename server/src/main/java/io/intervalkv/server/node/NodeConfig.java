@@ -1,0 +1,61 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.server.formation.ClusterSettings;
+
+/**
+ * The configuration of one node.
+ *
+ * @param advertisedAddress where clients and other nodes reach it; one of the initial nodes
+ * @param zone its failure zone; the replicas of a shard are in distinct zones where possible
+ * @param loopCount the count of event loops, or {@link #AUTOMATIC_LOOP_COUNT}
+ * @param memoryBudgetBytes for caches: half for the leaders' rows, on the heap, and half for the
+ *     storage engine, outside it
+ */
+public record NodeConfig(
+    NodeAddress advertisedAddress,
+    String zone,
+    ClusterSettings cluster,
+    int loopCount,
+    long memoryBudgetBytes,
+    NodeTuning tuning) {
+  /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
+  public static final int AUTOMATIC_LOOP_COUNT = 0;
+
+  public static final long MIN_MEMORY_BUDGET_BYTES = 32L << 20;
+
+  public NodeConfig {
+    if (cluster.findNodeId(advertisedAddress) == 0) {
+      throw new IllegalArgumentException(
+          "the advertised address %s is not one of the initial nodes %s"
+              .formatted(advertisedAddress, cluster.initialNodes()));
+    }
+    if (zone.isEmpty() || zone.length() > 255 || zone.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException("the zone must have 1 to 255 printable characters");
+    }
+    if (loopCount < 0 || loopCount > Endpoints.MAX_LOOP_COUNT) {
+      throw new IllegalArgumentException(
+          "loop count " + loopCount + " is outside 1 to " + Endpoints.MAX_LOOP_COUNT);
+    }
+    if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
+      throw new IllegalArgumentException(
+          "memory budget of " + memoryBudgetBytes + " bytes is below " + MIN_MEMORY_BUDGET_BYTES);
+    }
+  }
+
+  /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
+  public NodeInfo describeNode(int actualLoopCount) {
+    return new NodeInfo(
+        cluster.findNodeId(advertisedAddress), advertisedAddress, zone, actualLoopCount);
+  }
+
+  public long getRowCacheBytes() {
+    return memoryBudgetBytes / 2;
+  }
+
+  public long getEngineCacheBytes() {
+    return memoryBudgetBytes - getRowCacheBytes();
+  }
+}

@@ -1,0 +1,132 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.formation.FoundingRecord;
+import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.storage.wal.WriteAheadLog;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.ConnectionRefusedException;
+import io.intervalkv.transport.Handshake;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lifecycle of one event loop of a node: it checks handshakes, opens storage and starts. */
+final class NodeLoop implements Acceptor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLoop.class);
+
+  private final Node node;
+  private final NodeTuning tuning;
+  private final int endpoint;
+  private final NodeEnvironment.LoopResources resources;
+  private final RequestDispatcher dispatcher;
+  private long clusterId;
+  private @Nullable LoopRuntime runtime;
+
+  /** Set by the opening task, so that it is closed even if that task's callback never runs. */
+  private volatile @Nullable WriteAheadLog log;
+
+  NodeLoop(Node node, NodeTuning tuning, int endpoint, NodeEnvironment.LoopResources resources) {
+    this.node = node;
+    this.tuning = tuning;
+    this.endpoint = endpoint;
+    this.resources = resources;
+    this.dispatcher = new RequestDispatcher(resources.eventLoop(), tuning.requestLimits());
+  }
+
+  EventLoop getEventLoop() {
+    return resources.eventLoop();
+  }
+
+  void start(NodeRecord record) {
+    FoundingRecord founding = record.requireFounding();
+    clusterId = founding.map().getClusterId();
+    List<ShardInfo> shards =
+        founding.listAllShards().stream()
+            .filter(shard -> shard.replicas().contains(endpoint))
+            .toList();
+    long saltSeed = getEventLoop().getRandom().nextLong();
+    resources
+        .stateExecutors()
+        .backgroundExecutor()
+        .submit(
+            () -> {
+              LoopStorage storage = LoopStorage.openStorage(resources, tuning, shards, saltSeed);
+              log = storage.getLog();
+              return storage;
+            },
+            storage -> {
+              runtime = new LoopRuntime(node, tuning, founding.map(), endpoint, resources, storage);
+              for (ShardInfo shard : shards) {
+                runtime.addReplica(shard, isRecoveryRequired(record, shard));
+              }
+              runtime.start();
+              dispatcher.startServing(runtime);
+              LOGGER.info(
+                  "{} of cluster {} has started with {} replicas",
+                  Endpoints.formatEndpoint(endpoint),
+                  HexFormat.of().toHexDigits(clusterId),
+                  shards.size());
+            });
+  }
+
+  /** Decides whether this disk may lack votes or entries that the replica has acknowledged. */
+  private static boolean isRecoveryRequired(NodeRecord record, ShardInfo shard) {
+    return record.recoveringShardIds().contains(shard.shardId());
+  }
+
+  @Override
+  public ConnectionListener accept(Handshake handshake, Connection connection) {
+    // While clusterId is 0, this also refuses a sender whose cluster id cannot be checked yet.
+    if (handshake.clusterId() != 0 && handshake.clusterId() != clusterId) {
+      throw new ConnectionRefusedException(
+          clusterId == 0
+              ? "the node has not joined a cluster yet"
+              : "the node belongs to cluster %016x, not to cluster %016x"
+                  .formatted(clusterId, handshake.clusterId()));
+    }
+    if (handshake.targetEndpoint() != Endpoints.NONE && handshake.targetEndpoint() != endpoint) {
+      throw new ConnectionRefusedException(
+          "this is %s, not %s"
+              .formatted(
+                  Endpoints.formatEndpoint(endpoint),
+                  Endpoints.formatEndpoint(handshake.targetEndpoint())));
+    }
+    return switch (handshake.purpose()) {
+      case REQUESTS -> dispatcher.acceptConnection(connection);
+      case BOOTSTRAP -> {
+        if (Endpoints.getLoopIndex(endpoint) != 0) {
+          throw new ConnectionRefusedException("only loop 0 takes part in cluster formation");
+        }
+        yield node.acceptFormationConnection(connection);
+      }
+      case REPLICATION, CONTROL -> {
+        if (runtime == null) {
+          throw new ConnectionRefusedException("the node is starting");
+        }
+        yield runtime.getPeerMonitor().acceptConnection(handshake, connection);
+      }
+    };
+  }
+
+  void addStatus(NodeStatus status) {
+    if (runtime != null) {
+      runtime.addStatus(status);
+    }
+  }
+
+  void closeLog() {
+    WriteAheadLog openLog = log;
+    if (openLog != null) {
+      openLog.close();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.intervalkv.server.node;
+
+import io.intervalkv.raft.RaftSettings;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.request.RequestLimits;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.storage.wal.LogSettings;
+
+/**
+ * The settings of a node that may differ between nodes and between restarts.
+ *
+ * @param maxReplayBytes the size of applied log entries per loop at which the state is flushed,
+ *     which bounds the time that a restart spends on applying them again
+ */
+public record NodeTuning(
+    RaftSettings raft,
+    LogSettings log,
+    StateStoreSettings stateStore,
+    FailureDetectionSettings failureDetection,
+    ShardSettings shard,
+    SnapshotSettings snapshot,
+    RequestLimits requestLimits,
+    long maxReplayBytes) {
+  public static final NodeTuning DEFAULT =
+      new NodeTuning(
+          RaftSettings.DEFAULT,
+          LogSettings.DEFAULT,
+          StateStoreSettings.DEFAULT,
+          FailureDetectionSettings.DEFAULT,
+          ShardSettings.DEFAULT,
+          SnapshotSettings.DEFAULT,
+          RequestLimits.DEFAULT,
+          128L << 20);
+
+  public NodeTuning {
+    if (failureDetection.tickInterval().toNanos() > raft.heartbeatIntervalNanos()) {
+      throw new IllegalArgumentException(
+          "tickInterval=%s exceeds heartbeatIntervalNanos=%d"
+              .formatted(failureDetection.tickInterval(), raft.heartbeatIntervalNanos()));
+    }
+  }
+}

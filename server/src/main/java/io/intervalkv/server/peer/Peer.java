@@ -1,0 +1,189 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An endpoint on another node that shares a shard with this loop, and its measured health. */
+public final class Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+
+  /**
+   * Entries and snapshots wait while more than this is queued, which bounds their queueing delay.
+   */
+  private static final long MAX_BULK_QUEUED_BYTES = 2L << 20;
+
+  private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A replication connection is silent while one large frame is in transit. */
+  private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
+
+  private final PeerMonitor monitor;
+  private final EventLoop loop;
+  private final FailureDetectionSettings settings;
+  private final int endpoint;
+  private final DelayEstimator delays;
+  private final PeerChannel control;
+  private final PeerChannel replication;
+  private long incarnation;
+  private long lastPingSentNanos;
+  private long lastPingArrivalNanos;
+  private long nextKeepaliveNanos;
+  private boolean isReachable;
+  private String lastRefusal = "";
+
+  Peer(PeerMonitor monitor, EventLoop loop, FailureDetectionSettings settings, int endpoint) {
+    this.monitor = monitor;
+    this.loop = loop;
+    this.settings = settings;
+    this.endpoint = endpoint;
+    this.delays = new DelayEstimator(settings);
+    this.control = createChannel(Handshake.Purpose.CONTROL);
+    this.replication = createChannel(Handshake.Purpose.REPLICATION);
+  }
+
+  private PeerChannel createChannel(Handshake.Purpose purpose) {
+    boolean isControl = purpose == Handshake.Purpose.CONTROL;
+    PeerChannel.Listener listener =
+        new PeerChannel.Listener() {
+          @Override
+          public void handleFrame(PeerFrame frame) {
+            if (frame instanceof PeerFrame.ShardFrame shardFrame) {
+              monitor.deliverFrame(Peer.this, shardFrame);
+            } else if (isControl && frame instanceof PeerFrame.Ping ping) {
+              handlePing(ping);
+            }
+          }
+
+          @Override
+          public void handleClose(String reason, boolean isRefused) {
+            if (isControl) {
+              handleControlClose(reason, isRefused);
+            }
+          }
+        };
+    return new PeerChannel(loop, monitor.createDialer(endpoint, purpose), listener);
+  }
+
+  public int getEndpoint() {
+    return endpoint;
+  }
+
+  public void sendFrame(PeerFrame.ShardFrame frame) {
+    boolean isControl =
+        frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.message().isControl();
+    PeerChannel channel = isControl ? control : replication;
+    if (channel.isEstablished()) {
+      channel.sendFrame(frame);
+    }
+  }
+
+  /** Returns whether the replication connection can take more entries or snapshot chunks. */
+  public boolean canSendBulkData() {
+    return replication.isEstablished() && replication.getQueuedBytes() < MAX_BULK_QUEUED_BYTES;
+  }
+
+  /** Returns whether both connections work, and a ping has arrived within the election timeout. */
+  public boolean isResponsive() {
+    return isReachable
+        && replication.isEstablished()
+        && loop.getMonotonicNanos() - lastPingArrivalNanos <= getElectionTimeoutNanos();
+  }
+
+  /** Returns how long this peer may be silent before it is suspected. */
+  public long getElectionTimeoutNanos() {
+    // Past delays do not explain the silence of a peer whose connection has closed.
+    boolean isDisconnected = !isReachable && lastPingArrivalNanos != 0;
+    return isDisconnected ? getShortTimeoutNanos() : delays.getElectionTimeoutNanos();
+  }
+
+  /** Returns a timeout that covers an exchange of messages, with no allowance for stalls. */
+  public long getShortTimeoutNanos() {
+    return settings.minElectionTimeout().toNanos() / 2 + 4 * delays.getRoundTripNanos();
+  }
+
+  long getRoundTripNanos() {
+    return delays.getRoundTripNanos();
+  }
+
+  ConnectionListener acceptConnection(Handshake.Purpose purpose, Connection connection) {
+    PeerChannel channel = purpose == Handshake.Purpose.CONTROL ? control : replication;
+    nextKeepaliveNanos = 0;
+    return channel.acceptConnection(connection);
+  }
+
+  /** Sends a ping and maintains the connections. */
+  void tick(long nowNanos) {
+    delays.decaySpike();
+    long tickNanos = settings.tickInterval().toNanos();
+    long timeoutNanos = settings.connectionTimeout().toNanos();
+    control.tick(nowNanos, tickNanos, timeoutNanos);
+    replication.tick(nowNanos, tickNanos, REPLICATION_TIMEOUT_MULTIPLIER * timeoutNanos);
+
+    long echoNanos =
+        lastPingArrivalNanos == 0 ? 0 : lastPingSentNanos + nowNanos - lastPingArrivalNanos;
+    PeerFrame.Ping ping =
+        new PeerFrame.Ping(
+            monitor.getIncarnation(),
+            nowNanos,
+            isReachable ? echoNanos : 0,
+            loop.getWallClockMicros());
+    control.sendFrame(ping);
+    if (nowNanos >= nextKeepaliveNanos || !replication.isEstablished()) {
+      nextKeepaliveNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
+      replication.sendFrame(ping);
+    }
+  }
+
+  private void handlePing(PeerFrame.Ping ping) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (ping.incarnation() != incarnation) {
+      incarnation = ping.incarnation();
+      delays.recordStartup();
+    } else if (ping.sentNanos() <= lastPingSentNanos) {
+      return;
+    } else {
+      delays.recordSpike(nowNanos - lastPingArrivalNanos - settings.tickInterval().toNanos());
+    }
+    lastPingSentNanos = ping.sentNanos();
+    lastPingArrivalNanos = nowNanos;
+    if (!isReachable) {
+      isReachable = true;
+      lastRefusal = "";
+      LOGGER.info("{} is connected to {}", monitor.describeLocalEndpoint(), this);
+    }
+    long roundTripNanos = nowNanos - ping.echoNanos();
+    if (ping.echoNanos() == 0 || roundTripNanos < 0) {
+      return;
+    }
+    // A ping that waited in a queue would make the peer's clock appear to be behind.
+    if (roundTripNanos <= delays.getElectionTimeoutNanos()) {
+      monitor.recordClockSample(endpoint, ping.wallClockMicros() + roundTripNanos / 2000);
+    }
+    delays.recordRoundTrip(roundTripNanos);
+    delays.recordSpike(roundTripNanos - delays.getRoundTripNanos());
+  }
+
+  private void handleControlClose(String reason, boolean isRefused) {
+    if (isReachable) {
+      isReachable = false;
+      // After an outage, TCP's retransmission backoff would delay the old connection further.
+      replication.disconnect();
+      LOGGER.warn(
+          "{} lost its connection to {}: {}", monitor.describeLocalEndpoint(), this, reason);
+    } else if (isRefused && !reason.equals(lastRefusal)) {
+      lastRefusal = reason;
+      LOGGER.info("{} refused a connection: {}", this, reason);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Endpoints.formatEndpoint(endpoint);
+  }
+}

@@ -1,0 +1,125 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a peer, across reconnects. Both directions share it, so that TCP
+ * acknowledgements travel with data. The lower endpoint connects, and the higher one accepts.
+ */
+final class PeerChannel {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Above this, frames are dropped. It exceeds the largest frame. */
+  private static final long MAX_QUEUED_BYTES = 2L * Limits.MAX_FRAME_BYTES;
+
+  /** Receives the events of a channel. */
+  interface Listener {
+    void handleFrame(PeerFrame frame);
+
+    void handleClose(String reason, boolean isRefused);
+  }
+
+  private final EventLoop loop;
+  private final @Nullable Function<ConnectionListener, Connection> dialer;
+  private final Listener listener;
+  private @Nullable Connection connection;
+  private boolean isEstablished;
+  private boolean hasActivity;
+  private long silentNanos;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long nextDialNanos;
+
+  /**
+   * @param dialer opens a connection; null on the accepting side
+   */
+  PeerChannel(
+      EventLoop loop,
+      @Nullable Function<ConnectionListener, Connection> dialer,
+      Listener listener) {
+    this.loop = loop;
+    this.dialer = dialer;
+    this.listener = listener;
+  }
+
+  /** Returns whether the present connection has delivered a frame. */
+  boolean isEstablished() {
+    return isEstablished;
+  }
+
+  long getQueuedBytes() {
+    return connection == null ? 0 : connection.getQueuedBytes();
+  }
+
+  /** Drops {@code frame} if there is no connection, or if its queue is full. */
+  void sendFrame(PeerFrame frame) {
+    if (connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      connection.send(frame);
+    }
+  }
+
+  ConnectionListener acceptConnection(Connection accepted) {
+    disconnect();
+    connection = accepted;
+    return createConnectionListener();
+  }
+
+  /**
+   * Reconnects if necessary.
+   *
+   * @param tickNanos counts as silence if no frame has arrived. Counting ticks instead of reading
+   *     the clock excludes the time in which this loop was stalled.
+   */
+  void tick(long nowNanos, long tickNanos, long timeoutNanos) {
+    if (connection != null) {
+      silentNanos = hasActivity ? 0 : silentNanos + tickNanos;
+      hasActivity = false;
+      if (silentNanos > timeoutNanos) {
+        disconnect();
+        listener.handleClose("no frame for " + timeoutNanos / 1_000_000 + " ms", false);
+      }
+    } else if (dialer != null && nowNanos >= nextDialNanos) {
+      connection = dialer.apply(createConnectionListener());
+    }
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.close();
+      forgetConnection();
+    }
+  }
+
+  private void forgetConnection() {
+    connection = null;
+    backoffNanos =
+        isEstablished ? MIN_BACKOFF_NANOS : Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    nextDialNanos = loop.getMonotonicNanos() + backoffNanos;
+    isEstablished = false;
+    silentNanos = 0;
+  }
+
+  private ConnectionListener createConnectionListener() {
+    return new ConnectionListener() {
+      @Override
+      public void handleFrame(BinaryReader frame) {
+        isEstablished = true;
+        hasActivity = true;
+        listener.handleFrame(PeerFrame.decode(frame));
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {
+        forgetConnection();
+        listener.handleClose(reason, isRefused);
+      }
+    };
+  }
+}

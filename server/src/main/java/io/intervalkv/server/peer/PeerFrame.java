@@ -1,0 +1,169 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.storage.state.SnapshotChunk;
+
+/** A frame on a replication or control connection. */
+public sealed interface PeerFrame extends Encodable {
+  /** A frame for the receiver's replica of one shard. */
+  sealed interface ShardFrame extends PeerFrame {
+    int shardId();
+  }
+
+  /**
+   * Sent to each peer in every tick, in the same socket write as the heartbeats.
+   *
+   * @param incarnation random; changes when the sender restarts
+   * @param sentNanos the sender's monotonic clock
+   * @param echoNanos the {@code sentNanos} of the receiver's latest ping, plus the time since it
+   *     arrived; 0 if there was none. The receiver's clock minus this is one round trip.
+   */
+  record Ping(long incarnation, long sentNanos, long echoNanos, long wallClockMicros)
+      implements PeerFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(0);
+      writer.writeLong(incarnation);
+      writer.writeLong(sentNanos);
+      writer.writeLong(echoNanos);
+      writer.writeLong(wallClockMicros);
+    }
+  }
+
+  /** Carries a Raft message. */
+  record RaftFrame(int shardId, RaftMessage message) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(1);
+      writer.writeVarLong(shardId);
+      RaftMessageCodec.encodeMessage(message, writer);
+    }
+  }
+
+  /** Passes a decision that reached a follower to the leader. It is not forwarded again. */
+  record ForwardedDecision(RequestFrame request) implements ShardFrame {
+    public ForwardedDecision {
+      if (!(request.request() instanceof Request.Decide)) {
+        throw new MalformedDataException("a forwarded request is not a decision");
+      }
+    }
+
+    @Override
+    public int shardId() {
+      return request.shardId();
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(2);
+      request.encode(writer);
+    }
+  }
+
+  /**
+   * Starts a snapshot transfer, or asks for its status; answered with {@link SnapshotAck}.
+   *
+   * @param transferId increases with each transfer that the leader of {@code term} starts
+   */
+  record SnapshotOffer(int shardId, long term, long transferId, AppliedPosition position)
+      implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writeSnapshotHeader(3, shardId, term, transferId, writer);
+      writer.writeVarLong(position.position().index());
+      writer.writeVarLong(position.position().term());
+      writer.writeBytes(position.membership().encodeToBytes());
+    }
+  }
+
+  /** One chunk of an accepted snapshot. Chunk numbers start at 0. */
+  record SnapshotData(int shardId, long term, long transferId, int chunkNumber, SnapshotChunk chunk)
+      implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writeSnapshotHeader(4, shardId, term, transferId, writer);
+      writer.writeVarLong(chunkNumber);
+      writer.writeBytes(chunk.data());
+      writer.writeBoolean(chunk.isLast());
+    }
+  }
+
+  /** Reports the progress of a snapshot transfer to its sender. */
+  record SnapshotAck(int shardId, long term, long transferId, Status status, int writtenChunkCount)
+      implements ShardFrame {
+    /** The ordinals are part of the wire format. */
+    public enum Status {
+      RECEIVING,
+      /** The receiver durably holds the snapshot, or a log that covers it. */
+      COMPLETE,
+      REFUSED
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writeSnapshotHeader(5, shardId, term, transferId, writer);
+      writer.writeEnum(status);
+      writer.writeVarLong(writtenChunkCount);
+    }
+  }
+
+  private static void writeSnapshotHeader(
+      int type, int shardId, long term, long transferId, BinaryWriter writer) {
+    writer.writeByte(type);
+    writer.writeVarLong(shardId);
+    writer.writeVarLong(term);
+    writer.writeVarLong(transferId);
+  }
+
+  static PeerFrame decode(BinaryReader reader) {
+    int type = reader.readByte();
+    PeerFrame frame =
+        switch (type) {
+          case 0 ->
+              new Ping(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+          case 1 -> new RaftFrame(reader.readVarInt(), RaftMessageCodec.decodeMessage(reader));
+          case 2 -> new ForwardedDecision(RequestFrame.decode(reader));
+          case 3 ->
+              new SnapshotOffer(
+                  reader.readVarInt(),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  decodePosition(reader));
+          case 4 ->
+              new SnapshotData(
+                  reader.readVarInt(),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  reader.readVarInt(),
+                  new SnapshotChunk(reader.readBytes(), reader.readBoolean()));
+          case 5 ->
+              new SnapshotAck(
+                  reader.readVarInt(),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  reader.readEnum(SnapshotAck.Status.values()),
+                  reader.readVarInt());
+          default -> throw new MalformedDataException("unknown peer frame type " + type);
+        };
+    reader.requireEnd();
+    return frame;
+  }
+
+  private static AppliedPosition decodePosition(BinaryReader reader) {
+    LogPosition position = new LogPosition(reader.readVarLong(), reader.readVarLong());
+    try {
+      return new AppliedPosition(position, Membership.decode(reader.readBytes()));
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException("invalid snapshot membership", exception);
+    }
+  }
+}

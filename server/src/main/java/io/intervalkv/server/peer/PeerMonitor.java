@@ -1,0 +1,119 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.ConnectionRefusedException;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The peers of one loop: their connections, their round trips and their wall clocks. */
+public final class PeerMonitor {
+  private final EventLoop loop;
+  private final Connector connector;
+  private final FailureDetectionSettings settings;
+  private final ClusterMap map;
+  private final int localEndpoint;
+  private final BiConsumer<Peer, PeerFrame.ShardFrame> frameHandler;
+  private final ClusterClock clock;
+  private final long incarnation;
+  private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private long roundTripNanos;
+
+  public PeerMonitor(
+      EventLoop loop,
+      Connector connector,
+      FailureDetectionSettings settings,
+      ClusterMap map,
+      int localEndpoint,
+      BiConsumer<Peer, PeerFrame.ShardFrame> frameHandler) {
+    this.loop = loop;
+    this.connector = connector;
+    this.settings = settings;
+    this.map = map;
+    this.localEndpoint = localEndpoint;
+    this.frameHandler = frameHandler;
+    this.clock = new ClusterClock(loop);
+    this.incarnation = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns the peer at {@code endpoint}, and monitors it from now on. */
+  public Peer addPeer(int endpoint) {
+    return peers.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  }
+
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  /** Returns whether the clock was compared with a peer's, or there is no peer to compare with. */
+  public boolean isClockVerified() {
+    return clock.hasPeerSample() || peers.isEmpty();
+  }
+
+  /** Returns the smoothed round trip to the slowest responsive peer, or 0 if there is none. */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Takes over a control or replication connection. */
+  public ConnectionListener acceptConnection(Handshake handshake, Connection connection) {
+    Peer peer = peers.get(handshake.sourceEndpoint());
+    if (peer == null
+        || handshake.sourceEndpoint() > localEndpoint
+        || handshake.clusterId() != map.getClusterId()) {
+      throw new ConnectionRefusedException(
+          "%s expects no connection from %s"
+              .formatted(
+                  describeLocalEndpoint(), Endpoints.formatEndpoint(handshake.sourceEndpoint())));
+    }
+    return peer.acceptConnection(handshake.purpose(), connection);
+  }
+
+  /** Pings the peers, and updates the round trip and the cluster clock. */
+  public void tick(long nowNanos) {
+    roundTripNanos = 0;
+    for (Peer peer : peers.values()) {
+      peer.tick(nowNanos);
+      if (peer.isResponsive()) {
+        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+      }
+    }
+    clock.updateMedian();
+  }
+
+  /** Returns how to connect to {@code endpoint}, or null if that endpoint connects to this one. */
+  @Nullable Function<ConnectionListener, Connection> createDialer(
+      int endpoint, Handshake.Purpose purpose) {
+    if (endpoint < localEndpoint) {
+      return null;
+    }
+    NodeAddress address = map.getNode(Endpoints.getNodeId(endpoint)).address();
+    Handshake handshake = new Handshake(purpose, map.getClusterId(), localEndpoint, endpoint);
+    return listener -> connector.connect(address, handshake, listener);
+  }
+
+  void deliverFrame(Peer sender, PeerFrame.ShardFrame frame) {
+    frameHandler.accept(sender, frame);
+  }
+
+  void recordClockSample(int endpoint, long wallClockMicros) {
+    clock.recordPeerSample(Endpoints.getNodeId(endpoint), wallClockMicros);
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  String describeLocalEndpoint() {
+    return Endpoints.formatEndpoint(localEndpoint);
+  }
+}

@@ -1,0 +1,128 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.raft.RaftMessage.AppendRejection;
+import io.intervalkv.raft.RaftMessage.AppendRequest;
+import io.intervalkv.raft.RaftMessage.AppendResponse;
+import io.intervalkv.raft.RaftMessage.Heartbeat;
+import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
+import io.intervalkv.raft.RaftMessage.TimeoutNow;
+import io.intervalkv.raft.RaftMessage.VoteRequest;
+import io.intervalkv.raft.RaftMessage.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The wire format of {@link RaftMessage}: a type byte, the term, then the other fields. */
+final class RaftMessageCodec {
+  private static final LogEntry.Type[] ENTRY_TYPES = LogEntry.Type.values();
+
+  private RaftMessageCodec() {}
+
+  static void encodeMessage(RaftMessage message, BinaryWriter writer) {
+    switch (message) {
+      case AppendRequest request -> {
+        writeHeader(0, message, writer);
+        writer.writeVarLong(request.epoch());
+        writer.writeVarLong(request.previousIndex());
+        writer.writeVarLong(request.previousTerm());
+        writer.writeVarLong(request.commitIndex());
+        // The indexes follow from previousIndex.
+        for (LogEntry entry : request.entries()) {
+          writer.writeVarLong(entry.term());
+          writer.writeEnum(entry.type());
+          writer.writeBytes(entry.payload());
+        }
+      }
+      case AppendResponse response -> {
+        writeHeader(1, message, writer);
+        writer.writeVarLong(response.recoveryToken());
+        writer.writeVarLong(response.matchIndex());
+      }
+      case AppendRejection rejection -> {
+        writeHeader(2, message, writer);
+        writer.writeVarLong(rejection.recoveryToken());
+        writer.writeVarLong(rejection.epoch());
+        writer.writeVarLong(rejection.rejectedIndex());
+        writer.writeVarLong(rejection.hintIndex());
+        writer.writeVarLong(rejection.hintTerm());
+        writer.writeVarLong(rejection.commitIndex());
+      }
+      case Heartbeat heartbeat -> {
+        writeHeader(3, message, writer);
+        writer.writeVarLong(heartbeat.commitIndex());
+        writer.writeVarLong(heartbeat.recoveryToken());
+        writer.writeVarLong(heartbeat.recoveryIndex());
+      }
+      case HeartbeatResponse response -> {
+        writeHeader(4, message, writer);
+        writer.writeVarLong(response.recoveryToken());
+        writer.writeVarLong(response.matchIndex());
+        writer.writeBoolean(response.isSnapshotRequired());
+      }
+      case VoteRequest request -> {
+        writeHeader(5, message, writer);
+        writer.writeVarLong(request.lastIndex());
+        writer.writeVarLong(request.lastTerm());
+        writer.writeBoolean(request.isPreVote());
+      }
+      case VoteResponse response -> {
+        writeHeader(6, message, writer);
+        writer.writeBoolean(response.isPreVote());
+        writer.writeBoolean(response.isGranted());
+      }
+      case TimeoutNow _ -> writeHeader(7, message, writer);
+    }
+  }
+
+  private static void writeHeader(int type, RaftMessage message, BinaryWriter writer) {
+    writer.writeByte(type);
+    writer.writeVarLong(message.term());
+  }
+
+  /** Decodes a message that extends to the end of {@code reader}. */
+  static RaftMessage decodeMessage(BinaryReader reader) {
+    int type = reader.readByte();
+    long term = reader.readVarLong();
+    return switch (type) {
+      case 0 -> decodeAppendRequest(term, reader);
+      case 1 -> new AppendResponse(term, reader.readVarLong(), reader.readVarLong());
+      case 2 ->
+          new AppendRejection(
+              term,
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong());
+      case 3 ->
+          new Heartbeat(term, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      case 4 ->
+          new HeartbeatResponse(
+              term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+      case 5 ->
+          new VoteRequest(term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+      case 6 -> new VoteResponse(term, reader.readBoolean(), reader.readBoolean());
+      case 7 -> new TimeoutNow(term);
+      default -> throw new MalformedDataException("unknown Raft message type " + type);
+    };
+  }
+
+  private static AppendRequest decodeAppendRequest(long term, BinaryReader reader) {
+    long epoch = reader.readVarLong();
+    long previousIndex = reader.readVarLong();
+    long previousTerm = reader.readVarLong();
+    long commitIndex = reader.readVarLong();
+    List<LogEntry> entries = new ArrayList<>(4);
+    for (long index = previousIndex + 1; reader.hasRemaining(); index++) {
+      entries.add(
+          new LogEntry(
+              index, reader.readVarLong(), reader.readEnum(ENTRY_TYPES), reader.readBytes()));
+    }
+    return new AppendRequest(term, epoch, previousIndex, previousTerm, commitIndex, entries);
+  }
+}

@@ -1,0 +1,72 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.raft.FollowerStatus;
+import io.intervalkv.raft.RaftReplica;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Returns leadership to a shard's preferred leader once that member has proved to be healthy. */
+final class PreferredLeaderTransfer {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** After this long without a transfer, the backoff starts again from its minimum. */
+  private static final long BACKOFF_RESET_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final int preferredId;
+  private final long minHealthyNanos;
+  private long nextCheckNanos;
+  private long checkedCommitIndex;
+  private long healthyNanos;
+  private long lastTransferNanos;
+  private int backoffExponent;
+
+  PreferredLeaderTransfer(
+      RaftReplica raft, MemberPeers peers, int preferredId, Duration minHealthyDuration) {
+    this.raft = raft;
+    this.peers = peers;
+    this.preferredId = preferredId;
+    this.minHealthyNanos = minHealthyDuration.toNanos();
+  }
+
+  /** Discards the observations of earlier terms. */
+  void restartObservation() {
+    healthyNanos = 0;
+    checkedCommitIndex = raft.getCommitIndex();
+  }
+
+  /** Called on each tick of a serving leader. Returns whether it has started a transfer. */
+  boolean startTransferIfDue(long nowNanos) {
+    if (preferredId == raft.getMemberId() || nowNanos < nextCheckNanos) {
+      return false;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    boolean isHealthy =
+        peers.getPeer(preferredId).isResponsive()
+            && raft.getFollowerStatuses().stream().anyMatch(this::isPreferredAndCaughtUp);
+    checkedCommitIndex = raft.getCommitIndex();
+    healthyNanos = isHealthy ? healthyNanos + CHECK_INTERVAL_NANOS : 0;
+    if (nowNanos - lastTransferNanos > BACKOFF_RESET_NANOS) {
+      backoffExponent = 0;
+    }
+    if (!isHealthy
+        || healthyNanos < minHealthyNanos << backoffExponent
+        || !raft.transferLeadership(preferredId)) {
+      return false;
+    }
+    // If this replica leads again soon, the preferred leader could not keep the leadership.
+    lastTransferNanos = nowNanos;
+    backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
+    return true;
+  }
+
+  private boolean isPreferredAndCaughtUp(FollowerStatus status) {
+    return status.memberId() == preferredId
+        && status.isResponsive()
+        && !status.isRecovering()
+        && !status.isSnapshotPending()
+        && status.matchIndex() >= checkedCommitIndex;
+  }
+}

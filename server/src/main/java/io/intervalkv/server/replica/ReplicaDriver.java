@@ -1,0 +1,275 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.raft.RaftHost;
+import io.intervalkv.raft.RaftLogStore;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
+import io.intervalkv.raft.RaftSettings;
+import io.intervalkv.raft.RecoveredLog;
+import io.intervalkv.raft.StartupState;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.request.InboundRequest;
+import io.intervalkv.server.request.RequestTarget;
+import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.RecoveredReplica;
+import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.ShardState;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins one {@link RaftReplica} with its storage, its peers and its state machine. */
+public final class ReplicaDriver implements RequestTarget {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDriver.class);
+
+  /** A replica yields to the loop after applying this much, so that a replay delays no ping. */
+  private static final int APPLY_QUANTUM_BYTES = 256 << 10;
+
+  /** The settings that a replica uses. */
+  public record Settings(
+      RaftSettings raft, SnapshotSettings snapshot, FailureDetectionSettings failureDetection) {}
+
+  /** The stores of a replica, and their content at startup. */
+  public record Storage(RecoveredReplica replica, RecoveredLog log, RaftLogStore logStore) {}
+
+  private final ReplicaEnvironment environment;
+  private final EventLoop loop;
+  private final ShardInfo shard;
+  private final ReplicaState state;
+  private final MemberPeers peers;
+  private final RaftReplica raft;
+  private final RequestGate gate;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+  private final PreferredLeaderTransfer preferredLeaderTransfer;
+  private StateMachine stateMachine;
+  private Membership appliedMembership;
+  private boolean hasKnownLeader;
+  private boolean isServicePending;
+  private long quantumBytes;
+
+  /**
+   * @param isRecovering whether the disk may lack votes or entries that this member has confirmed
+   */
+  public ReplicaDriver(
+      ReplicaEnvironment environment,
+      Settings settings,
+      ShardInfo shard,
+      Storage storage,
+      boolean isRecovering) {
+    this.environment = environment;
+    this.loop = environment.getEventLoop();
+    this.shard = shard;
+    RecoveredReplica recovered = storage.replica();
+    state = recovered.state();
+    AppliedPosition applied =
+        Objects.requireNonNullElse(
+            recovered.appliedPosition(),
+            new AppliedPosition(LogPosition.START, new Membership(shard.replicas(), List.of())));
+    appliedMembership = applied.membership();
+    stateMachine = environment.createStateMachine(shard, state, recovered.memoryImage());
+    peers = new MemberPeers(environment.getPeerMonitor());
+    for (int memberId : shard.replicas()) {
+      if (memberId != environment.getEndpoint()) {
+        peers.getPeer(memberId);
+      }
+    }
+    raft =
+        new RaftReplica(
+            environment.getEndpoint(),
+            settings.raft(),
+            new Host(),
+            storage.logStore(),
+            loop.getRandom(),
+            new StartupState(
+                applied, storage.log(), isRecovering, recovered.isInstallInterrupted()));
+    int shardId = shard.shardId();
+    gate = new RequestGate(environment, raft, peers);
+    snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
+    snapshotReceiver =
+        new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
+    preferredLeaderTransfer =
+        new PreferredLeaderTransfer(
+            raft,
+            peers,
+            shard.replicas().getFirst(),
+            settings.failureDetection().leaderReturnDelay());
+  }
+
+  public void tick(long nowNanos) {
+    raft.tick(nowNanos);
+    startServiceIfReady();
+    if (gate.isServing() && preferredLeaderTransfer.startTransferIfDue(nowNanos)) {
+      environment.countEvent("leadership_transfers");
+      gate.stopService(shard.replicas().getFirst());
+    }
+    gate.expireHeldRequests(nowNanos);
+    snapshotReceiver.expireTransfer(nowNanos);
+  }
+
+  public void handleFrame(Peer sender, PeerFrame.ShardFrame frame) {
+    switch (frame) {
+      case PeerFrame.RaftFrame raftFrame ->
+          raft.handleMessage(sender.getEndpoint(), raftFrame.message());
+      case PeerFrame.ForwardedDecision forwarded ->
+          gate.handleRequest(InboundRequest.createForwarded(forwarded.request()));
+      case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
+      case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);
+      case PeerFrame.SnapshotAck ack -> snapshotSender.handleAck(sender, ack);
+    }
+  }
+
+  @Override
+  public void handleRequest(InboundRequest request) {
+    gate.handleRequest(request);
+  }
+
+  @Override
+  public void handleConnectionClosed(long connectionId) {
+    gate.handleConnectionClosed(connectionId);
+  }
+
+  public boolean isServing() {
+    return gate.isServing();
+  }
+
+  public ReplicaStatus getStatus() {
+    ReplicaStatus.Role role;
+    if (gate.isServing()) {
+      role = ReplicaStatus.Role.LEADER;
+    } else if (raft.isRecovering() || !raft.isStateMachineUsable()) {
+      role = ReplicaStatus.Role.RECOVERING;
+    } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != 0) {
+      role = ReplicaStatus.Role.FOLLOWER;
+    } else {
+      role = ReplicaStatus.Role.CANDIDATE;
+    }
+    return new ReplicaStatus(
+        shard.shardId(),
+        role,
+        raft.getTerm(),
+        raft.getCommitIndex(),
+        raft.getAppliedIndex(),
+        stateMachine.getUndecidedCount(),
+        gate.getMaxUndecidedMillis());
+  }
+
+  /** A leader logs its cluster time, which never decreases again, so it first checks its clock. */
+  private void startServiceIfReady() {
+    if (isServicePending && environment.getPeerMonitor().isClockVerified()) {
+      isServicePending = false;
+      preferredLeaderTransfer.restartObservation();
+      gate.startService(stateMachine);
+    }
+  }
+
+  private void restoreSnapshot(AppliedPosition position, ShardState.MemoryImage image) {
+    appliedMembership = position.membership();
+    stateMachine = environment.createStateMachine(shard, state, image);
+    environment.countEvent("snapshots_installed");
+    LOGGER.info(
+        "Shard {} installed a snapshot at index {}", shard.shardId(), position.position().index());
+  }
+
+  private void startNextQuantum() {
+    quantumBytes = 0;
+    raft.resumeApplying();
+  }
+
+  private final class Host implements RaftHost {
+    @Override
+    public void sendMessage(int memberId, RaftMessage message) {
+      peers.getPeer(memberId).sendFrame(new PeerFrame.RaftFrame(shard.shardId(), message));
+    }
+
+    @Override
+    public boolean canSendEntries(int memberId) {
+      return peers.getPeer(memberId).canSendBulkData();
+    }
+
+    @Override
+    public long getElectionTimeoutNanos(int memberId) {
+      Peer peer = peers.getPeer(memberId);
+      // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
+      // cannot disturb an existing leader.
+      boolean campaignsFirst =
+          !hasKnownLeader
+              && raft.getRole() != RaftRole.CANDIDATE
+              && shard.replicas().getFirst() == raft.getMemberId()
+              && peer.isResponsive();
+      return campaignsFirst ? peer.getShortTimeoutNanos() : peer.getElectionTimeoutNanos();
+    }
+
+    @Override
+    public void deferTask(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public boolean applyEntry(LogEntry entry) {
+      if (quantumBytes >= APPLY_QUANTUM_BYTES || !environment.admitEntry(entry.payload().length)) {
+        return false;
+      }
+      switch (entry.type()) {
+        case COMMAND -> stateMachine.applyCommand(entry.index(), entry.payload());
+        case MEMBERSHIP -> appliedMembership = Membership.decode(entry.payload());
+        case NO_OP -> {}
+      }
+      state.markApplied(entry.getPosition(), appliedMembership);
+      quantumBytes += entry.payload().length;
+      if (quantumBytes >= APPLY_QUANTUM_BYTES) {
+        loop.execute(ReplicaDriver.this::startNextQuantum);
+      }
+      return true;
+    }
+
+    @Override
+    public void onRoleChanged(RaftRole role, long term, int leaderId) {
+      hasKnownLeader |= leaderId != 0;
+      if (role == RaftRole.LEADER) {
+        environment.countEvent(CounterNames.ELECTIONS_WON);
+        LOGGER.info("Shard {} is led by this node in term {}", shard.shardId(), term);
+      } else {
+        snapshotSender.cancelTransfers();
+      }
+      gate.handleRoleChange();
+    }
+
+    @Override
+    public void onLeaderReady() {
+      isServicePending = true;
+      startServiceIfReady();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      isServicePending = false;
+      gate.stopService(Endpoints.NONE);
+    }
+
+    @Override
+    public void onRecoveryFinished() {
+      environment.countEvent("recoveries_finished");
+      LOGGER.info("Shard {} has recovered and votes again", shard.shardId());
+      environment.completeRecovery(shard.shardId());
+    }
+
+    @Override
+    public void startSnapshotTransfer(int memberId) {
+      snapshotSender.startTransfer(peers.getPeer(memberId));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.server.peer.PeerMonitor;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.ShardState;
+
+/** What an event loop provides to its {@link ReplicaDriver}s. */
+public interface ReplicaEnvironment extends LoopContext {
+  /** Returns this loop's endpoint, which is the Raft member id of its replicas. */
+  int getEndpoint();
+
+  PeerMonitor getPeerMonitor();
+
+  SnapshotScheduler getSnapshotScheduler();
+
+  StateMachine createStateMachine(ShardInfo shard, ShardState state, ShardState.MemoryImage image);
+
+  /**
+   * Accounts for an entry that is about to be applied.
+   *
+   * @return false if applying must pause until the state store has caught up
+   */
+  boolean admitEntry(int payloadBytes);
+
+  /** Records that the replica of {@code shardId} need not start in recovery mode again. */
+  void completeRecovery(int shardId);
+}

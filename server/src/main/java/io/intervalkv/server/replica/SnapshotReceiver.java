@@ -1,0 +1,174 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame.SnapshotAck;
+import io.intervalkv.server.peer.PeerFrame.SnapshotData;
+import io.intervalkv.server.peer.PeerFrame.SnapshotOffer;
+import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.storage.state.SnapshotChunk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Installs the snapshots that leaders offer to one replica. It remembers only the newest accepted
+ * transfer, by term and transfer id, so that a delayed offer cannot restart an install.
+ */
+final class SnapshotReceiver {
+  /**
+   * RECEIVING becomes FINISHING with the last chunk, and then COMPLETE. It becomes ABORTED on a
+   * timeout or a newer offer.
+   */
+  private enum Phase {
+    RECEIVING,
+    FINISHING,
+    COMPLETE,
+    ABORTED
+  }
+
+  private static final class Transfer {
+    final Peer sender;
+    final SnapshotOffer offer;
+    final Map<Integer, SnapshotChunk> earlyChunks = new HashMap<>();
+    Phase phase = Phase.RECEIVING;
+    int nextChunkNumber;
+    int writtenChunkCount;
+    long lastFrameNanos;
+
+    Transfer(Peer sender, SnapshotOffer offer) {
+      this.sender = sender;
+      this.offer = offer;
+    }
+
+    /** Returns a negative number if this transfer is the older one. */
+    int compareTo(long term, long transferId) {
+      return offer.term() != term
+          ? Long.compare(offer.term(), term)
+          : Long.compare(offer.transferId(), transferId);
+    }
+  }
+
+  private final EventLoop loop;
+  private final SnapshotSettings settings;
+  private final RaftReplica raft;
+  private final ReplicaState state;
+  private final BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled;
+  private @Nullable Transfer transfer;
+
+  /**
+   * @param onInstalled replaces the state machine, before any entry after the snapshot is applied
+   */
+  SnapshotReceiver(
+      EventLoop loop,
+      SnapshotSettings settings,
+      RaftReplica raft,
+      ReplicaState state,
+      BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled) {
+    this.loop = loop;
+    this.settings = settings;
+    this.raft = raft;
+    this.state = state;
+    this.onInstalled = onInstalled;
+  }
+
+  void handleOffer(Peer sender, SnapshotOffer offer) {
+    Transfer current = transfer;
+    int order = current == null ? -1 : current.compareTo(offer.term(), offer.transferId());
+    if (order > 0 || offer.term() < raft.getTerm()) {
+      sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
+      return;
+    }
+    if (current == null || order < 0) {
+      abortTransfer();
+      if (!raft.offerSnapshot(sender.getEndpoint(), offer.term(), offer.position())) {
+        sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
+        return;
+      }
+      state.beginInstall();
+      current = new Transfer(sender, offer);
+      transfer = current;
+    }
+    current.lastFrameNanos = loop.getMonotonicNanos();
+    sendStatus(current);
+  }
+
+  void handleData(Peer sender, SnapshotData data) {
+    Transfer current = transfer;
+    if (current == null
+        || current.phase != Phase.RECEIVING
+        || current.sender.getEndpoint() != sender.getEndpoint()
+        || current.compareTo(data.term(), data.transferId()) != 0
+        || data.chunkNumber() < current.nextChunkNumber
+        || data.chunkNumber() - current.writtenChunkCount
+            >= SnapshotSettings.MAX_WINDOW_CHUNK_COUNT) {
+      return;
+    }
+    current.lastFrameNanos = loop.getMonotonicNanos();
+    current.earlyChunks.put(data.chunkNumber(), data.chunk());
+    SnapshotChunk chunk;
+    while (current.phase == Phase.RECEIVING
+        && (chunk = current.earlyChunks.remove(current.nextChunkNumber)) != null) {
+      writeChunk(current, chunk);
+    }
+  }
+
+  /** Gives up on a silent sender, so that the replica demands a snapshot from the next leader. */
+  void expireTransfer(long nowNanos) {
+    if (transfer != null
+        && (nowNanos - transfer.lastFrameNanos > settings.silenceTimeout().toNanos()
+            || transfer.offer.term() < raft.getTerm())) {
+      abortTransfer();
+    }
+  }
+
+  private void writeChunk(Transfer current, SnapshotChunk chunk) {
+    state.writeSnapshotChunk(
+        chunk.data(),
+        () -> {
+          current.writtenChunkCount++;
+          sendStatus(current);
+        });
+    current.nextChunkNumber++;
+    if (chunk.isLast()) {
+      current.phase = Phase.FINISHING;
+      state.finishInstall(
+          current.offer.position(),
+          image -> {
+            current.phase = Phase.COMPLETE;
+            onInstalled.accept(current.offer.position(), image);
+            raft.finishSnapshotInstall();
+            sendStatus(current);
+          });
+    }
+  }
+
+  private void abortTransfer() {
+    if (transfer != null && transfer.phase == Phase.RECEIVING) {
+      transfer.phase = Phase.ABORTED;
+      transfer.earlyChunks.clear();
+      raft.abortSnapshotInstall();
+    }
+  }
+
+  private static void sendStatus(Transfer current) {
+    SnapshotAck.Status status =
+        switch (current.phase) {
+          case RECEIVING, FINISHING -> SnapshotAck.Status.RECEIVING;
+          case COMPLETE -> SnapshotAck.Status.COMPLETE;
+          case ABORTED -> SnapshotAck.Status.REFUSED;
+        };
+    sendAck(current.sender, current.offer, status, current.writtenChunkCount);
+  }
+
+  private static void sendAck(
+      Peer sender, SnapshotOffer offer, SnapshotAck.Status status, int writtenChunkCount) {
+    sender.sendFrame(
+        new SnapshotAck(
+            offer.shardId(), offer.term(), offer.transferId(), status, writtenChunkCount));
+  }
+}

@@ -1,0 +1,32 @@
+package io.intervalkv.server.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs a few of a loop's outgoing snapshots at a time, in the order of their requests. */
+public final class SnapshotScheduler {
+  private final int maxTransferCount;
+
+  /** Holds at most one live transfer per follower of each replica. */
+  private final List<OutgoingSnapshot> transfers = new ArrayList<>();
+
+  public SnapshotScheduler(SnapshotSettings settings) {
+    this.maxTransferCount = settings.maxTransferCount();
+  }
+
+  void addTransfer(OutgoingSnapshot transfer) {
+    transfers.add(transfer);
+  }
+
+  public void tick(long nowNanos) {
+    transfers.removeIf(OutgoingSnapshot::isEnded);
+    for (int index = 0; index < Math.min(maxTransferCount, transfers.size()); index++) {
+      OutgoingSnapshot transfer = transfers.get(index);
+      if (transfer.isStarted()) {
+        transfer.tick(nowNanos);
+      } else if (!transfer.isEnded()) {
+        transfer.start();
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.storage.state.ReplicaState;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The outgoing snapshots of one replica, at most one per follower. */
+final class SnapshotSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
+
+  private final ReplicaEnvironment environment;
+  private final SnapshotSettings settings;
+  private final int shardId;
+  private final RaftReplica raft;
+  private final ReplicaState state;
+  private final Map<Integer, OutgoingSnapshot> transfersByMemberId = new TreeMap<>();
+  private long lastTransferId;
+
+  SnapshotSender(
+      ReplicaEnvironment environment,
+      SnapshotSettings settings,
+      int shardId,
+      RaftReplica raft,
+      ReplicaState state) {
+    this.environment = environment;
+    this.settings = settings;
+    this.shardId = shardId;
+    this.raft = raft;
+    this.state = state;
+  }
+
+  void startTransfer(Peer receiver) {
+    int memberId = receiver.getEndpoint();
+    OutgoingSnapshot replacedTransfer = transfersByMemberId.remove(memberId);
+    if (replacedTransfer != null) {
+      replacedTransfer.cancel();
+    }
+    if (raft.getAppliedIndex() == 0 || !receiver.isResponsive()) {
+      raft.failSnapshotTransfer(memberId);
+      return;
+    }
+    OutgoingSnapshot.Listener listener =
+        new OutgoingSnapshot.Listener() {
+          @Override
+          public void handleCompletion(LogPosition position) {
+            environment.countEvent("snapshots_sent");
+            raft.finishSnapshotTransfer(memberId, position);
+          }
+
+          @Override
+          public void handleFailure(String reason) {
+            environment.countEvent("snapshots_failed");
+            LOGGER.info("The snapshot of shard {} for {} failed: {}", shardId, receiver, reason);
+            raft.failSnapshotTransfer(memberId);
+          }
+        };
+    OutgoingSnapshot transfer =
+        new OutgoingSnapshot(
+            environment.getEventLoop(),
+            settings,
+            state,
+            receiver,
+            shardId,
+            raft.getTerm(),
+            ++lastTransferId,
+            listener);
+    transfersByMemberId.put(memberId, transfer);
+    environment.getSnapshotScheduler().addTransfer(transfer);
+  }
+
+  void handleAck(Peer sender, PeerFrame.SnapshotAck ack) {
+    OutgoingSnapshot transfer = transfersByMemberId.get(sender.getEndpoint());
+    if (transfer != null) {
+      transfer.handleAck(ack);
+    }
+  }
+
+  void cancelTransfers() {
+    transfersByMemberId.values().forEach(OutgoingSnapshot::cancel);
+    transfersByMemberId.clear();
+  }
+}

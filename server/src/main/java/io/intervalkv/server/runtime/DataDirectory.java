@@ -1,0 +1,147 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.server.formation.ClusterFormation;
+import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
+import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locked data directory of a node. It holds {@code lock}, {@code node.meta}, and for each loop
+ * {@code loop-N/log} and {@code loop-N/state}.
+ */
+final class DataDirectory implements AutoCloseable {
+  /**
+   * The directories that this process has locked. Closing any descriptor of a file releases the
+   * process's POSIX lock on it, so a second attempt must fail before it opens the file.
+   */
+  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates the directory if necessary, and locks it until {@link #close}. */
+  static DataDirectory lockDirectory(Path requestedPath) {
+    LocalDirectory.openDirectory(requestedPath);
+    try {
+      Path path = requestedPath.toRealPath();
+      FileChannel lockChannel = null;
+      if (LOCKED_PATHS.add(path)) {
+        try {
+          lockChannel = tryLockFile(path.resolve("lock"));
+        } finally {
+          if (lockChannel == null) {
+            LOCKED_PATHS.remove(path);
+          }
+        }
+      }
+      if (lockChannel == null) {
+        throw new NodeStartupException("data directory " + path + " is in use by another node");
+      }
+      return new DataDirectory(path, lockChannel);
+    } catch (IOException exception) {
+      throw new NodeStartupException(
+          "cannot lock data directory " + requestedPath + ": " + exception, exception);
+    }
+  }
+
+  private static @Nullable FileChannel tryLockFile(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    boolean isLocked = false;
+    try {
+      isLocked = channel.tryLock() != null;
+      return isLocked ? channel : null;
+    } finally {
+      if (!isLocked) {
+        channel.close();
+      }
+    }
+  }
+
+  /**
+   * Checks the directory against {@code config} without modifying it.
+   *
+   * @return the loop count that the node must run with
+   */
+  int verifyContent(NodeConfig config, int defaultLoopCount) {
+    Optional<NodeRecord> joinedRecord =
+        NodeRecordFile.readRecord(openNodeDirectory()).filter(record -> record.founding() != null);
+    boolean isAutomatic = config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT;
+    if (joinedRecord.isEmpty()) {
+      // The log is first written after the node has joined a cluster.
+      if (Files.isDirectory(getLogPath(0)) && !openLogDirectory(0).listFiles().isEmpty()) {
+        throw createIncompleteException("it has a log, but no record of its cluster");
+      }
+      return isAutomatic ? defaultLoopCount : config.loopCount();
+    }
+    NodeRecord record = joinedRecord.get();
+    int storedLoopCount = record.requireFounding().map().getNode(record.nodeId()).loopCount();
+    int loopCount = isAutomatic ? storedLoopCount : config.loopCount();
+    ClusterFormation.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      for (Path requiredPath : List.of(getLogPath(loopIndex), getStatePath(loopIndex))) {
+        if (!Files.isDirectory(requiredPath)) {
+          throw createIncompleteException(requiredPath + " is missing");
+        }
+      }
+    }
+    return loopCount;
+  }
+
+  private NodeStartupException createIncompleteException(String problem) {
+    return new NodeStartupException(
+        ("data directory %s is incomplete: %s. To rebuild this node from the other replicas, start"
+                + " it on an empty directory")
+            .formatted(path, problem));
+  }
+
+  StorageDirectory openNodeDirectory() {
+    return LocalDirectory.openDirectory(path);
+  }
+
+  StorageDirectory openLogDirectory(int loopIndex) {
+    return LocalDirectory.openDirectory(getLogPath(loopIndex));
+  }
+
+  RocksDbEngine openEngine(int loopIndex, RocksDbResources resources) {
+    LocalDirectory.openDirectory(getStatePath(loopIndex));
+    return RocksDbEngine.open(getStatePath(loopIndex), resources);
+  }
+
+  private Path getLogPath(int loopIndex) {
+    return path.resolve("loop-" + loopIndex, "log");
+  }
+
+  private Path getStatePath(int loopIndex) {
+    return path.resolve("loop-" + loopIndex, "state");
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      lockChannel.close();
+    } finally {
+      LOCKED_PATHS.remove(path);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.state.StateExecutors;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.netty.NettyServer;
+import java.lang.management.ManagementFactory;
+import java.net.BindException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sockets, threads, files and RocksDB databases of a node. */
+final class LocalEnvironment implements NodeEnvironment {
+  private static final int READ_THREAD_COUNT = 2;
+
+  /** A flush, a segment allocation and a snapshot read must not wait for each other. */
+  private static final int BACKGROUND_THREAD_COUNT = 4;
+
+  private final NodeAddress listenAddress;
+  private final DataDirectory directory;
+  private final StopSignal stopSignal;
+  private final List<LoopResources> loops = new ArrayList<>();
+  private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
+  private final List<ThreadExecutor> executors = new ArrayList<>();
+  private @Nullable NettyServer server;
+
+  LocalEnvironment(NodeAddress listenAddress, DataDirectory directory, StopSignal stopSignal) {
+    this.listenAddress = listenAddress;
+    this.directory = directory;
+    this.stopSignal = stopSignal;
+  }
+
+  /** Starts the threads of the next loop. The caller closes {@code engine}. */
+  void addLoop(StorageEngine engine) {
+    String name = "loop-" + loops.size();
+    NettyEventLoop nettyLoop = new NettyEventLoop(name, false, stopSignal::reportFailure);
+    nettyLoops.add(nettyLoop);
+    EventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
+    StateExecutors stateExecutors =
+        new StateExecutors(
+            createExecutor(name + "-write", 1, loop),
+            createExecutor(name + "-read", READ_THREAD_COUNT, loop),
+            createExecutor(name + "-background", BACKGROUND_THREAD_COUNT, loop));
+    loops.add(
+        new LoopResources(
+            loop,
+            nettyLoop,
+            createExecutor(name + "-log", 1, loop),
+            stateExecutors,
+            directory.openLogDirectory(loops.size()),
+            engine));
+  }
+
+  private BlockingExecutor createExecutor(String name, int threadCount, EventLoop loop) {
+    ThreadExecutor executor = new ThreadExecutor(name, threadCount, loop, stopSignal);
+    executors.add(executor);
+    return executor;
+  }
+
+  @Override
+  public List<LoopResources> getLoops() {
+    return loops;
+  }
+
+  @Override
+  public StorageDirectory getNodeDirectory() {
+    return directory.openNodeDirectory();
+  }
+
+  @Override
+  public void listen(List<Acceptor> acceptors) {
+    try {
+      server = NettyServer.listen(listenAddress, nettyLoops, acceptors);
+    } catch (BindException exception) {
+      throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
+    }
+  }
+
+  @Override
+  public Map<String, Long> getProcessCounters() {
+    long cpuNanos =
+        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+            .getProcessCpuTime();
+    return Map.of(
+        CounterNames.CPU_MICROS, Math.max(0, cpuNanos / 1000),
+        CounterNames.PACKETS_SENT,
+            nettyLoops.stream().mapToLong(NettyEventLoop::getSocketWriteCount).sum(),
+        CounterNames.BYTES_SENT, nettyLoops.stream().mapToLong(NettyEventLoop::getSentBytes).sum());
+  }
+
+  /** Closes the sockets, and waits for all threads. */
+  void stopThreads() {
+    if (server != null) {
+      server.close();
+    }
+    nettyLoops.forEach(NettyEventLoop::close);
+    executors.forEach(ThreadExecutor::close);
+  }
+}

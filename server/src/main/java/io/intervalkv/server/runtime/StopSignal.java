@@ -1,0 +1,33 @@
+package io.intervalkv.server.runtime;
+
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Tells all threads of a node that it must stop, and keeps the first fatal error. */
+final class StopSignal {
+  private final CountDownLatch latch = new CountDownLatch(1);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  void requestStop() {
+    latch.countDown();
+  }
+
+  void reportFailure(Throwable error) {
+    failure.compareAndSet(null, error);
+    requestStop();
+  }
+
+  boolean isStopping() {
+    return latch.getCount() == 0;
+  }
+
+  void awaitStop() throws InterruptedException {
+    latch.await();
+  }
+
+  Optional<Throwable> getFailure() {
+    return Optional.ofNullable(failure.get());
+  }
+}

@@ -1,0 +1,52 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs blocking tasks on a fixed count of threads. Its users bound the tasks that they submit. */
+final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
+  private final EventLoop loop;
+  private final StopSignal stopSignal;
+  private final ThreadPoolExecutor threads;
+
+  ThreadExecutor(String name, int threadCount, EventLoop loop, StopSignal stopSignal) {
+    this.loop = loop;
+    this.stopSignal = stopSignal;
+    this.threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  @Override
+  public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+    threads.execute(
+        () -> {
+          if (stopSignal.isStopping()) {
+            return;
+          }
+          try {
+            T result = task.get();
+            loop.execute(() -> callback.accept(result));
+          } catch (Throwable error) {
+            stopSignal.reportFailure(error);
+          }
+        });
+  }
+
+  /** Waits for the running tasks, which may use native resources that are closed next. */
+  @Override
+  public void close() {
+    threads.close();
+  }
+}
