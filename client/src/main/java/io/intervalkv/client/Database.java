@@ -1,0 +1,121 @@
+package io.intervalkv.client;
+
+import io.intervalkv.client.internal.DatabaseFactory;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connector;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session with a cluster. A transaction sees everything that its session committed or read
+ * before the transaction began.
+ *
+ * <p>Futures complete on the client's event loop. Their callbacks must not block, and a blocking
+ * method that they call throws {@link IllegalStateException}.
+ */
+public interface Database extends AutoCloseable {
+  /**
+   * Opens a thread-safe session with its own daemon thread.
+   *
+   * @param connectString {@code host:port} of one or more nodes, separated by commas
+   * @throws DatabaseUnavailableException if no node answers within the timeout
+   */
+  static Database connect(String connectString) {
+    return connect(connectString, DatabaseOptions.DEFAULT);
+  }
+
+  /** Like {@link #connect(String)}, with other timeouts. */
+  static Database connect(String connectString, DatabaseOptions options) {
+    return DatabaseFactory.connect(NodeAddress.parseList(connectString), options);
+  }
+
+  /**
+   * Opens a session on the caller's event loop, and starts no thread. This method and all methods
+   * of the session must be called on {@code loop}, so the blocking forms are not available.
+   */
+  static CompletableFuture<Database> connectOnLoop(
+      EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
+    return DatabaseFactory.connectOnLoop(loop, connector, seeds, options);
+  }
+
+  /** Begins one attempt, which is not retried. It holds nothing on the servers until it commits. */
+  default Transaction beginTransaction() {
+    return beginTransaction(TransactionOptions.DEFAULT);
+  }
+
+  /** Like {@link #beginTransaction()}. The timeout of {@code options} applies to each call. */
+  Transaction beginTransaction(TransactionOptions options);
+
+  /**
+   * Runs {@code body} on the calling thread and commits. After an abort it runs {@code body} again,
+   * so the body must have no effects outside the transaction. At most one attempt commits. An
+   * exception from the body rolls back and is rethrown.
+   *
+   * @throws TransactionAbortedException if every attempt until the timeout aborted
+   * @throws DatabaseUnavailableException if a shard did not answer; nothing was committed
+   * @throws OutcomeUnknownException if the last attempt may have committed
+   */
+  default <T extends @Nullable Object> T runTransaction(Function<Transaction, T> body) {
+    return runTransaction(TransactionOptions.DEFAULT, body);
+  }
+
+  /** Like {@link #runTransaction(Function)}. The timeout covers all attempts together. */
+  default <T extends @Nullable Object> T runTransaction(
+      TransactionOptions options, Function<Transaction, T> body) {
+    return runTransactionForResult(options, body).value();
+  }
+
+  /** Like {@link #runTransaction(Function)}, and also returns the version and the attempt count. */
+  <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
+      TransactionOptions options, Function<Transaction, T> body);
+
+  /** Like {@link #runTransaction(Function)}, but {@code body} runs on the event loop. */
+  default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      Function<Transaction, CompletionStage<T>> body) {
+    return runTransactionAsync(TransactionOptions.DEFAULT, body);
+  }
+
+  /** Like {@link #runTransactionAsync(Function)}. The timeout covers all attempts together. */
+  default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
+    return runTransactionForResultAsync(options, body).thenApply(TransactionResult::value);
+  }
+
+  <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
+      TransactionOptions options, Function<Transaction, CompletionStage<T>> body);
+
+  /**
+   * Returns the final outcome, {@code COMMITTED} or {@code ABORTED}, of any session's transaction.
+   * A transaction that has not started to commit is aborted by this call, and one without writes is
+   * reported as aborted.
+   *
+   * @throws OutcomeExpiredException if the cluster no longer keeps the outcome
+   * @throws DatabaseUnavailableException if the outcome cannot be determined within the timeout
+   */
+  CommitResult getOutcome(TransactionId id);
+
+  CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id);
+
+  /** Returns a token that orders another session's transactions after this session's. */
+  SessionToken getSessionToken();
+
+  /** Asks all nodes for their status. A node that does not answer is reported with an error. */
+  ClusterStatus getClusterStatus();
+
+  CompletableFuture<ClusterStatus> getClusterStatusAsync();
+
+  /** Returns the newest cluster map that this session has loaded. */
+  ClusterMap getClusterMap();
+
+  /** Returns the totals of the session's event loop; zeros if it has no real sockets. */
+  NetworkCounters getNetworkCounters();
+
+  /** Delivers the decisions of finished commits, fails pending calls and closes the connections. */
+  @Override
+  void close();
+}

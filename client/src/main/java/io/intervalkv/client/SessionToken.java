@@ -1,0 +1,30 @@
+package io.intervalkv.client;
+
+import java.util.HexFormat;
+
+/** Carries session order between processes: the highest version that a session has observed. */
+public record SessionToken(long clusterId, long version) {
+  public SessionToken {
+    if (version < 0) {
+      throw new IllegalArgumentException("session token has the negative version " + version);
+    }
+  }
+
+  /** Parses the result of {@link #toString}. */
+  public static SessionToken parse(String text) {
+    if (!text.matches("\\p{XDigit}{16}-\\p{XDigit}{16}")) {
+      throw new IllegalArgumentException(
+          "session token \""
+              + text
+              + "\" is not 16 and 16 hexadecimal digits separated by a hyphen");
+    }
+    String[] fields = text.split("-", -1);
+    return new SessionToken(
+        HexFormat.fromHexDigitsToLong(fields[0]), HexFormat.fromHexDigitsToLong(fields[1]));
+  }
+
+  @Override
+  public String toString() {
+    return "%016x-%016x".formatted(clusterId, version);
+  }
+}

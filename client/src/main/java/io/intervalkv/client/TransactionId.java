@@ -1,0 +1,30 @@
+package io.intervalkv.client;
+
+import io.intervalkv.protocol.AttemptId;
+import java.util.HexFormat;
+
+/** Identifies one commit attempt. Any process can parse the text form and query the outcome. */
+public record TransactionId(long clusterId, AttemptId attemptId) {
+  /** Parses the result of {@link #toString}. */
+  public static TransactionId parse(String text) {
+    if (!text.matches("\\p{XDigit}{16}-[0-7]\\p{XDigit}{15}-\\p{XDigit}{16}-\\p{XDigit}{8}")) {
+      throw new IllegalArgumentException(
+          "transaction id \""
+              + text
+              + "\" is not 16, 16, 16 and 8 hexadecimal digits separated by hyphens,"
+              + " with a non-negative second field");
+    }
+    String[] fields = text.split("-", -1);
+    return new TransactionId(
+        HexFormat.fromHexDigitsToLong(fields[0]),
+        new AttemptId(
+            HexFormat.fromHexDigitsToLong(fields[1]),
+            HexFormat.fromHexDigitsToLong(fields[2]),
+            HexFormat.fromHexDigits(fields[3])));
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().toHexDigits(clusterId) + "-" + attemptId;
+  }
+}

@@ -1,0 +1,14 @@
+package io.intervalkv.client;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a transaction that was run with retries.
+ *
+ * @param value what the body returned in the last attempt
+ * @param commitVersion empty if the last attempt wrote nothing
+ * @param attemptCount how often the body ran
+ */
+public record TransactionResult<T extends @Nullable Object>(
+    T value, OptionalLong commitVersion, int attemptCount) {}

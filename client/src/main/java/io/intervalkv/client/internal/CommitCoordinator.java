@@ -1,0 +1,226 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the votes of one attempt and distributes the decision. Once a prepare request is sent,
+ * only durable participant states decide the outcome: after a timeout or a failure reply, a copy of
+ * the request may still get a vote, and a resolver may commit.
+ */
+final class CommitCoordinator {
+  private static final long RESOLVE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A vote this long after an abort comes from a leader that may have missed the decision. */
+  private static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final Session session;
+  private final TransactionId id;
+  private final long deadlineNanos;
+  private final Consumer<CommitResult> resultHandler;
+  private int[] shardIds = new int[0];
+  private boolean isQueryingOutcome;
+  private boolean isCompleted;
+  private Request.@Nullable Decide decideRequest;
+  private long decisionNanos;
+
+  CommitCoordinator(
+      Session session, TransactionId id, long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    this.session = session;
+    this.id = id;
+    this.deadlineNanos = deadlineNanos;
+    this.resultHandler = resultHandler;
+  }
+
+  void sendPrepares(AccessSet accesses, long sessionVersion, long startMicros, int attemptNumber) {
+    Map<Integer, List<KeyAccess>> accessesByShardId = groupAccesses(accesses);
+    shardIds = new int[accessesByShardId.size()];
+    int participantCount = 0;
+    for (int shardId : accessesByShardId.keySet()) {
+      shardIds[participantCount++] = shardId;
+    }
+    CommitResult refusal = findRefusal();
+    if (refusal != null) {
+      complete(refusal);
+      return;
+    }
+    DecisionFunction function = new DecisionFunction(participantCount);
+    int participantIndex = 0;
+    for (List<KeyAccess> shardAccesses : accessesByShardId.values()) {
+      new Participant(participantIndex++, function)
+          .sendRequest(
+              new Request.Prepare(
+                  id.attemptId(),
+                  DecisionFunction.VERSION,
+                  shardIds,
+                  sessionVersion,
+                  startMicros,
+                  attemptNumber,
+                  accesses.getSizeBytes(),
+                  shardAccesses));
+    }
+  }
+
+  private Map<Integer, List<KeyAccess>> groupAccesses(AccessSet accesses) {
+    Map<Integer, List<KeyAccess>> accessesByShardId = new TreeMap<>();
+    accessesByShardId.put(getHomeShardId(), new ArrayList<>(2));
+    for (KeyEntry entry : accesses.getEntries()) {
+      KeyAccess access = entry.createAccess();
+      if (access != null) {
+        accessesByShardId
+            .computeIfAbsent(
+                session.findShardId(entry.key.getHashPosition()), shardId -> new ArrayList<>(2))
+            .add(access);
+      }
+    }
+    return accessesByShardId;
+  }
+
+  /** Aborts before any shard holds a key, so that an outage does not spread through held keys. */
+  private @Nullable CommitResult findRefusal() {
+    if (session.getRouter().isFull()) {
+      return new CommitResult.Aborted(
+          AbortReason.OVERLOADED, null, "the client has too many pending requests");
+    }
+    for (int shardId : shardIds) {
+      if (session.getRouter().isShardUnavailable(shardId)) {
+        return new CommitResult.Aborted(
+            AbortReason.SHARD_UNAVAILABLE, null, "shard " + shardId + " has no reachable leader");
+      }
+    }
+    return null;
+  }
+
+  private int getHomeShardId() {
+    return session.findShardId(id.attemptId().homePosition());
+  }
+
+  private void queryOutcome() {
+    if (!isQueryingOutcome) {
+      isQueryingOutcome = true;
+      OutcomeQuery.sendQuery(
+          session,
+          id,
+          deadlineNanos,
+          decision -> decide(decision, getHomeShardId(), OutcomeQuery.convertDecision(decision)),
+          error -> complete(new CommitResult.Unknown(id, String.valueOf(error.getMessage()))));
+    }
+  }
+
+  /** Sends the decision before the result, so that closing the session then cannot lose it. */
+  private void decide(Decision decision, int informedShardId, CommitResult result) {
+    if (decideRequest != null) {
+      return;
+    }
+    Request.Decide request = new Request.Decide(id.attemptId(), decision, false);
+    decideRequest = request;
+    decisionNanos = session.getLoop().getMonotonicNanos();
+    for (int shardId : shardIds) {
+      if (shardId != informedShardId) {
+        session.getRouter().sendOneWay(shardId, request);
+      }
+    }
+    if (decision instanceof ParticipantState.Committed committed) {
+      session.raiseVersion(committed.version());
+    }
+    complete(result);
+  }
+
+  private void complete(CommitResult result) {
+    if (!isCompleted) {
+      isCompleted = true;
+      resultHandler.accept(result);
+    }
+  }
+
+  private final class Participant implements ShardRequester.ReplyHandler {
+    private final int participantIndex;
+    private final int shardId;
+    private final DecisionFunction function;
+
+    /** The failure reply to the prepare request, which explains a later rejection. */
+    private @Nullable Reply refusal;
+
+    Participant(int participantIndex, DecisionFunction function) {
+      this.participantIndex = participantIndex;
+      this.shardId = shardIds[participantIndex];
+      this.function = function;
+    }
+
+    void sendRequest(Request request) {
+      session.getRouter().sendRequest(shardId, request, deadlineNanos, this);
+    }
+
+    @Override
+    public void handleReply(Reply reply) {
+      if (reply instanceof Reply.StateReply stateReply) {
+        handleState(stateReply.state());
+      } else if (refusal == null) {
+        refusal = reply;
+        forceVote();
+      } else {
+        session.schedule(RESOLVE_RETRY_NANOS, this::forceVote);
+      }
+    }
+
+    @Override
+    public void handleTimeout(String lastError) {
+      complete(new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
+    }
+
+    private void forceVote() {
+      if (session.isClosed() || session.getLoop().getMonotonicNanos() >= deadlineNanos) {
+        handleTimeout(Replies.describeUnexpected(Objects.requireNonNull(refusal)));
+      } else if (!isCompleted) {
+        sendRequest(new Request.Resolve(id.attemptId()));
+      }
+    }
+
+    private void handleState(ParticipantState state) {
+      if (decideRequest != null) {
+        if (state instanceof ParticipantState.Vote
+            && session.getLoop().getMonotonicNanos() - decisionNanos > LATE_VOTE_NANOS) {
+          session.getRouter().sendOneWay(shardId, decideRequest);
+        }
+        return;
+      }
+      if (state instanceof ParticipantState.Forgotten) {
+        queryOutcome();
+        return;
+      }
+      Decision decision = function.addState(participantIndex, state);
+      if (decision != null) {
+        decide(decision, state instanceof Decision ? shardId : -1, createResult(decision));
+      }
+    }
+
+    private CommitResult createResult(Decision decision) {
+      if (refusal == null || !(decision instanceof ParticipantState.Aborted aborted)) {
+        return OutcomeQuery.convertDecision(decision);
+      }
+      boolean isFutureVersion =
+          refusal instanceof Reply.Failure failure && failure.code() == ErrorCode.FUTURE_VERSION;
+      return new CommitResult.Aborted(
+          isFutureVersion ? AbortReason.FUTURE_VERSION : aborted.reason(),
+          aborted.key(),
+          "shard " + shardId + " refused the commit: " + Replies.describeUnexpected(refusal));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.routing.ShardRouter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates sessions. Only this class knows about threads and sockets. */
+public final class DatabaseFactory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseFactory.class);
+
+  private DatabaseFactory() {}
+
+  public static Database connect(List<NodeAddress> seeds, DatabaseOptions options) {
+    CompletableFuture<Database> database = new CompletableFuture<>();
+    NettyEventLoop loop =
+        new NettyEventLoop("intervalkv-client", true, error -> handleFatalError(database, error));
+    LoopAccess access = new LoopAccess(loop::isLoopThread, createCounterSource(loop), loop::close);
+    loop.execute(() -> openSession(loop, loop, access, seeds, options, database));
+    try {
+      return Futures.awaitResult(database);
+    } catch (RuntimeException exception) {
+      loop.close();
+      throw exception;
+    }
+  }
+
+  public static CompletableFuture<Database> connectOnLoop(
+      EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
+    CompletableFuture<Database> database = new CompletableFuture<>();
+    LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
+    openSession(loop, connector, access, seeds, options, database);
+    return database;
+  }
+
+  private static void openSession(
+      EventLoop loop,
+      Connector connector,
+      LoopAccess access,
+      List<NodeAddress> seeds,
+      DatabaseOptions options,
+      CompletableFuture<Database> database) {
+    ShardRouter.connect(
+        loop,
+        connector,
+        seeds,
+        options.connectTimeout().toNanos(),
+        router ->
+            database.complete(new SessionDatabase(new Session(loop, access, router, options))),
+        errors ->
+            database.completeExceptionally(
+                new DatabaseUnavailableException(
+                    "no node answered within %d ms: %s"
+                        .formatted(options.connectTimeout().toMillis(), errors))));
+  }
+
+  private static Supplier<NetworkCounters> createCounterSource(Connector connector) {
+    return () ->
+        connector instanceof NettyEventLoop loop
+            ? new NetworkCounters(loop.getSocketWriteCount(), loop.getSentBytes())
+            : new NetworkCounters(0, 0);
+  }
+
+  private static void handleFatalError(CompletableFuture<Database> database, Throwable error) {
+    LOGGER.error("Closing the IntervalKV session after an internal error", error);
+    if (!database.completeExceptionally(error) && !database.isCompletedExceptionally()) {
+      database.join().close();
+    }
+  }
+}

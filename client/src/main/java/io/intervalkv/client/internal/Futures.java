@@ -1,0 +1,35 @@
+package io.intervalkv.client.internal;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Unwraps the exceptions of futures. */
+final class Futures {
+  private Futures() {}
+
+  /**
+   * Waits for a future that a timeout bounds. An interrupt does not end the wait, because the
+   * caller would lose the outcome of a commit; it stays set.
+   */
+  static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      if (exception.getCause() instanceof Error cause) {
+        throw cause;
+      }
+      throw exception;
+    }
+  }
+
+  static Throwable unwrapError(Throwable error) {
+    Throwable cause = error.getCause();
+    boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+    return isWrapper && cause != null ? unwrapError(cause) : error;
+  }
+}

@@ -1,0 +1,201 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.routing.ShardRouter;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the transactions of one session share, and the way onto their event loop. */
+final class Session {
+  private final EventLoop loop;
+  private final LoopAccess access;
+  private final ShardRouter router;
+  private final DatabaseOptions options;
+  private final long clusterId;
+  private final Set<Delay> delays = new LinkedHashSet<>();
+
+  /** Written on the loop before a result is published, and read by any thread. */
+  private volatile long version;
+
+  private volatile ClusterMap publishedMap;
+  private volatile boolean isClosed;
+
+  Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
+    this.loop = loop;
+    this.access = access;
+    this.router = router;
+    this.options = options;
+    this.publishedMap = router.getClusterMap();
+    this.clusterId = publishedMap.getClusterId();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  ShardRouter getRouter() {
+    return router;
+  }
+
+  DatabaseOptions getOptions() {
+    return options;
+  }
+
+  NetworkCounters getNetworkCounters() {
+    return access.counterSource().get();
+  }
+
+  long getClusterId() {
+    return clusterId;
+  }
+
+  ClusterMap getPublishedMap() {
+    return publishedMap;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  void raiseVersion(long observedVersion) {
+    if (observedVersion > version) {
+      version = observedVersion;
+    }
+  }
+
+  int findShardId(int hashPosition) {
+    return router.getClusterMap().findShard(hashPosition).shardId();
+  }
+
+  long getTimeoutNanos(TransactionOptions transactionOptions) {
+    return Objects.requireNonNullElse(transactionOptions.timeout(), options.timeout()).toNanos();
+  }
+
+  void checkClusterId(long otherClusterId, String description) {
+    if (otherClusterId != clusterId) {
+      throw new IllegalArgumentException(
+          "the %s belongs to cluster %016x, but this session is connected to cluster %016x"
+              .formatted(description, otherClusterId, clusterId));
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isLoopThread() {
+    return access.isLoopThread().getAsBoolean();
+  }
+
+  /** Must precede the operation of a blocking method, so that a refused call has no effect. */
+  void checkBlockingAllowed() {
+    if (isLoopThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would deadlock; use the Async form");
+    }
+  }
+
+  /**
+   * Runs {@code operation} on the loop; at once if this is the loop's thread. Fails {@code result}
+   * if the operation throws, or if the session is closed and so the operation does not run.
+   */
+  void submit(CompletableFuture<?> result, Runnable operation) {
+    if (isLoopThread()) {
+      runOperation(result, operation);
+      return;
+    }
+    synchronized (this) {
+      // Under the lock, the task precedes the one that stops the loop.
+      if (!isClosed) {
+        loop.execute(() -> runOperation(result, operation));
+        return;
+      }
+    }
+    result.completeExceptionally(createClosedException());
+  }
+
+  /** Runs {@code task} after the delay, or as soon as the session closes, so that no call hangs. */
+  EventLoop.Timer schedule(long delayNanos, Runnable task) {
+    Delay delay = new Delay(task);
+    delays.add(delay);
+    delay.timer = loop.schedule(isClosed ? 0 : delayNanos, delay::runTask);
+    return delay;
+  }
+
+  /** Returns the exception for a request that got no reply. */
+  RuntimeException createTimeoutException(String action, int shardId, String lastError) {
+    return isClosed
+        ? createClosedException()
+        : new DatabaseUnavailableException(
+            action + " timed out on shard " + shardId + ": " + lastError);
+  }
+
+  static IllegalStateException createClosedException() {
+    return new IllegalStateException("the database session is closed");
+  }
+
+  void close() {
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+    }
+    // Always a task: the caller may be a callback in the middle of the router's work.
+    loop.execute(
+        () -> {
+          router.close();
+          while (!delays.isEmpty()) {
+            delays.iterator().next().runTask();
+          }
+        });
+    access.releaseLoop().run();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Maps are immutable, and this avoids a volatile write.
+  private void runOperation(CompletableFuture<?> result, Runnable operation) {
+    if (isClosed) {
+      result.completeExceptionally(createClosedException());
+      return;
+    }
+    if (publishedMap != router.getClusterMap()) {
+      publishedMap = router.getClusterMap();
+    }
+    try {
+      operation.run();
+    } catch (RuntimeException | Error error) {
+      result.completeExceptionally(error);
+      throw error;
+    }
+  }
+
+  private final class Delay implements EventLoop.Timer {
+    private final Runnable task;
+    private EventLoop.@Nullable Timer timer;
+
+    Delay(Runnable task) {
+      this.task = task;
+    }
+
+    void runTask() {
+      cancel();
+      task.run();
+    }
+
+    @Override
+    public void cancel() {
+      delays.remove(this);
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+  }
+}
