@@ -34,6 +34,10 @@ final class AppendStream {
   private boolean isEmptyAppendRequired;
   private boolean isReadingStore;
   private boolean isSendingSnapshot;
+
+  /** The store lacks the next entry. It is not read again until a transfer may start. */
+  private boolean isAwaitingSnapshot;
+
   private long lastProgressNanos;
   private long earliestSnapshotNanos;
 
@@ -58,6 +62,10 @@ final class AppendStream {
   }
 
   void sendAppends() {
+    if (isAwaitingSnapshot && context.clockNanos < earliestSnapshotNanos) {
+      return;
+    }
+    isAwaitingSnapshot = false;
     while (!isSendingSnapshot && !isReadingStore) {
       boolean hasEntriesToSend = nextIndex <= entries.getLastIndex() && isWindowOpen();
       if (!(hasEntriesToSend || isEmptyAppendRequired) || !context.host.canSendEntries(memberId)) {
@@ -151,6 +159,7 @@ final class AppendStream {
     matchIndex = Math.min(matchIndex, previousIndex);
     inFlightAppends.clear();
     inFlightBytes = 0;
+    isAwaitingSnapshot = false;
     isProbing = true;
     probeIndex = previousIndex;
     isProbeOutstanding = false;
@@ -213,11 +222,7 @@ final class AppendStream {
 
   private void sendStoredEntries(List<LogEntry> stored) {
     if (stored.isEmpty()) {
-      // Pause first. If no transfer may start yet, detectLostAppends repeats the attempt.
-      isProbing = true;
-      probeIndex = nextIndex;
-      isProbeOutstanding = true;
-      isEmptyAppendRequired = false;
+      isAwaitingSnapshot = true;
       requestSnapshot();
       return;
     }

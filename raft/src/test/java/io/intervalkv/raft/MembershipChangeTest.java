@@ -1,0 +1,66 @@
+package io.intervalkv.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest {
+  private static final Membership WITH_LEARNER = new Membership(List.of(1, 2, 3), List.of(4));
+
+  private final SimulatedCluster cluster = new SimulatedCluster(3);
+  private final SimulatedMember leader = cluster.waitForLeader();
+
+  @Test
+  void countsLearnerOnlyAfterPromotion() {
+    List<SimulatedMember> followers = cluster.listOtherMembers(leader);
+    SimulatedMember learner = cluster.startMember(4, cluster.createEmptyDisk(4));
+    cluster.waitUntilApplied(learner, leader.replica.changeMembership(WITH_LEARNER));
+    followers.forEach(follower -> follower.store.isStalled = true);
+    long index = cluster.proposeCommands(leader, 1, 4);
+    cluster.runFor(200);
+    assertThat(learner.replica.getDurableIndex()).isEqualTo(index);
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+
+    followers.getFirst().store.isStalled = false;
+    cluster.waitUntilApplied(
+        learner, leader.replica.changeMembership(new Membership(List.of(1, 2, 3, 4), List.of())));
+  }
+
+  @Test
+  void refusesChangeWhilePreviousIsUncommitted() {
+    assertThat(leader.replica.changeMembership(WITH_LEARNER)).isPositive();
+    assertThat(leader.replica.changeMembership(WITH_LEARNER)).isEqualTo(RaftReplica.REFUSED);
+  }
+
+  @Test
+  void refusesChangeBeforeEntryOfOwnTermIsCommitted() {
+    SimulatedMember successor = cluster.listOtherMembers(leader).getFirst();
+    cluster.dropFilter = envelope -> !envelope.message().isControl();
+    leader.replica.transferLeadership(successor.id);
+    cluster.waitUntil(() -> successor.replica.getRole() == RaftRole.LEADER);
+    assertThat(successor.replica.changeMembership(WITH_LEARNER)).isEqualTo(RaftReplica.REFUSED);
+  }
+
+  @Test
+  void rejectsInvalidMemberships() {
+    assertThatThrownBy(
+            () -> leader.replica.changeMembership(new Membership(List.of(1, 2, 4), List.of())))
+        .hasMessageContaining("more than one voter");
+    assertThatThrownBy(
+            () -> leader.replica.changeMembership(new Membership(List.of(1, 2, 3), List.of(3))))
+        .hasMessageContaining("distinct positive ids");
+  }
+
+  @Test
+  void stepsDownAfterCommittingOwnRemoval() {
+    List<Integer> voters =
+        cluster.listOtherMembers(leader).stream().map(other -> other.id).toList();
+    cluster.waitUntilApplied(
+        leader, leader.replica.changeMembership(new Membership(voters, List.of())));
+    cluster.runFor(500);
+    assertThat(cluster.waitForLeader().id).isIn(voters);
+    assertThat(leader.replica.getRole()).isEqualTo(RaftRole.FOLLOWER);
+  }
+}

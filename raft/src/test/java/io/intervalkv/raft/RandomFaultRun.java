@@ -1,0 +1,185 @@
+package io.intervalkv.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Runs one seed: load under random faults, then a check of progress without faults. */
+final class RandomFaultRun {
+  private static final int FAULT_DURATION_MILLIS = 4_000;
+  private static final int MIN_VOTER_COUNT = 3;
+
+  final SimulatedCluster cluster;
+  boolean hasProgressed;
+  int membershipChangeCount;
+  int transferCount;
+
+  private final SplittableRandom random;
+  private final Map<Integer, SimulatedDisk> backupsById = new HashMap<>();
+  private final boolean isMembershipFixed;
+  private final int toleratedFaultCount;
+
+  RandomFaultRun(long seed) {
+    int voterCount = seed % 2 == 0 ? 3 : 5;
+    cluster = new SimulatedCluster(seed, voterCount, SimulatedCluster.SMALL_SETTINGS);
+    random = cluster.random.split();
+    isMembershipFixed = random.nextBoolean();
+    toleratedFaultCount = isMembershipFixed ? voterCount / 2 : MIN_VOTER_COUNT / 2;
+    if (!isMembershipFixed) {
+      cluster.startMember(voterCount + 1, cluster.createEmptyDisk(voterCount + 1));
+    }
+    cluster.lossRate = drawRate(0.2);
+    cluster.duplicationRate = drawRate(0.2);
+    cluster.longDelayRate = drawRate(0.1);
+    cluster.installAbortRate = drawRate(0.5);
+    cluster.maxNetworkDelayMillis = random.nextInt(1, 15);
+    cluster.maxDiskDelayMillis = random.nextInt(1, 25);
+    cluster.extraDataDelayMillis = random.nextInt(8);
+  }
+
+  void runAndVerify() {
+    int faultIntervalMillis = random.nextInt(10, 80);
+    int proposalIntervalMillis = random.nextInt(2, 60);
+    while (cluster.nowMillis < FAULT_DURATION_MILLIS) {
+      cluster.runFor(1);
+      if (random.nextInt(proposalIntervalMillis) == 0) {
+        int sizeBytes = random.nextInt(20) == 0 ? 1_500 : random.nextInt(4, 40);
+        for (SimulatedMember member : cluster.listMembers()) {
+          if (member.isAlive && !member.replica.isBacklogged()) {
+            cluster.proposeCommands(member, random.nextInt(1, 4), sizeBytes);
+          }
+        }
+      }
+      if (random.nextInt(faultIntervalMillis) == 0) {
+        injectFault();
+      }
+    }
+    clearFaults();
+    verifyProgress();
+  }
+
+  private double drawRate(double maxRate) {
+    return random.nextBoolean() ? 0 : random.nextDouble(maxRate);
+  }
+
+  private SimulatedMember drawMember() {
+    List<SimulatedMember> members = cluster.listMembers();
+    return members.get(random.nextInt(members.size()));
+  }
+
+  private void injectFault() {
+    SimulatedMember member =
+        random.nextInt(4) == 0 ? cluster.findLeader().orElseGet(this::drawMember) : drawMember();
+    if (!member.isAlive) {
+      return;
+    }
+    int durationMillis = random.nextInt(1, 300);
+    switch (random.nextInt(16)) {
+      case 0 -> cluster.isolateMember(member.id);
+      case 1 -> cluster.blockLink(member.id, drawMember().id);
+      case 2, 3 -> cluster.unblockLinks();
+      case 4 -> crashTemporarily(member, durationMillis);
+      case 5 -> {
+        for (SimulatedMember other : cluster.listMembers()) {
+          if (other.isAlive && random.nextBoolean()) {
+            crashTemporarily(other, random.nextInt(1, 20));
+          }
+        }
+      }
+      case 6 -> replaceDisk(member);
+      case 7 -> backupsById.put(member.id, member.disk.createCopy());
+      case 8 -> member.saveCheckpoint();
+      case 9 -> {
+        member.saveCheckpoint();
+        member.disk.compactLog();
+      }
+      case 10 -> {
+        member.store.isStalled = true;
+        cluster.scheduleTask(durationMillis, () -> member.store.isStalled = false);
+      }
+      case 11 -> {
+        member.isApplyBlocked = true;
+        cluster.scheduleTask(durationMillis, () -> member.isApplyBlocked = false);
+      }
+      case 12 -> {
+        member.isConnectionFull = true;
+        cluster.scheduleTask(durationMillis, () -> member.isConnectionFull = false);
+      }
+      case 13 -> transferCount += member.replica.transferLeadership(drawMember().id) ? 1 : 0;
+      default -> cluster.findLeader().ifPresent(this::changeMembership);
+    }
+  }
+
+  private void crashTemporarily(SimulatedMember member, int durationMillis) {
+    int pendingCount = member.store.getPendingCount();
+    cluster.crashMember(member, random.nextBoolean() ? 0 : random.nextInt(pendingCount + 1));
+    cluster.scheduleTask(durationMillis, () -> cluster.startMember(member.id, member.disk));
+  }
+
+  private void replaceDisk(SimulatedMember member) {
+    long otherRecoveringCount =
+        cluster.listOtherMembers(member).stream().filter(other -> other.disk.isRecovering).count();
+    if (otherRecoveringCount < toleratedFaultCount) {
+      SimulatedDisk backup = backupsById.get(member.id);
+      boolean isWiped = backup == null || random.nextBoolean();
+      cluster.restartInRecoveryMode(
+          member, isWiped ? cluster.createEmptyDisk(member.id) : backup.createCopy());
+    }
+  }
+
+  private void changeMembership(SimulatedMember leader) {
+    if (isMembershipFixed) {
+      return;
+    }
+    List<Integer> voters = new ArrayList<>(leader.replica.getMembership().voters());
+    List<Integer> learners = new ArrayList<>(leader.replica.getMembership().learners());
+    Integer id = drawMember().id;
+    if (learners.remove(/* element */ id)) {
+      voters.add(id);
+    } else if (!voters.contains(id)) {
+      learners.add(id);
+    } else if (voters.size() > MIN_VOTER_COUNT) {
+      voters.remove(/* element */ id);
+      if (random.nextBoolean()) {
+        learners.add(id);
+      }
+    }
+    if (leader.replica.changeMembership(new Membership(voters, learners)) != RaftReplica.REFUSED) {
+      membershipChangeCount++;
+    }
+  }
+
+  private void clearFaults() {
+    cluster.unblockLinks();
+    cluster.lossRate = 0;
+    cluster.duplicationRate = 0;
+    cluster.longDelayRate = 0;
+    cluster.installAbortRate = 0;
+    // Outlasts the temporary faults and the delayed messages.
+    cluster.runFor(1_000);
+  }
+
+  /** Requires that every member recovers and applies a new command, and thus all commits. */
+  private void verifyProgress() {
+    if (!cluster.runUntil(() -> cluster.findLeader().isPresent())) {
+      // A member with a lost state machine cannot lead, and one with a lost log cannot vote.
+      assertThat(cluster.listMembers())
+          .as("members with a damaged disk, in a group without a leader")
+          .filteredOn(member -> member.disk.isRecovering || member.disk.isInstalling)
+          .hasSizeGreaterThan(toleratedFaultCount);
+      return;
+    }
+    SimulatedMember leader = cluster.waitForLeader();
+    long index = cluster.proposeCommands(leader, 1, 4);
+    for (int id : MembershipRules.listMembers(leader.replica.getMembership())) {
+      SimulatedMember member = cluster.getMember(id);
+      cluster.waitUntilApplied(member, index);
+      cluster.waitUntil(() -> !member.disk.isRecovering);
+    }
+    hasProgressed = true;
+  }
+}

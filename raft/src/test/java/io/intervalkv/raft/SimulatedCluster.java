@@ -1,0 +1,234 @@
+package io.intervalkv.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** One Raft group on a simulated clock, network and disks. It is fault-free by default. */
+final class SimulatedCluster {
+  static final int ELECTION_TIMEOUT_MILLIS = 50;
+  static final int INSTALL_DURATION_MILLIS = 20;
+  static final int TICK_MILLIS = 5;
+
+  /** Bounds of a few entries, so that short tests reach all of them. */
+  static final RaftSettings SMALL_SETTINGS =
+      new RaftSettings(15_000_000, 40_000_000, 300, 1_000, 500, 3_000);
+
+  record Envelope(int senderId, int receiverId, RaftMessage message) {}
+
+  private record Task(long dueMillis, long sequence, Runnable action) {}
+
+  final SplittableRandom random;
+  final RaftSettings settings;
+  final SafetyChecker checker = new SafetyChecker();
+  final List<Envelope> sentEnvelopes = new ArrayList<>();
+  Predicate<Envelope> dropFilter = _ -> false;
+  double lossRate;
+  double duplicationRate;
+  double longDelayRate;
+  double installAbortRate;
+  int maxNetworkDelayMillis = 1;
+  int maxDiskDelayMillis = 1;
+  int minDiskDelayMillis = 1;
+  int extraDataDelayMillis;
+  int installCount;
+  int recoveryCount;
+  long nowMillis;
+
+  private final Membership initialMembership;
+  private final TreeMap<Integer, SimulatedMember> members = new TreeMap<>();
+  private final BitSet blockedLinks = new BitSet();
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
+  private long taskCount;
+  private int proposalCount;
+
+  SimulatedCluster(int voterCount) {
+    this(1, voterCount, SMALL_SETTINGS);
+  }
+
+  SimulatedCluster(long seed, int voterCount, RaftSettings settings) {
+    random = new SplittableRandom(seed);
+    this.settings = settings;
+    initialMembership =
+        new Membership(IntStream.rangeClosed(1, voterCount).boxed().toList(), List.of());
+    initialMembership.voters().forEach(id -> startMember(id, createEmptyDisk(id)));
+    scheduleTask(0, this::tickMembers);
+  }
+
+  SimulatedDisk createEmptyDisk(int id) {
+    boolean isFounder = initialMembership.voters().contains(id);
+    return new SimulatedDisk(isFounder ? initialMembership : new Membership(List.of(), List.of()));
+  }
+
+  SimulatedMember startMember(int id, SimulatedDisk disk) {
+    SimulatedMember member = new SimulatedMember(this, id, disk);
+    members.put(id, member);
+    return member;
+  }
+
+  void crashMember(SimulatedMember member, int survivingOperationCount) {
+    member.isAlive = false;
+    member.store.simulateCrash(survivingOperationCount);
+  }
+
+  /** Crashes {@code member}, losing all pending writes, and starts it on its disk. */
+  SimulatedMember restartMember(SimulatedMember member) {
+    crashMember(member, 0);
+    return startMember(member.id, member.disk);
+  }
+
+  SimulatedMember restartInRecoveryMode(SimulatedMember member, SimulatedDisk replacementDisk) {
+    crashMember(member, 0);
+    replacementDisk.isRecovering = true;
+    return startMember(member.id, replacementDisk);
+  }
+
+  SimulatedMember getMember(int id) {
+    return members.get(id);
+  }
+
+  List<SimulatedMember> listMembers() {
+    return List.copyOf(members.values());
+  }
+
+  List<SimulatedMember> listOtherMembers(SimulatedMember excluded) {
+    return members.values().stream().filter(member -> member.id != excluded.id).toList();
+  }
+
+  /** Returns the live member that accepts proposals in the highest term. */
+  Optional<SimulatedMember> findLeader() {
+    return members.values().stream()
+        .filter(member -> member.isAlive && member.replica.isAcceptingProposals())
+        .max(Comparator.comparingLong(member -> member.replica.getTerm()));
+  }
+
+  SimulatedMember waitForLeader() {
+    waitUntil(() -> findLeader().isPresent());
+    runFor(2 * ELECTION_TIMEOUT_MILLIS);
+    return findLeader().orElseThrow();
+  }
+
+  /** Proposes {@code count} distinct commands, and returns the result for the last. */
+  long proposeCommands(SimulatedMember member, int count, int sizeBytes) {
+    long index = RaftReplica.REFUSED;
+    for (int i = 0; i < count; i++) {
+      index =
+          member.replica.propose(ByteBuffer.allocate(sizeBytes).putInt(++proposalCount).array());
+    }
+    return index;
+  }
+
+  void waitUntilApplied(SimulatedMember member, long index) {
+    assertThat(index).isPositive();
+    waitUntil(() -> member.replica.getAppliedIndex() >= index);
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(runUntil(condition)).as("condition met within the simulated timeout").isTrue();
+  }
+
+  boolean runUntil(BooleanSupplier condition) {
+    long deadlineMillis = nowMillis + 20_000;
+    while (!condition.getAsBoolean() && nowMillis < deadlineMillis) {
+      runFor(1);
+    }
+    return condition.getAsBoolean();
+  }
+
+  void runFor(int durationMillis) {
+    long endMillis = nowMillis + durationMillis;
+    while (tasks.element().dueMillis() <= endMillis) {
+      Task task = tasks.remove();
+      nowMillis = task.dueMillis();
+      task.action().run();
+    }
+    nowMillis = endMillis;
+  }
+
+  void scheduleTask(int delayMillis, Runnable action) {
+    tasks.add(new Task(nowMillis + delayMillis, taskCount++, action));
+  }
+
+  void blockLink(int senderId, int receiverId) {
+    blockedLinks.set(getLinkIndex(senderId, receiverId));
+  }
+
+  void isolateMember(int id) {
+    for (int otherId : members.keySet()) {
+      blockLink(id, otherId);
+      blockLink(otherId, id);
+    }
+  }
+
+  void unblockLinks() {
+    blockedLinks.clear();
+  }
+
+  boolean isConnected(int senderId, int receiverId) {
+    return !blockedLinks.get(getLinkIndex(senderId, receiverId));
+  }
+
+  /** Returns the messages of {@code type} to {@code receiverId}, including dropped ones. */
+  <T extends RaftMessage> List<T> listSentMessages(int receiverId, Class<T> type) {
+    return sentEnvelopes.stream()
+        .filter(envelope -> envelope.receiverId() == receiverId)
+        .map(Envelope::message)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  void sendMessage(Envelope envelope) {
+    sentEnvelopes.add(envelope);
+    if (!isConnected(envelope.senderId(), envelope.receiverId())
+        || dropFilter.test(envelope)
+        || random.nextDouble() < lossRate) {
+      return;
+    }
+    do {
+      scheduleTask(
+          drawNetworkDelayMillis() + (envelope.message().isControl() ? 0 : extraDataDelayMillis),
+          () -> {
+            SimulatedMember receiver = members.get(envelope.receiverId());
+            if (receiver != null && receiver.isAlive) {
+              receiver.replica.handleMessage(envelope.senderId(), envelope.message());
+            }
+          });
+    } while (random.nextDouble() < duplicationRate);
+  }
+
+  int drawNetworkDelayMillis() {
+    return 1 + random.nextInt(random.nextDouble() < longDelayRate ? 600 : maxNetworkDelayMillis);
+  }
+
+  int drawDiskDelayMillis() {
+    return random.nextInt(minDiskDelayMillis, maxDiskDelayMillis + 1);
+  }
+
+  private static int getLinkIndex(int senderId, int receiverId) {
+    return 16 * senderId + receiverId;
+  }
+
+  private void tickMembers() {
+    for (SimulatedMember member : members.values()) {
+      if (member.isAlive) {
+        member.replica.tick(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+      }
+    }
+    scheduleTask(TICK_MILLIS, this::tickMembers);
+  }
+}

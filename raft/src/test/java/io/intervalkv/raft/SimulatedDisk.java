@@ -1,0 +1,45 @@
+package io.intervalkv.raft;
+
+import java.util.List;
+import java.util.TreeMap;
+
+/** Everything of one member that survives a crash. */
+final class SimulatedDisk {
+  final TreeMap<Long, LogEntry> entries = new TreeMap<>();
+  long lastIndex;
+  HardState hardState = HardState.INITIAL;
+  AppliedPosition applied;
+  long stateHash;
+  boolean isRecovering;
+  boolean isInstalling;
+
+  SimulatedDisk(Membership membership) {
+    applied = new AppliedPosition(LogPosition.START, membership);
+  }
+
+  SimulatedDisk createCopy() {
+    SimulatedDisk copy = new SimulatedDisk(applied.membership());
+    copy.entries.putAll(entries);
+    copy.lastIndex = lastIndex;
+    copy.hardState = hardState;
+    copy.applied = applied;
+    copy.stateHash = stateHash;
+    copy.isRecovering = isRecovering;
+    copy.isInstalling = isInstalling;
+    return copy;
+  }
+
+  /** Discards the entries that the durable state machine includes. */
+  void compactLog() {
+    entries.headMap(applied.position().index()).clear();
+  }
+
+  StartupState readStartupState() {
+    LogPosition position = applied.position();
+    LogEntry appliedEntry = entries.get(position.index());
+    boolean isConflicting = appliedEntry != null && appliedEntry.term() != position.term();
+    List<LogEntry> tail =
+        isConflicting ? List.of() : List.copyOf(entries.tailMap(position.index(), false).values());
+    return new StartupState(applied, new RecoveredLog(hardState, tail), isRecovering, isInstalling);
+  }
+}

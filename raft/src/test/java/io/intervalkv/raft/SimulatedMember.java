@@ -1,0 +1,178 @@
+package io.intervalkv.raft;
+
+import static io.intervalkv.raft.SafetyChecker.requireTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One life of a member: a replica and its host, which checks the contract of the callbacks. */
+final class SimulatedMember implements RaftHost {
+  final int id;
+  final SimulatedDisk disk;
+  final SimulatedLogStore store;
+  final RaftReplica replica;
+  final List<String> notifications = new ArrayList<>();
+  long stateHash;
+  boolean isAlive = true;
+  boolean isApplyBlocked;
+  boolean isConnectionFull;
+  Consumer<LogEntry> applyListener = _ -> {};
+
+  private final SimulatedCluster cluster;
+  private long appliedIndex;
+  private long readyTerm;
+  private boolean isInCallback;
+
+  SimulatedMember(SimulatedCluster cluster, int id, SimulatedDisk disk) {
+    this.cluster = cluster;
+    this.id = id;
+    this.disk = disk;
+    stateHash = disk.stateHash;
+    appliedIndex = disk.applied.position().index();
+    store = new SimulatedLogStore(cluster, disk);
+    replica =
+        new RaftReplica(
+            id, cluster.settings, this, store, cluster.random.split(), disk.readStartupState());
+  }
+
+  /** Makes the state machine durable, possibly ahead of the log. */
+  void saveCheckpoint() {
+    if (!disk.isInstalling) {
+      disk.applied = replica.getAppliedPosition();
+      disk.stateHash = stateHash;
+    }
+  }
+
+  @Override
+  public void sendMessage(int memberId, RaftMessage message) {
+    cluster.sendMessage(new SimulatedCluster.Envelope(id, memberId, message));
+  }
+
+  @Override
+  public boolean canSendEntries(int memberId) {
+    return !isConnectionFull;
+  }
+
+  @Override
+  public long getElectionTimeoutNanos(int memberId) {
+    return TimeUnit.MILLISECONDS.toNanos(SimulatedCluster.ELECTION_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public void deferTask(Runnable task) {
+    scheduleTask(0, task);
+  }
+
+  @Override
+  public boolean applyEntry(LogEntry entry) {
+    requireTrue(!isInCallback, "nested apply of index", entry.index());
+    requireTrue(!disk.isInstalling, "apply to an unusable state machine of index", entry.index());
+    requireTrue(entry.index() == appliedIndex + 1, "apply out of order of index", entry.index());
+    requireTrue(readyTerm == 0 || entry.term() == readyTerm, "unreported end of term", readyTerm);
+    if (isApplyBlocked) {
+      return false;
+    }
+    stateHash = cluster.checker.checkAppliedEntry(entry, replica.getTerm(), stateHash);
+    appliedIndex++;
+    isInCallback = true;
+    applyListener.accept(entry);
+    isInCallback = false;
+    return true;
+  }
+
+  @Override
+  public void onRoleChanged(RaftRole role, long term, int leaderId) {
+    notifications.add(role.name());
+    if (role == RaftRole.LEADER) {
+      cluster.checker.checkElection(id, term, replica.getLastIndex() - 1);
+    }
+  }
+
+  @Override
+  public void onLeaderReady() {
+    notifications.add("ready");
+    requireTrue(readyTerm == 0, "readiness reported twice in term", readyTerm);
+    readyTerm = replica.getTerm();
+    long appliedTerm = replica.getAppliedPosition().position().term();
+    requireTrue(appliedTerm == readyTerm, "ready with an applied term", appliedTerm);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    notifications.add("lost");
+    requireTrue(readyTerm != 0, "loss without readiness in term", replica.getTerm());
+    readyTerm = 0;
+  }
+
+  @Override
+  public void onRecoveryFinished() {
+    notifications.add("recovered");
+    disk.isRecovering = false;
+    cluster.recoveryCount++;
+  }
+
+  @Override
+  public void startSnapshotTransfer(int memberId) {
+    AppliedPosition snapshot = replica.getAppliedPosition();
+    long snapshotHash = stateHash;
+    long term = replica.getTerm();
+    Consumer<Boolean> resultHandler =
+        isInstalled ->
+            scheduleTask(
+                cluster.drawNetworkDelayMillis(),
+                () -> {
+                  if (isInstalled) {
+                    replica.finishSnapshotTransfer(memberId, snapshot.position());
+                  } else {
+                    replica.failSnapshotTransfer(memberId);
+                  }
+                });
+    cluster.scheduleTask(
+        cluster.drawNetworkDelayMillis(),
+        () -> {
+          SimulatedMember target = cluster.getMember(memberId);
+          if (target.isAlive
+              && cluster.isConnected(id, memberId)
+              && target.replica.offerSnapshot(id, term, snapshot)) {
+            target.installSnapshot(snapshot, snapshotHash, resultHandler);
+          } else {
+            resultHandler.accept(false);
+          }
+        });
+  }
+
+  private void installSnapshot(
+      AppliedPosition snapshot, long snapshotHash, Consumer<Boolean> resultHandler) {
+    disk.applied = replica.getAppliedPosition();
+    disk.isInstalling = true;
+    cluster.scheduleTask(
+        SimulatedCluster.INSTALL_DURATION_MILLIS,
+        () -> {
+          boolean isInstalled = isAlive && cluster.random.nextDouble() >= cluster.installAbortRate;
+          if (isInstalled) {
+            disk.applied = snapshot;
+            disk.stateHash = snapshotHash;
+            disk.isInstalling = false;
+            stateHash = snapshotHash;
+            appliedIndex = snapshot.position().index();
+            cluster.installCount++;
+            replica.finishSnapshotInstall();
+          } else if (isAlive) {
+            replica.abortSnapshotInstall();
+          }
+          resultHandler.accept(isInstalled);
+        });
+  }
+
+  private void scheduleTask(int delayMillis, Runnable task) {
+    cluster.scheduleTask(
+        delayMillis,
+        () -> {
+          if (isAlive) {
+            task.run();
+          }
+        });
+  }
+}
