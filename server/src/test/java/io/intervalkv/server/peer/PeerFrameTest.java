@@ -1,0 +1,70 @@
+package io.intervalkv.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.storage.state.SnapshotChunk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PeerFrameTest {
+  static List<PeerFrame> listFrames() {
+    List<LogEntry> entries =
+        List.of(
+            new LogEntry(301, 4, LogEntry.Type.NO_OP, new byte[0]),
+            new LogEntry(302, 5, LogEntry.Type.COMMAND, new byte[] {1, 2, 3}));
+    List<PeerFrame> frames = new ArrayList<>();
+    for (RaftMessage message :
+        List.of(
+            new RaftMessage.AppendRequest(5, 2, 300, 3, 299, entries),
+            new RaftMessage.AppendRequest(5, 2, 300, 3, 299, List.of()),
+            new RaftMessage.AppendResponse(5, -7, 1L << 40),
+            new RaftMessage.AppendRejection(5, -7, 2, 300, 200, 3, 100),
+            new RaftMessage.Heartbeat(5, 299, -7, 298),
+            new RaftMessage.HeartbeatResponse(5, -7, 300, true),
+            new RaftMessage.VoteRequest(6, 302, 5, true),
+            new RaftMessage.VoteResponse(6, false, true),
+            new RaftMessage.TimeoutNow(5))) {
+      frames.add(new PeerFrame.RaftFrame(130, message));
+    }
+    Request decide =
+        new Request.Decide(new AttemptId(1, 2, 3), new ParticipantState.Committed(4), true);
+    AppliedPosition position =
+        new AppliedPosition(new LogPosition(9, 4), new Membership(List.of(256, 512), List.of(768)));
+    frames.add(new PeerFrame.Ping(1, 2, 3, 4));
+    frames.add(new PeerFrame.ForwardedDecision(new RequestFrame(0, 7, 1, decide)));
+    frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
+    frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
+    frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));
+    return frames;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFrames")
+  void decodesWhatItEncodes(PeerFrame frame) {
+    assertThat(PeerFrame.decode(new BinaryReader(frame.encodeToBytes())))
+        .usingRecursiveComparison()
+        .isEqualTo(frame);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFrames")
+  void rejectsTruncatedFrame(PeerFrame frame) {
+    byte[] bytes = frame.encodeToBytes();
+    assertThatThrownBy(() -> PeerFrame.decode(new BinaryReader(bytes, 0, bytes.length - 1)))
+        .isInstanceOf(MalformedDataException.class);
+  }
+}

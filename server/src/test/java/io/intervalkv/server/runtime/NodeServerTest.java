@@ -1,0 +1,119 @@
+package io.intervalkv.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeServerTest {
+  private static final Key KEY = Key.of("key");
+  private static final byte[] VALUE = {1, 2, 3};
+
+  @TempDir private Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    cluster = new TestCluster(directory, 1);
+    cluster.startNodes(1);
+    try (TestClient client = cluster.connectClient()) {
+      client.commitValues(Map.of(KEY, VALUE));
+    }
+  }
+
+  @AfterEach
+  void stopNode() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesDirectoryInUseAndBusyPort() {
+    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), 1);
+    verifyStartFails(config, cluster.getDirectory(1), "is in use by another node");
+    verifyStartFails(
+        config, directory.resolve("other"), "cannot listen on " + cluster.getAddress(1));
+    verifyValue();
+  }
+
+  @Test
+  void refusesContradictingSettingsAndKeepsStoredLoopCount() {
+    cluster.stopNodes(1);
+    ClusterSettings settings = cluster.getSettings();
+    Path dataDirectory = cluster.getDirectory(1);
+    ClusterSettings otherShardCount = new ClusterSettings(settings.initialNodes(), 9, 3);
+    verifyStartFails(cluster.createConfig(1, otherShardCount, 2), dataDirectory, "shard count 9");
+    verifyStartFails(cluster.createConfig(1, settings, 3), dataDirectory, "loop count 3");
+
+    NodeConfig automaticConfig = cluster.createConfig(1, settings, NodeConfig.AUTOMATIC_LOOP_COUNT);
+    try (NodeServer _ = NodeServer.start(automaticConfig, cluster.getAddress(1), dataDirectory)) {
+      verifyValue();
+    }
+  }
+
+  @Test
+  void refusesUnknownFormatVersionAndIncompleteDirectory() throws IOException {
+    cluster.stopNodes(1);
+    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
+    Path dataDirectory = cluster.getDirectory(1);
+    Path recordFile = dataDirectory.resolve("node.meta");
+    Path savedRecordFile = Files.move(recordFile, directory.resolve("saved-record"));
+    verifyStartFails(config, dataDirectory, "no record of its cluster");
+
+    int magic = new BinaryReader(Files.readAllBytes(savedRecordFile)).readInt();
+    Files.write(recordFile, new FileFormat(magic, 99).encodeEnvelope(_ -> {}));
+    verifyStartFails(config, dataDirectory, "format version 99");
+    Files.write(recordFile, Files.readAllBytes(savedRecordFile));
+
+    Path logDirectory = dataDirectory.resolve("loop-1", "log");
+    Path savedLogDirectory = Files.move(logDirectory, directory.resolve("saved-log"));
+    verifyStartFails(config, dataDirectory, "log is missing");
+    Files.move(savedLogDirectory, logDirectory);
+
+    cluster.startNodes(1);
+    verifyValue();
+  }
+
+  @Test
+  void stopsAndReportsFatalErrorFromLog() throws IOException {
+    cluster.stopNodes(1);
+    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
+    Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
+    Path segment =
+        logDirectory.resolve(LocalDirectory.openDirectory(logDirectory).listFiles().getFirst());
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[9] ^= 1;
+    Files.write(segment, bytes);
+
+    try (NodeServer server =
+        NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1))) {
+      assertThat(server.awaitTermination()).containsInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  private void verifyStartFails(NodeConfig config, Path dataDirectory, String expectedMessage) {
+    assertThatThrownBy(() -> NodeServer.start(config, cluster.getAddress(1), dataDirectory))
+        .isInstanceOf(NodeStartupException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private void verifyValue() {
+    try (TestClient client = cluster.connectClient()) {
+      assertThat(client.readValue(KEY)).isEqualTo(VALUE);
+    }
+  }
+}

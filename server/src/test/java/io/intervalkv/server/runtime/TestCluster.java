@@ -1,0 +1,112 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.raft.RaftSettings;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.request.RequestLimits;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.storage.wal.LogSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Nodes in this process, on loopback ports and real files. Node ids start at 1. */
+final class TestCluster implements AutoCloseable {
+  static final int SHARD_COUNT = 4;
+  static final int LOOP_COUNT = 2;
+
+  /** Has a short log, so that a node that misses a few megabytes needs snapshots. */
+  private static final NodeTuning TUNING =
+      new NodeTuning(
+          new RaftSettings(15_000_000, 100_000_000, 64 << 10, 1 << 20, 64 << 10, 32 << 20),
+          new LogSettings(128 << 10, 128 << 10),
+          StateStoreSettings.DEFAULT,
+          new FailureDetectionSettings(
+              Duration.ofMillis(15),
+              Duration.ofMillis(100),
+              Duration.ofSeconds(3),
+              Duration.ofMillis(400),
+              Duration.ofSeconds(5),
+              Duration.ofSeconds(4),
+              Duration.ofMillis(500)),
+          ShardSettings.DEFAULT,
+          SnapshotSettings.DEFAULT,
+          RequestLimits.DEFAULT,
+          1 << 20);
+
+  private final Path directory;
+  private final ClusterSettings settings;
+  private final Map<Integer, NodeServer> servers = new TreeMap<>();
+
+  TestCluster(Path directory, int nodeCount) throws IOException {
+    this.directory = directory;
+    List<ServerSocket> sockets = new ArrayList<>();
+    List<NodeAddress> addresses = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      addresses.add(new NodeAddress("127.0.0.1", sockets.getLast().getLocalPort()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    settings = new ClusterSettings(addresses, SHARD_COUNT, 3);
+  }
+
+  ClusterSettings getSettings() {
+    return settings;
+  }
+
+  NodeAddress getAddress(int nodeId) {
+    return settings.initialNodes().get(nodeId - 1);
+  }
+
+  Path getDirectory(int nodeId) {
+    return directory.resolve("node" + nodeId);
+  }
+
+  NodeConfig createConfig(int nodeId, ClusterSettings cluster, int loopCount) {
+    return new NodeConfig(
+        getAddress(nodeId), "zone" + nodeId, cluster, loopCount, 64 << 20, TUNING);
+  }
+
+  TestClient connectClient() {
+    return new TestClient(settings.initialNodes());
+  }
+
+  void startNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      NodeConfig config = createConfig(nodeId, settings, LOOP_COUNT);
+      servers.put(nodeId, NodeServer.start(config, getAddress(nodeId), getDirectory(nodeId)));
+    }
+  }
+
+  void stopNodes(int... nodeIds) {
+    List<NodeServer> stoppedServers = Arrays.stream(nodeIds).mapToObj(servers::remove).toList();
+    stoppedServers.forEach(NodeServer::close);
+    for (NodeServer server : stoppedServers) {
+      server
+          .awaitTermination()
+          .ifPresent(
+              failure -> {
+                throw new AssertionError("a node failed", failure);
+              });
+    }
+  }
+
+  @Override
+  public void close() {
+    stopNodes(servers.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+}

@@ -1,0 +1,160 @@
+package io.intervalkv.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ThreeNodeClusterTest {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir private Path directory;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Key, byte[]> committedValues = new LinkedHashMap<>();
+  private TestCluster cluster;
+  private TestClient client;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(directory, 3);
+    cluster.startNodes(1, 2, 3);
+    client = cluster.connectClient();
+    commitTransactions(5, 100);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void keepsCommitsAcrossFailoverAndFullRestart() throws InterruptedException {
+    cluster.stopNodes(1);
+    commitTransactions(5, 100);
+    cluster.stopNodes(2, 3);
+    cluster.startNodes(1, 2, 3);
+
+    verifyValues();
+    waitUntil(this::hasPreferredLeaders);
+    NodeStatus status = client.getStatus(1);
+    assertThat(status.replicas()).extracting(ReplicaStatus::shardId).containsExactly(0, 1, 2, 3, 4);
+    for (String name :
+        List.of(
+            CounterNames.CPU_MICROS,
+            CounterNames.PACKETS_SENT,
+            CounterNames.BYTES_SENT,
+            CounterNames.LOG_SYNCS,
+            CounterNames.ELECTIONS_WON)) {
+      assertThat(status.counters().get(name)).as(name).isPositive();
+    }
+  }
+
+  @Test
+  void catchesUpBySnapshotAndServesFromIt() throws InterruptedException {
+    cluster.stopNodes(3);
+    // Each round lets the other nodes flush and truncate their logs.
+    for (int round = 0; round < 4; round++) {
+      commitTransactions(15, 16 << 10);
+      Thread.sleep(300);
+    }
+    cluster.startNodes(3);
+
+    waitUntil(this::hasPreferredLeaders);
+    assertThat(client.getStatus(3).counters().get("snapshots_installed")).isPositive();
+    verifyValues();
+    cluster.stopNodes(1, 3);
+    cluster.startNodes(3);
+    verifyValues();
+  }
+
+  @Test
+  void wipedNodeDoesNotVoteUntilItHasCaughtUp() throws IOException, InterruptedException {
+    cluster.stopNodes(1, 2);
+    Files.move(cluster.getDirectory(1), directory.resolve("lost"));
+    cluster.startNodes(1);
+    waitUntil(() -> getRoles(1).size() == TestCluster.SHARD_COUNT + 1);
+    // The recovery mode must survive a restart.
+    cluster.stopNodes(1);
+    cluster.startNodes(1);
+
+    Key key = committedValues.keySet().iterator().next();
+    assertThatThrownBy(() -> client.readValue(key, Duration.ofMillis(1500)))
+        .hasMessageContaining("timeout");
+    assertThat(getRoles(1)).containsOnly(ReplicaStatus.Role.RECOVERING);
+
+    cluster.startNodes(2);
+    StorageDirectory nodeDirectory = LocalDirectory.openDirectory(cluster.getDirectory(1));
+    waitUntil(
+        () ->
+            NodeRecordFile.readRecord(nodeDirectory).orElseThrow().recoveringShardIds().isEmpty());
+    cluster.stopNodes(1, 3);
+    cluster.startNodes(1);
+    verifyValues();
+  }
+
+  private void commitTransactions(int transactionCount, int valueBytes) {
+    for (int transaction = 0; transaction < transactionCount; transaction++) {
+      Map<Key, byte[]> values = new LinkedHashMap<>();
+      while (values.size() < 6) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        values.put(Key.of("key-" + random.nextLong()), value);
+      }
+      client.commitValues(values);
+      committedValues.putAll(values);
+    }
+  }
+
+  private void verifyValues() {
+    committedValues.forEach((key, value) -> assertThat(client.readValue(key)).isEqualTo(value));
+  }
+
+  private List<ReplicaStatus.Role> getRoles(int nodeId) {
+    return client.getStatus(nodeId).replicas().stream().map(ReplicaStatus::role).toList();
+  }
+
+  private boolean hasPreferredLeaders() {
+    return client.getClusterMap().getDataShards().stream()
+        .allMatch(
+            shard ->
+                client
+                    .getStatus(Endpoints.getNodeId(shard.replicas().getFirst()))
+                    .replicas()
+                    .stream()
+                    .anyMatch(
+                        replica ->
+                            replica.shardId() == shard.shardId()
+                                && replica.role() == ReplicaStatus.Role.LEADER));
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new AssertionError("the condition is still false after " + WAIT_TIMEOUT);
+      }
+      Thread.sleep(20);
+    }
+  }
+}
