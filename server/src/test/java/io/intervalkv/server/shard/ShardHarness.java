@@ -1,0 +1,318 @@
+package io.intervalkv.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.server.testing.ManualEventLoop;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.state.RecoveredReplica;
+import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.StateExecutors;
+import io.intervalkv.storage.state.StateStore;
+import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Shard 1 of two, on the production state store. The test commits the log, changes the leader and
+ * plays shard 2 and the metadata shard.
+ */
+final class ShardHarness implements LoopContext, ShardRequester, BlockingExecutor {
+  static final int OTHER_SHARD_ID = 2;
+  private static final int ENDPOINT = Endpoints.createEndpoint(1, 0);
+  private static final long MIDDLE = HashRange.SPACE_SIZE / 2;
+  private static final Membership MEMBERSHIP = new Membership(List.of(ENDPOINT), List.of());
+
+  record SentRequest(int shardId, Request request, ReplyHandler handler) {}
+
+  /** A request's reply, which is null until it is sent. */
+  static final class Call implements Responder {
+    Reply reply;
+
+    @Override
+    public void sendReply(Reply newReply) {
+      assertThat(reply).as("earlier reply").isNull();
+      reply = newReply;
+    }
+
+    @Override
+    public long getConnectionId() {
+      return 1;
+    }
+
+    @Override
+    public long getMapEpoch() {
+      return 1;
+    }
+
+    ParticipantState getState() {
+      return ((Reply.StateReply) reply).state();
+    }
+
+    ParticipantState.Vote getVote() {
+      return (ParticipantState.Vote) getState();
+    }
+
+    AbortReason getAbortReason() {
+      return ((ParticipantState.Aborted) getState()).reason();
+    }
+
+    ReadResult getResult() {
+      return ((Reply.ReadReply) reply).results().getFirst();
+    }
+
+    ErrorCode getErrorCode() {
+      return ((Reply.Failure) reply).code();
+    }
+  }
+
+  final ManualEventLoop loop = new ManualEventLoop(1);
+  final List<SentRequest> sentRequests = new ArrayList<>();
+  long rowCacheBytes = 1 << 20;
+
+  /** While false, proposals stay uncommitted. */
+  boolean isCommitting = true;
+
+  /** While true, the metadata shard answers each report with the reported time. */
+  boolean isWatermarkAdvancing;
+
+  private final ClusterMap map =
+      new ClusterMap(
+          1,
+          1,
+          List.of(new NodeInfo(1, new NodeAddress("localhost", 1), "a", 1)),
+          new ShardInfo(0, HashRange.EMPTY, List.of(ENDPOINT)),
+          List.of(
+              new ShardInfo(1, new HashRange(0, MIDDLE), List.of(ENDPOINT)),
+              new ShardInfo(2, new HashRange(MIDDLE, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
+  private final MemoryEngine engine = new MemoryEngine();
+  private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
+  private ReplicaState state;
+  private ShardStateMachine stateMachine;
+  private LeaderService leader;
+  private long appliedIndex;
+  private long lastNonce;
+  private int lastKeyNumber;
+
+  ShardHarness() {
+    loop.setWallClockMicros(TimeUnit.DAYS.toMicros(20_000));
+    startFromStore();
+  }
+
+  private void startFromStore() {
+    RecoveredReplica replica =
+        StateStore.open(
+                loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT)
+            .openReplica(1, map.getShard(1).range());
+    state = replica.state();
+    stateMachine =
+        new ShardStateMachine(
+            this, ShardSettings.DEFAULT, map.getShard(1), state, replica.memoryImage());
+    leader = stateMachine.startLeading(this::propose);
+    runPendingTasks();
+  }
+
+  private long propose(byte[] payload) {
+    uncommittedEntries.add(payload);
+    loop.execute(this::commitEntries);
+    return appliedIndex + uncommittedEntries.size();
+  }
+
+  private void commitEntries() {
+    while (isCommitting && !uncommittedEntries.isEmpty()) {
+      stateMachine.applyCommand(++appliedIndex, uncommittedEntries.poll());
+      state.markApplied(new LogPosition(appliedIndex, 1), MEMBERSHIP);
+    }
+  }
+
+  void resumeCommitting() {
+    isCommitting = true;
+    commitEntries();
+    runPendingTasks();
+  }
+
+  /** Loses the uncommitted entries, and continues with a leader that has only the stored state. */
+  void changeLeader() {
+    leader.stop();
+    uncommittedEntries.clear();
+    state.runAfterWritten(() -> {});
+    runPendingTasks();
+    isCommitting = true;
+    startFromStore();
+  }
+
+  void closeConnection() {
+    leader.handleConnectionClosed(1);
+  }
+
+  int getUndecidedCount() {
+    return stateMachine.getUndecidedCount();
+  }
+
+  void runPendingTasks() {
+    loop.advanceTime(Duration.ZERO);
+  }
+
+  void advanceMillis(long millis) {
+    loop.advanceTime(Duration.ofMillis(millis));
+  }
+
+  Call sendRequest(Request request) {
+    Call call = new Call();
+    leader.handleRequest(request, call);
+    runPendingTasks();
+    return call;
+  }
+
+  /** Returns a new key of this shard. */
+  Key createKey() {
+    while (true) {
+      Key key = Key.of("key" + ++lastKeyNumber);
+      if (map.findShard(key.getHashPosition()).shardId() == 1) {
+        return key;
+      }
+    }
+  }
+
+  AttemptId createHomeId() {
+    return new AttemptId(getClusterMicros(), ++lastNonce, 0);
+  }
+
+  AttemptId createForeignId() {
+    return new AttemptId(getClusterMicros(), ++lastNonce, -1);
+  }
+
+  Call prepare(AttemptId id, KeyAccess... accesses) {
+    return prepare(id, 0, accesses);
+  }
+
+  Call prepare(AttemptId id, long sessionVersion, KeyAccess... accesses) {
+    return sendRequest(
+        new Request.Prepare(
+            id,
+            DecisionFunction.VERSION,
+            new int[] {1, OTHER_SHARD_ID},
+            sessionVersion,
+            id.creationMicros(),
+            1,
+            0,
+            List.of(accesses)));
+  }
+
+  void decide(AttemptId id, Decision decision) {
+    sendRequest(new Request.Decide(id, decision, false));
+  }
+
+  Call readLatest(Key key) {
+    return sendRequest(new Request.Read(0, Request.Read.LATEST, List.of(key)));
+  }
+
+  Call readAtVersion(Key key, long version) {
+    return sendRequest(new Request.Read(0, version, List.of(key)));
+  }
+
+  /** Commits a blind write at the current time, and returns its version. */
+  long commitWrite(Key key, byte[] value) {
+    advanceMillis(1);
+    AttemptId id = createHomeId();
+    long version =
+        Math.max(prepare(id, createWrite(key, value)).getVote().lower(), getClusterMicros());
+    decide(id, new Committed(version));
+    return version;
+  }
+
+  static KeyAccess createRead(Key key, long observedVersion) {
+    return new KeyAccess(key, observedVersion, false, null);
+  }
+
+  static KeyAccess createWrite(Key key, byte[] value) {
+    return new KeyAccess(key, KeyAccess.NOT_READ, true, value);
+  }
+
+  @Override
+  public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
+    if (!(request instanceof Request.ReportResolved report)) {
+      sentRequests.add(new SentRequest(shardId, request, handler));
+    } else if (isWatermarkAdvancing) {
+      loop.execute(
+          () -> handler.handleReply(new Reply.WatermarkReply(report.resolvedBeforeMicros())));
+    }
+  }
+
+  @Override
+  public void sendOneWay(int shardId, Request request) {
+    sentRequests.add(new SentRequest(shardId, request, null));
+  }
+
+  @Override
+  public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+    loop.execute(() -> callback.accept(task.get()));
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  @Override
+  public ClusterMap getClusterMap() {
+    return map;
+  }
+
+  @Override
+  public ShardRequester getRequester() {
+    return this;
+  }
+
+  @Override
+  public long getClusterMicros() {
+    return loop.getWallClockMicros();
+  }
+
+  @Override
+  public void observeLoggedTime(long micros) {}
+
+  @Override
+  public long getRoundTripNanos() {
+    return 0;
+  }
+
+  @Override
+  public long getRowCacheBytesPerLeader() {
+    return rowCacheBytes;
+  }
+
+  @Override
+  public void countEvent(String counterName) {}
+}

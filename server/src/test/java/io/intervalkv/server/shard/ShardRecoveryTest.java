@@ -1,0 +1,196 @@
+package io.intervalkv.server.shard;
+
+import static io.intervalkv.server.shard.ShardHarness.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Forgotten;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardHarness.Call;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ShardRecoveryTest {
+  private static final byte[] VALUE = {1};
+
+  private final ShardHarness shard = new ShardHarness();
+  private final Key key = shard.createKey();
+  private final KeyAccess write = createWrite(key, VALUE);
+
+  private void answerResolver(ParticipantState state) {
+    ShardHarness.SentRequest sent = shard.sentRequests.removeFirst();
+    assertThat(sent.request()).isInstanceOf(Request.Resolve.class);
+    sent.handler().handleReply(new Reply.StateReply(state));
+    shard.runPendingTasks();
+  }
+
+  @Test
+  void reportsNothingBeforeItsEntryCommits() {
+    shard.isCommitting = false;
+    AttemptId id = shard.createHomeId();
+    List<Call> calls =
+        List.of(
+            shard.prepare(id, write),
+            shard.prepare(id, write),
+            shard.sendRequest(new Request.Resolve(id)),
+            shard.sendRequest(new Request.Resolve(shard.createHomeId())));
+    shard.advanceMillis(700);
+    assertThat(calls).allMatch(call -> call.reply == null);
+    assertThat(shard.sentRequests).isEmpty();
+    shard.resumeCommitting();
+    assertThat(calls.subList(0, 3))
+        .allMatch(call -> call.getState().equals(calls.getFirst().getVote()));
+    assertThat(calls.getLast().getAbortReason()).isEqualTo(AbortReason.ABORTED_BY_RECOVERY);
+  }
+
+  @Test
+  void answersDuplicatePrepareWithVoteThenDecisionAcrossLeaders() {
+    AttemptId id = shard.createForeignId();
+    Vote vote = shard.prepare(id, write).getVote();
+    shard.advanceMillis(1);
+    shard.changeLeader();
+    assertThat(shard.prepare(id, write).getState()).isEqualTo(vote);
+    shard.decide(id, new Committed(vote.lower()));
+    shard.changeLeader();
+    assertThat(shard.prepare(id, write).getState()).isEqualTo(new Committed(vote.lower()));
+  }
+
+  @Test
+  void neverVotesAfterResolverRejectsWaitingPrepare() {
+    AttemptId holder = shard.createHomeId();
+    shard.prepare(holder, write);
+    AttemptId id = shard.createHomeId();
+    Call prepare = shard.prepare(id, write);
+    shard.sendRequest(new Request.Resolve(id));
+    shard.decide(holder, Aborted.UNSPECIFIED);
+    assertThat(prepare.getAbortReason()).isEqualTo(AbortReason.ABORTED_BY_RECOVERY);
+    assertThat(shard.getUndecidedCount()).isZero();
+  }
+
+  @Test
+  void commitsAbandonedAttemptAtTheVersionOfItsVotes() {
+    AttemptId id = shard.createHomeId();
+    Vote vote = shard.prepare(id, write).getVote();
+    shard.advanceMillis(450);
+    assertThat(shard.sentRequests).isEmpty();
+    shard.advanceMillis(100);
+    long otherLower = vote.preferredVersion() + 7;
+    answerResolver(new Vote(otherLower, Vote.UNBOUNDED, otherLower + 5));
+    assertThat(shard.sentRequests.getFirst().request())
+        .isEqualTo(new Request.Decide(id, new Committed(otherLower), true));
+    assertThat(shard.readLatest(key).getResult().writeVersion()).isEqualTo(otherLower);
+  }
+
+  @Test
+  void resolvesEarlyWhenConnectionCloses() {
+    shard.prepare(shard.createHomeId(), write);
+    shard.closeConnection();
+    shard.advanceMillis(20);
+    answerResolver(Aborted.UNSPECIFIED);
+    assertThat(shard.getUndecidedCount()).isZero();
+    assertThat(shard.readLatest(key).getResult().value()).isNull();
+  }
+
+  @Test
+  void resolvesEarlyWhenVoteBlocksRead() {
+    shard.prepare(shard.createHomeId(), write);
+    Call read = shard.readLatest(key);
+    shard.advanceMillis(120);
+    answerResolver(Aborted.UNSPECIFIED);
+    assertThat(read.getResult().value()).isNull();
+  }
+
+  @Test
+  void decidesNothingFromTimeoutOrForgottenId() {
+    shard.prepare(shard.createHomeId(), write);
+    shard.advanceMillis(600);
+    shard.sentRequests.removeFirst().handler().handleTimeout("no leader");
+    shard.advanceMillis(20);
+    answerResolver(new Forgotten());
+    assertThat(shard.getUndecidedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void outcomeQueryAbortsAttemptThatHasNotPrepared() {
+    AttemptId id = shard.createHomeId();
+    assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState())
+        .isInstanceOf(Aborted.class);
+    shard.changeLeader();
+    assertThat(shard.prepare(id, write).getState()).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void outcomeQueryResolvesUndecidedVote() {
+    AttemptId id = shard.createHomeId();
+    Vote vote = shard.prepare(id, write).getVote();
+    Call query = shard.sendRequest(new Request.GetOutcome(id));
+    answerResolver(vote);
+    assertThat(query.getState()).isEqualTo(new Committed(vote.preferredVersion()));
+  }
+
+  @Test
+  void rejectsIdBelowThePrepareHorizon() {
+    AttemptId id = shard.createForeignId();
+    shard.advanceMillis(65_000);
+    assertThat(shard.prepare(id, write).getAbortReason())
+        .isEqualTo(AbortReason.TRANSACTION_TOO_OLD);
+  }
+
+  @Test
+  void neverRejectsForgottenId() {
+    shard.isWatermarkAdvancing = true;
+    AttemptId id = shard.createForeignId();
+    shard.decide(id, new Committed(shard.prepare(id, write).getVote().lower()));
+    shard.advanceMillis(200_000);
+    shard.changeLeader();
+    assertThat(shard.prepare(id, write).getState()).isEqualTo(new Forgotten());
+    assertThat(shard.sendRequest(new Request.Resolve(id)).getState()).isEqualTo(new Forgotten());
+  }
+
+  @Test
+  void keepsRecordsThatAreYoungerThanUndecidedVote() {
+    shard.isWatermarkAdvancing = true;
+    shard.prepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE));
+    AttemptId id = shard.createForeignId();
+    Committed decision = new Committed(shard.prepare(id, write).getVote().lower());
+    shard.decide(id, decision);
+    shard.advanceMillis(200_000);
+    shard.changeLeader();
+    assertThat(shard.sendRequest(new Request.Resolve(id)).getState()).isEqualTo(decision);
+  }
+
+  @Test
+  void homeShardKeepsOutcomesForTheirRetentionPeriods() {
+    shard.isWatermarkAdvancing = true;
+    AttemptId id = shard.createHomeId();
+    Committed decision = new Committed(shard.prepare(id, write).getVote().lower());
+    shard.decide(id, decision);
+    AttemptId resolvedId = shard.createHomeId();
+    shard.sendRequest(new Request.Resolve(resolvedId));
+
+    skipHours(23);
+    assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState()).isEqualTo(decision);
+    skipHours(2);
+    assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState()).isEqualTo(new Forgotten());
+    assertThat(shard.sendRequest(new Request.GetOutcome(resolvedId)).getState())
+        .isInstanceOf(Aborted.class);
+    skipHours(30 * 24);
+    assertThat(shard.sendRequest(new Request.GetOutcome(resolvedId)).getState())
+        .isEqualTo(new Forgotten());
+  }
+
+  private void skipHours(int hourCount) {
+    shard.loop.setWallClockMicros(shard.getClusterMicros() + TimeUnit.HOURS.toMicros(hourCount));
+    shard.advanceMillis(10_000);
+    shard.changeLeader();
+  }
+}

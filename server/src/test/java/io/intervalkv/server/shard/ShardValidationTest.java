@@ -1,0 +1,185 @@
+package io.intervalkv.server.shard;
+
+import static io.intervalkv.server.shard.ShardHarness.createRead;
+import static io.intervalkv.server.shard.ShardHarness.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardHarness.Call;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardValidationTest {
+  private static final byte[] VALUE = {1};
+
+  private final ShardHarness shard = new ShardHarness();
+  private final Key key = shard.createKey();
+
+  @Test
+  void boundsOverwrittenReadBelowTheNextVersion() {
+    long firstVersion = shard.commitWrite(key, VALUE);
+    long secondVersion = shard.commitWrite(key, VALUE);
+    shard.commitWrite(key, VALUE);
+    ParticipantState.Vote vote =
+        shard.prepare(shard.createHomeId(), createRead(key, firstVersion)).getVote();
+    assertThat(vote.lower()).isEqualTo(firstVersion + 1);
+    assertThat(vote.upper()).isEqualTo(secondVersion - 1);
+  }
+
+  @Test
+  void rejectsLostUpdateAndNamesTheKey() {
+    long version = shard.commitWrite(key, VALUE);
+    shard.commitWrite(key, VALUE);
+    assertThat(
+            shard
+                .prepare(shard.createHomeId(), new KeyAccess(key, version, true, VALUE))
+                .getState())
+        .isEqualTo(new Aborted(AbortReason.STALE_READ, key));
+  }
+
+  @Test
+  void startsAboveTheSessionVersion() {
+    long sessionVersion = shard.getClusterMicros() + 5;
+    assertThat(
+            shard
+                .prepare(shard.createHomeId(), sessionVersion, createRead(key, 0))
+                .getVote()
+                .lower())
+        .isEqualTo(sessionVersion + 1);
+  }
+
+  @Test
+  void ordersWriterAfterAllCommittedReaders() {
+    long version = shard.commitWrite(key, VALUE);
+    AttemptId firstReader = shard.createHomeId();
+    AttemptId secondReader = shard.createHomeId();
+    shard.prepare(firstReader, createRead(key, version));
+    shard.prepare(secondReader, createRead(key, version));
+    Call write = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    shard.decide(firstReader, new Committed(version + 500));
+    assertThat(write.reply).isNull();
+    shard.decide(secondReader, new Committed(version + 100));
+    assertThat(write.getVote().lower()).isEqualTo(version + 501);
+  }
+
+  @Test
+  void holdsReadThatIsBoundedByUndecidedWriter() {
+    long version = shard.commitWrite(key, VALUE);
+    AttemptId writer = shard.createHomeId();
+    long writerLower =
+        shard.prepare(writer, version + 99, createWrite(key, VALUE)).getVote().lower();
+    Call read = shard.prepare(shard.createHomeId(), createRead(key, version));
+    shard.advanceMillis(10);
+    assertThat(read.getVote().upper()).isEqualTo(writerLower - 1);
+
+    shard.decide(writer, Aborted.UNSPECIFIED);
+    Call secondWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    shard.advanceMillis(10);
+    assertThat(secondWrite.getState()).isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, key));
+  }
+
+  @Test
+  void letsOlderTransactionWaitLonger() {
+    AttemptId older = shard.createHomeId();
+    shard.advanceMillis(1);
+    AttemptId holder = shard.createHomeId();
+    shard.prepare(holder, createWrite(key, VALUE));
+    shard.advanceMillis(1);
+    Call youngerWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call olderWrite = shard.prepare(older, createWrite(key, VALUE));
+    shard.advanceMillis(20);
+    assertThat(youngerWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
+    shard.decide(holder, Aborted.UNSPECIFIED);
+    assertThat(olderWrite.getState()).isInstanceOf(ParticipantState.Vote.class);
+  }
+
+  @Test
+  void queuesReaderBehindWaitingWriter() {
+    AttemptId holder = shard.createHomeId();
+    shard.prepare(holder, createRead(key, 0));
+    Call write = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call read = shard.prepare(shard.createHomeId(), createRead(key, 0));
+    shard.decide(holder, Aborted.UNSPECIFIED);
+    assertThat(write.getState()).isInstanceOf(ParticipantState.Vote.class);
+    assertThat(read.reply).isNull();
+  }
+
+  @Test
+  void ordersReadOfAbsentKeyAfterCollectedWriteAndDelete() {
+    shard.commitWrite(key, VALUE);
+    long deleteVersion = shard.commitWrite(key, null);
+    shard.advanceMillis(45_000);
+    shard.changeLeader();
+    assertThat(shard.prepare(shard.createHomeId(), createRead(key, 0)).getVote().lower())
+        .isGreaterThan(deleteVersion);
+  }
+
+  @Test
+  void rejectsReadOfAbsentKeyThatHasRowBelowGcVersion() {
+    shard.commitWrite(key, VALUE);
+    shard.advanceMillis(45_000);
+    assertThat(shard.prepare(shard.createHomeId(), createRead(key, 0)).getAbortReason())
+        .isEqualTo(AbortReason.STALE_READ);
+  }
+
+  @Test
+  void keepsGcVersionBelowUndecidedVote() {
+    long version = shard.commitWrite(key, VALUE);
+    AttemptId id = shard.createHomeId();
+    long lower = shard.prepare(id, createWrite(key, new byte[] {2})).getVote().lower();
+    shard.advanceMillis(45_000);
+    shard.decide(id, new Committed(lower));
+    assertThat(shard.readAtVersion(key, version).getResult().value()).isEqualTo(VALUE);
+  }
+
+  @Test
+  void restoresHoldsAfterLeaderChange() {
+    Key writtenKey = shard.createKey();
+    shard.prepare(shard.createHomeId(), createRead(key, 0), createWrite(writtenKey, VALUE));
+    shard.changeLeader();
+    Call firstWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call secondWrite = shard.prepare(shard.createHomeId(), createWrite(writtenKey, VALUE));
+    shard.advanceMillis(30);
+    assertThat(firstWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
+    assertThat(secondWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
+  }
+
+  @Test
+  void ignoresDecisionOutsideTheInterval() {
+    AttemptId id = shard.createHomeId();
+    long lower = shard.prepare(id, createWrite(key, VALUE)).getVote().lower();
+    shard.decide(id, new Committed(lower - 1));
+    shard.decide(id, new Committed(Long.MAX_VALUE));
+    assertThat(shard.getUndecidedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesInvalidRequestsWithoutVoting() {
+    AttemptId id = shard.createHomeId();
+    assertThat(shard.prepare(id, createRead(key, 0), createWrite(key, VALUE)).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(
+            shard
+                .prepare(id, createWrite(key, new byte[Limits.MAX_VALUE_BYTES + 1]))
+                .getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    Request unknownParticipant =
+        new Request.Prepare(id, DecisionFunction.VERSION, new int[] {1, 9}, 0, 0, 1, 0, List.of());
+    assertThat(shard.sendRequest(unknownParticipant).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    AttemptId futureId = new AttemptId(Long.MAX_VALUE, 1, 0);
+    assertThat(shard.prepare(futureId, createWrite(key, VALUE)).getErrorCode())
+        .isEqualTo(ErrorCode.FUTURE_VERSION);
+    assertThat(shard.getUndecidedCount()).isZero();
+  }
+}
