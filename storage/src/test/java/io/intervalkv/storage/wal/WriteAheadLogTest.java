@@ -199,6 +199,31 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void keepsTheLastSegmentThatHoldsACheckpoint() {
+    log.getLogStore(GROUP_ID).saveHardState(new HardState(9, 2));
+    appendEntries(1, 10);
+    log = scheduler.openLog(directory, new LogSettings(1024, 0), Map.of());
+    log.reportFlushedIndex(GROUP_ID, 1);
+    scheduler.runUntilIdle();
+    log = openLog(directory, new LogPosition(1, 1));
+    assertThat(log.takeRecoveredLog(GROUP_ID).hardState()).isEqualTo(new HardState(9, 2));
+  }
+
+  @Test
+  void keepsDivergentEntriesUntilTheirResetIsDurable() {
+    log.getLogStore(1).appendEntry(createEntry(1, 1, 10));
+    appendEntries(40, 200);
+    LogPosition snapshot = new LogPosition(3, 2);
+    log = openLog(directory, snapshot);
+    log.reportFlushedIndex(1, 1);
+    scheduler.runUntilIdle();
+    log =
+        scheduler.openLog(
+            directory, SETTINGS, Map.of(GROUP_ID, snapshot, 1, new LogPosition(1, 1)));
+    assertThat(log.takeRecoveredLog(GROUP_ID).entries()).isEmpty();
+  }
+
+  @Test
   void doesNotRecycleASegmentDuringARead() {
     appendEntries(40, 200);
     List<LogEntry> entries = new ArrayList<>();
