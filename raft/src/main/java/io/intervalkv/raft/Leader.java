@@ -97,13 +97,14 @@ final class Leader {
     }
   }
 
-  /** Returns whether this leader has lost its quorum, or has committed its own removal. */
+  /** Returns whether this leader has lost its quorum, or is no voter and has committed that. */
   boolean isStepDownRequired() {
     int activeCount = isVoter ? 1 : 0;
     for (FollowerProgress follower : followers) {
       activeCount += follower.isInActiveQuorum() ? 1 : 0;
     }
-    return activeCount < context.getQuorumSize() || (!isVoter && log.isMembershipCommitted());
+    boolean isLogCommitted = log.getCommitIndex() >= termStartIndex && log.isMembershipCommitted();
+    return activeCount < context.getQuorumSize() || (!isVoter && isLogCommitted);
   }
 
   void sendHeartbeats() {

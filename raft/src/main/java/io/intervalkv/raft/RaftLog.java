@@ -72,16 +72,6 @@ final class RaftLog {
     return unappliedChanges.isEmpty() ? appliedMembership : unappliedChanges.getLast().membership();
   }
 
-  Membership getCommittedMembership() {
-    Membership membership = appliedMembership;
-    for (MembershipChange change : unappliedChanges) {
-      if (change.index() <= commitIndex) {
-        membership = change.membership();
-      }
-    }
-    return membership;
-  }
-
   boolean isMembershipCommitted() {
     return unappliedChanges.isEmpty() || unappliedChanges.getLast().index() <= commitIndex;
   }

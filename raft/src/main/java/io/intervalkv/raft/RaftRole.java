@@ -1,6 +1,6 @@
 package io.intervalkv.raft;
 
-/** The role of a replica in its current term. A learner is always a follower. */
+/** The role of a replica in its current term. */
 public enum RaftRole {
   FOLLOWER,
   PRE_CANDIDATE,

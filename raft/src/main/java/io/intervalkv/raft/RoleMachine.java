@@ -27,6 +27,7 @@ final class RoleMachine {
   private final ElectionTimer electionTimer;
   private @Nullable Leader leader;
   private @Nullable Election election;
+  private boolean hasRefusedCandidate;
 
   /** Lasts for the term, also through pre-votes, so that the verified index is not lost. */
   private @Nullable Follower follower;
@@ -173,6 +174,7 @@ final class RoleMachine {
               .formatted(context.getTerm(), getLeaderId(), leaderId));
     }
     election = null;
+    hasRefusedCandidate = false;
     electionTimer.recordLeaderContact(leaderId);
     return follower;
   }
@@ -184,6 +186,7 @@ final class RoleMachine {
         request.lastTerm() == entries.getLastTerm()
             ? request.lastIndex() >= entries.getLastIndex()
             : request.lastTerm() > entries.getLastTerm();
+    hasRefusedCandidate |= !isLogCurrent;
     boolean isAvailable =
         request.isPreVote()
             ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
@@ -202,17 +205,17 @@ final class RoleMachine {
   }
 
   /**
-   * A member whose removal is not committed still campaigns: its longer log makes it refuse the
-   * other candidates, which may need its vote.
+   * A member that is no voter by its own log campaigns once that log has made it refuse a
+   * candidate. The candidate regards it as a voter, and may be unable to win without it.
    */
   private boolean canCampaign() {
     return !context.isRecovering()
         && context.isStateMachineUsable()
-        && (context.isVoter(context.memberId)
-            || context.log.getCommittedMembership().voters().contains(context.memberId));
+        && (hasRefusedCandidate || context.isVoter(context.memberId));
   }
 
   private void startPreVote() {
+    hasRefusedCandidate = false;
     electionTimer.restartTimeout();
     election = new Election(context, true);
     election.requestVotes();

@@ -53,6 +53,28 @@ class MembershipChangeTest {
         .hasMessageContaining("distinct positive ids");
   }
 
+  /** Member 2 refuses member 1, and needs the vote of member 4, whose log is the newest. */
+  @Test
+  void electsLearnerThatAnObsoleteMembershipRegardsAsVoter() {
+    SimulatedCluster group = new SimulatedCluster(3);
+    group.listMembers().forEach(member -> group.crashMember(member, 0));
+    byte[] promotion = new Membership(List.of(1, 2, 3, 4), List.of()).encodeToBytes();
+    group.startMember(1, new SimulatedDisk(WITH_LEARNER));
+    group.startMember(2, createDisk(new LogEntry(1, 1, LogEntry.Type.MEMBERSHIP, promotion)));
+    group.startMember(4, createDisk(new LogEntry(1, 2, LogEntry.Type.NO_OP, new byte[0])));
+    group.runFor(2_000);
+    assertThat(group.getMember(4).notifications).contains("LEADER");
+    assertThat(group.waitForLeader().id).isIn(1, 2);
+  }
+
+  private static SimulatedDisk createDisk(LogEntry entry) {
+    SimulatedDisk disk = new SimulatedDisk(WITH_LEARNER);
+    disk.entries.put(entry.index(), entry);
+    disk.lastIndex = entry.index();
+    disk.hardState = new HardState(entry.term(), 0);
+    return disk;
+  }
+
   @Test
   void stepsDownAfterCommittingOwnRemoval() {
     List<Integer> voters =

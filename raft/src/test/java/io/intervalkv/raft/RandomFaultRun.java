@@ -163,9 +163,17 @@ final class RandomFaultRun {
     cluster.runFor(1_000);
   }
 
+  /** A leader that is no voter steps down once it has committed its log. */
+  private boolean hasVoterAsLeader() {
+    return cluster
+        .findLeader()
+        .filter(leader -> leader.replica.getMembership().voters().contains(leader.id))
+        .isPresent();
+  }
+
   /** Requires that every member recovers and applies a new command, and thus all commits. */
   private void verifyProgress() {
-    if (!cluster.runUntil(() -> cluster.findLeader().isPresent())) {
+    if (!cluster.runUntil(this::hasVoterAsLeader)) {
       // A member with a lost state machine cannot lead, and one with a lost log cannot vote.
       assertThat(cluster.listMembers())
           .as("members with a damaged disk, in a group without a leader")

@@ -58,6 +58,28 @@ class ReplicationTest {
   }
 
   @Test
+  void commitsNoEntryOfEarlierTermByCountingReplicas() {
+    cluster.dropFilter = envelope -> !envelope.message().isControl();
+    long index = cluster.proposeCommands(leader, 1, 400);
+    cluster.runFor(10);
+    SimulatedMember restarted = cluster.restartMember(leader);
+    cluster.dropFilter =
+        envelope ->
+            switch (envelope.message()) {
+              case RaftMessage.VoteRequest _ -> envelope.senderId() != leader.id;
+              case AppendRequest request ->
+                  request.previousIndex() + request.entries().size() > index
+                      && follower.replica.getLastIndex() == index;
+              default -> false;
+            };
+    cluster.isolateMember(cluster.listOtherMembers(leader).getLast().id);
+    cluster.runFor(1_000);
+    assertThat(restarted.replica.getFollowerStatuses())
+        .anyMatch(status -> status.matchIndex() == index);
+    assertThat(restarted.replica.getCommitIndex()).isLessThan(index);
+  }
+
+  @Test
   void boundsInFlightBytesAndSendsLargeEntryAlone() {
     follower.store.isStalled = true;
     cluster.proposeCommands(leader, 100, 36);

@@ -29,6 +29,11 @@ final class SimulatedDisk {
     return copy;
   }
 
+  /** Returns the last index that the log or the state machine includes. */
+  long getCoveredIndex() {
+    return Math.max(lastIndex, applied.position().index());
+  }
+
   /** Discards the entries that the durable state machine includes. */
   void compactLog() {
     entries.headMap(applied.position().index()).clear();

@@ -21,6 +21,7 @@ final class SimulatedMember implements RaftHost {
   Consumer<LogEntry> applyListener = _ -> {};
 
   private final SimulatedCluster cluster;
+  private final long committedCountAtStart;
   private long appliedIndex;
   private long readyTerm;
   private boolean isInCallback;
@@ -29,6 +30,7 @@ final class SimulatedMember implements RaftHost {
     this.cluster = cluster;
     this.id = id;
     this.disk = disk;
+    committedCountAtStart = cluster.checker.getCommittedCount();
     stateHash = disk.stateHash;
     appliedIndex = disk.applied.position().index();
     store = new SimulatedLogStore(cluster, disk);
@@ -47,6 +49,19 @@ final class SimulatedMember implements RaftHost {
 
   @Override
   public void sendMessage(int memberId, RaftMessage message) {
+    if (message instanceof RaftMessage.AppendResponse response) {
+      requireTrue(
+          response.matchIndex() <= disk.getCoveredIndex(),
+          "acknowledged non-durable index",
+          response.matchIndex());
+    } else if (message instanceof RaftMessage.VoteResponse vote
+        && vote.isGranted()
+        && !vote.isPreVote()) {
+      requireTrue(
+          disk.hardState.equals(new HardState(vote.term(), memberId)),
+          "sent non-durable vote in term",
+          vote.term());
+    }
     cluster.sendMessage(new SimulatedCluster.Envelope(id, memberId, message));
   }
 
@@ -109,6 +124,10 @@ final class SimulatedMember implements RaftHost {
   @Override
   public void onRecoveryFinished() {
     notifications.add("recovered");
+    requireTrue(
+        disk.getCoveredIndex() > committedCountAtStart,
+        "recovered without an entry after index",
+        committedCountAtStart);
     disk.isRecovering = false;
     cluster.recoveryCount++;
   }
