@@ -9,6 +9,7 @@ import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,25 @@ public final class Node {
   /** Closes the log files. Call it after the loops and the executors have stopped. */
   public void close() {
     loops.forEach(NodeLoop::closeLog);
+  }
+
+  /**
+   * Adds the replicas and counters of one loop to {@code status}. Must be called on that loop.
+   *
+   * @return whether the loop has opened its storage; until then it adds nothing
+   */
+  public boolean addLoopStatus(int loopIndex, NodeStatus status) {
+    return loops.get(loopIndex).addStatus(status);
+  }
+
+  /**
+   * Passes the shard id and the state checksum of each replica that has applied an entry to {@code
+   * callback}, on the replica's loop. Reads all data of the node. May be called on any thread.
+   */
+  public void computeChecksums(BiConsumer<Integer, ReplicaChecksum> callback) {
+    for (NodeLoop loop : loops) {
+      loop.getEventLoop().execute(() -> loop.computeChecksums(callback));
+    }
   }
 
   private void startLoops(NodeRecord joinedRecord) {

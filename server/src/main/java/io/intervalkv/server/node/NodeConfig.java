@@ -11,8 +11,9 @@ import io.intervalkv.server.formation.ClusterSettings;
  * @param advertisedAddress where clients and other nodes reach it; one of the initial nodes
  * @param zone its failure zone; the replicas of a shard are in distinct zones where possible
  * @param loopCount the count of event loops, or {@link #AUTOMATIC_LOOP_COUNT}
- * @param memoryBudgetBytes for caches: half for the leaders' rows, on the heap, and half for the
- *     storage engine, outside it
+ * @param memoryBudgetBytes for caches: the leaders' rows, on the heap, and the storage engine,
+ *     outside it
+ * @param rowCacheBytes the share of the budget for the leaders' rows; at most half
  */
 public record NodeConfig(
     NodeAddress advertisedAddress,
@@ -20,6 +21,7 @@ public record NodeConfig(
     ClusterSettings cluster,
     int loopCount,
     long memoryBudgetBytes,
+    long rowCacheBytes,
     NodeTuning tuning) {
   /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
   public static final int AUTOMATIC_LOOP_COUNT = 0;
@@ -43,6 +45,28 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "memory budget of " + memoryBudgetBytes + " bytes is below " + MIN_MEMORY_BUDGET_BYTES);
     }
+    if (rowCacheBytes < 0 || rowCacheBytes > memoryBudgetBytes / 2) {
+      throw new IllegalArgumentException(
+          "rowCacheBytes=" + rowCacheBytes + " is outside 0 to half of the memory budget");
+    }
+  }
+
+  /** Gives half of the memory budget to the leaders' rows. */
+  public NodeConfig(
+      NodeAddress advertisedAddress,
+      String zone,
+      ClusterSettings cluster,
+      int loopCount,
+      long memoryBudgetBytes,
+      NodeTuning tuning) {
+    this(
+        advertisedAddress,
+        zone,
+        cluster,
+        loopCount,
+        memoryBudgetBytes,
+        memoryBudgetBytes / 2,
+        tuning);
   }
 
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
@@ -52,7 +76,7 @@ public record NodeConfig(
   }
 
   public long getRowCacheBytes() {
-    return memoryBudgetBytes / 2;
+    return rowCacheBytes;
   }
 
   public long getEngineCacheBytes() {

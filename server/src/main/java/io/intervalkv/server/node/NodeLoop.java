@@ -7,6 +7,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.FoundingRecord;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
@@ -15,6 +16,7 @@ import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,9 +119,17 @@ final class NodeLoop implements Acceptor {
     };
   }
 
-  void addStatus(NodeStatus status) {
+  /** Returns false, and adds nothing, if the loop has not started. */
+  boolean addStatus(NodeStatus status) {
     if (runtime != null) {
       runtime.addStatus(status);
+    }
+    return runtime != null;
+  }
+
+  void computeChecksums(BiConsumer<Integer, ReplicaChecksum> callback) {
+    if (runtime != null) {
+      runtime.getReplicas().forEach(replica -> replica.computeChecksum(callback));
     }
   }
 

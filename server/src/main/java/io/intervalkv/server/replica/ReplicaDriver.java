@@ -24,10 +24,12 @@ import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.RecoveredReplica;
+import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.ShardState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,6 +167,13 @@ public final class ReplicaDriver implements RequestTarget {
         raft.getAppliedIndex(),
         stateMachine.getUndecidedCount(),
         gate.getMaxUndecidedMillis());
+  }
+
+  /** Calls {@code callback} with the shard id, unless the replica has no applied state. */
+  public void computeChecksum(BiConsumer<Integer, ReplicaChecksum> callback) {
+    if (raft.isStateMachineUsable() && raft.getAppliedIndex() > 0) {
+      state.computeChecksum(checksum -> callback.accept(shard.shardId(), checksum));
+    }
   }
 
   /** A leader logs its cluster time, which never decreases again, so it first checks its clock. */
