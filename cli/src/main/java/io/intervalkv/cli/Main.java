@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommand.class,
+      SimulateCommand.class,
     })
 public final class Main {
   @Option(

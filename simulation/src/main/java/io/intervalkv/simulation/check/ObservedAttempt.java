@@ -35,6 +35,10 @@ final class ObservedAttempt {
     return decision;
   }
 
+  int getParticipantCount() {
+    return participants.length;
+  }
+
   Set<Key> getWrittenKeys() {
     return writtenKeys;
   }

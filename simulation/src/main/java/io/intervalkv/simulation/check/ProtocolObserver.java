@@ -55,6 +55,17 @@ public final class ProtocolObserver {
     return getAttempt(id).getDecision();
   }
 
+  /**
+   * Like {@link #findDecision}, once no vote is undecided and no prepare request is in flight. A
+   * commit on several shards has then been reported in a frame, but one on a single shard may not.
+   */
+  public @Nullable Decision findFinalDecision(AttemptId id) {
+    ObservedAttempt attempt = getAttempt(id);
+    return attempt.getDecision() == null && attempt.getParticipantCount() != 1
+        ? ParticipantState.Aborted.UNSPECIFIED
+        : attempt.getDecision();
+  }
+
   /** Checks that no write committed inside a range of versions that a read reply promised. */
   public void verifyReadRanges() {
     Map<Key, NavigableMap<Long, AttemptId>> writersByKey = new HashMap<>();

@@ -1,0 +1,58 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.simulation.SimulationReport;
+import io.intervalkv.simulation.SimulationResult;
+import io.intervalkv.simulation.SimulationRunner;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "simulate",
+    sortOptions = false,
+    description =
+        "Run seeded simulations of a cluster under faults, on all cores, and check every guarantee.")
+final class SimulateCommand implements Callable<Integer> {
+  @Option(names = "--seed", required = true, paramLabel = "S", description = "The first seed.")
+  long firstSeed;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "The number of consecutive seeds. Default: 1.")
+  long seedCount = 1;
+
+  @Option(
+      names = "--trace",
+      description = "Print every frame, fault, transaction and log line of one seed.")
+  boolean isTraceRequested;
+
+  @Override
+  public Integer call() {
+    if (seedCount < 1 || (isTraceRequested && seedCount > 1)) {
+      throw new IllegalArgumentException(
+          "--count is " + seedCount + ", but must be at least 1, and exactly 1 with --trace");
+    }
+    // Injected faults make the nodes log warnings, which have a context only inside a trace.
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", isTraceRequested ? "info" : "off");
+    System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+    System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+    SimulationReport report =
+        isTraceRequested
+            ? SimulationRunner.traceSeed(firstSeed, System.out::println, this::printFailure)
+            : SimulationRunner.runSeeds(firstSeed, seedCount, this::printFailure);
+    System.out.print(report.formatCoverage());
+    System.out.println(report.formatSummary());
+    return report.getFailureCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
+  }
+
+  private void printFailure(SimulationResult result) {
+    Throwable failure = result.failure();
+    if (failure != null) {
+      System.out.println("seed " + result.seed() + " failed: " + failure.getMessage());
+      if (seedCount == 1 && failure.getCause() != null) {
+        failure.getCause().printStackTrace(System.out);
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.intervalkv.simulation;
+
+import io.intervalkv.simulation.check.ReplicaComparator;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.fault.FaultInjector;
+import io.intervalkv.simulation.runtime.Draws;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.simulation.workload.Workload;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One seeded run: a random cluster and workload under random faults, then recovery and checks. */
+public final class Simulation {
+  /** The probability that faults and clients start before the cluster has formed. */
+  private static final double EARLY_FAULT_PROBABILITY = 0.25;
+
+  private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private Simulation() {}
+
+  /**
+   * Runs {@code seed} on the calling thread. Equal seeds give equal results for one build.
+   *
+   * @param traceOutput receives a line per event, unless it is null
+   */
+  public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Trace trace = new Trace(traceOutput);
+    Scheduler scheduler = new Scheduler(seed, trace);
+    RandomGenerator random = scheduler.createRandom();
+    SimulatedCluster cluster =
+        new SimulatedCluster(scheduler, ClusterConfiguration.drawConfiguration(random));
+    trace.printLine(cluster.getConfiguration()::toString);
+    RuntimeException failure = null;
+    try {
+      runPhases(cluster, random);
+    } catch (RuntimeException exception) {
+      failure = exception;
+      trace.printLine(exception::toString);
+    }
+    cluster.stopNodes();
+    trace.addCount("simulation.events", scheduler.getEventCount());
+    trace.addCount(
+        "simulation.milliseconds", TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()));
+    return new SimulationResult(seed, trace.getHash(), failure, trace.getCounters());
+  }
+
+  private static void runPhases(SimulatedCluster cluster, RandomGenerator random) {
+    Scheduler scheduler = cluster.getScheduler();
+    Workload workload = new Workload(cluster);
+    FaultInjector faults = new FaultInjector(cluster);
+    ReplicaComparator comparator = new ReplicaComparator(cluster);
+    for (SimulatedNode node : cluster.getNodes()) {
+      scheduler.schedule(random.nextLong(MAX_START_DELAY_NANOS), node::start);
+    }
+    if (!Draws.drawChance(random, EARLY_FAULT_PROBABILITY)) {
+      cluster.waitUntilHealthy();
+    }
+
+    workload.start();
+    faults.start();
+    comparator.samplePeriodically();
+    scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
+
+    faults.stop();
+    workload.waitForProgress();
+    cluster.waitUntilHealthy();
+    workload.stop();
+    cluster.waitUntil("all votes to be decided", () -> cluster.getUndecidedVoteCount() == 0);
+    workload.runAudit();
+    comparator.waitForConvergence();
+    workload.verifyHistory();
+    cluster.getObserver().verifyReadRanges();
+  }
+}

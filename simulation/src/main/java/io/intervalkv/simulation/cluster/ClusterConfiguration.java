@@ -1,0 +1,165 @@
+package io.intervalkv.simulation.cluster;
+
+import static io.intervalkv.simulation.runtime.Draws.drawDuration;
+import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.raft.RaftSettings;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.request.RequestLimits;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.storage.wal.LogSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape, speed and settings of a simulated cluster.
+ *
+ * @param loopCounts the event loop count of each node
+ * @param networkLatency the typical one-way delay
+ * @param diskLatency the typical duration of a blocking task
+ */
+public record ClusterConfiguration(
+    List<Integer> loopCounts,
+    int shardCount,
+    int replicationFactor,
+    Duration networkLatency,
+    Duration diskLatency,
+    long rowCacheBytes,
+    NodeTuning tuning) {
+  /** For scripted tests: three nodes and three shards, with production timeouts and retention. */
+  public static final ClusterConfiguration DEFAULT =
+      new ClusterConfiguration(
+          List.of(1, 1, 1),
+          3,
+          3,
+          Duration.ofMillis(1),
+          Duration.ofMillis(1),
+          1 << 20,
+          createTuning(ShardSettings.DEFAULT));
+
+  public ClusterConfiguration withShardSettings(ShardSettings settings) {
+    return new ClusterConfiguration(
+        loopCounts,
+        shardCount,
+        replicationFactor,
+        networkLatency,
+        diskLatency,
+        rowCacheBytes,
+        createTuning(settings));
+  }
+
+  /**
+   * Draws sizes and periods so small that truncation, snapshots, eviction, garbage collection and
+   * the expiry of outcomes all happen within seconds.
+   */
+  public static ClusterConfiguration drawConfiguration(RandomGenerator random) {
+    int nodeCount = random.nextInt(3, 7);
+    int maxLoopCount = random.nextInt(1, 4);
+    return new ClusterConfiguration(
+        random.ints(nodeCount, 1, maxLoopCount + 1).boxed().toList(),
+        random.nextInt(1, 6),
+        nodeCount >= 5 && random.nextBoolean() ? 5 : 3,
+        Duration.ofNanos(drawLogUniform(random, 200_000, 5_000_000)),
+        Duration.ofNanos(drawLogUniform(random, 100_000, 5_000_000)),
+        drawLogUniform(random, 256, 256 << 10),
+        drawTuning(random));
+  }
+
+  private static NodeTuning createTuning(ShardSettings shardSettings) {
+    NodeTuning defaults = NodeTuning.DEFAULT;
+    // Each segment is preallocated in memory, so the production size would dominate the run time.
+    return new NodeTuning(
+        defaults.raft(),
+        new LogSettings(64 << 10, 256 << 10),
+        defaults.stateStore(),
+        defaults.failureDetection(),
+        shardSettings,
+        defaults.snapshot(),
+        defaults.requestLimits(),
+        defaults.maxReplayBytes());
+  }
+
+  private static NodeTuning drawTuning(RandomGenerator random) {
+    Duration tickInterval = drawDuration(random, 10, 30);
+    long batchBytes = drawLogUniform(random, 64, 64 << 10);
+    return new NodeTuning(
+        new RaftSettings(
+            tickInterval.toNanos(),
+            drawDuration(random, 20, 500).toNanos(),
+            drawInt(random, 64, 64 << 10),
+            drawInt(random, 1 << 10, 1 << 20),
+            drawInt(random, 1, 64 << 10),
+            drawInt(random, 2 << 10, 1 << 20)),
+        new LogSettings(
+            drawInt(random, LogSettings.MIN_SEGMENT_BYTES, 32 << 10),
+            drawLogUniform(random, 256, 128 << 10)),
+        new StateStoreSettings(
+            drawDuration(random, 1, 200).toNanos(),
+            batchBytes,
+            Math.max(batchBytes, drawLogUniform(random, 2 << 10, 1 << 20))),
+        new FailureDetectionSettings(
+            tickInterval,
+            tickInterval.multipliedBy(random.nextInt(3, 10)),
+            drawDuration(random, 500, 3000),
+            drawDuration(random, 100, 500),
+            drawDuration(random, 200, 5000),
+            drawDuration(random, 1000, 4000),
+            drawDuration(random, 100, 5000)),
+        drawShardSettings(random),
+        new SnapshotSettings(
+            random.nextInt(1, 3),
+            drawInt(random, 256, 16 << 10),
+            random.nextInt(1, 9),
+            drawDuration(random, 50, 500),
+            drawDuration(random, 600, 3000),
+            drawDuration(random, 3000, 10_000)),
+        new RequestLimits(drawInt(random, 8, 4096), drawLogUniform(random, 8 << 10, 1 << 20)),
+        drawLogUniform(random, 512, 256 << 10));
+  }
+
+  private static ShardSettings drawShardSettings(RandomGenerator random) {
+    Duration outcomeRetention = drawDuration(random, 500, 20_000);
+    return new ShardSettings(
+        drawDuration(random, 100, 5000),
+        drawDuration(random, 400, 5000),
+        outcomeRetention,
+        outcomeRetention.multipliedBy(random.nextInt(1, 4)),
+        drawDuration(random, 50, 1000),
+        drawDuration(random, 1000, 10_000),
+        drawDuration(random, 20, 1000),
+        drawInt(random, 1, 256) - 1,
+        drawInt(random, 16, 512));
+  }
+
+  private static int drawInt(RandomGenerator random, int min, int max) {
+    return (int) drawLogUniform(random, min, max);
+  }
+
+  List<NodeAddress> listAddresses() {
+    List<NodeAddress> addresses = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= loopCounts.size(); nodeId++) {
+      addresses.add(new NodeAddress("node" + nodeId, 7400));
+    }
+    return addresses;
+  }
+
+  NodeConfig createNodeConfig(int nodeId) {
+    List<NodeAddress> addresses = listAddresses();
+    return new NodeConfig(
+        addresses.get(nodeId - 1),
+        "zone" + nodeId,
+        new ClusterSettings(addresses, shardCount, replicationFactor),
+        loopCounts.get(nodeId - 1),
+        NodeConfig.MIN_MEMORY_BUDGET_BYTES,
+        rowCacheBytes,
+        tuning);
+  }
+}

@@ -1,0 +1,150 @@
+package io.intervalkv.simulation.cluster;
+
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.simulation.check.ProtocolObserver;
+import io.intervalkv.simulation.network.SimulatedNetwork;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes, clients and network of one run, under the watch of a {@link ProtocolObserver}. Random
+ * runs and scripted tests both drive it.
+ */
+public final class SimulatedCluster {
+  /** Bounds each wait for progress without faults, in simulated time. */
+  public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Scheduler scheduler;
+  private final ClusterConfiguration configuration;
+  private final SimulatedNetwork network;
+  private final ProtocolObserver observer;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  /** Creates a cluster whose nodes have not started. */
+  public SimulatedCluster(Scheduler scheduler, ClusterConfiguration configuration) {
+    this.scheduler = scheduler;
+    this.configuration = configuration;
+    this.network = new SimulatedNetwork(scheduler, configuration.networkLatency().toNanos());
+    this.observer = new ProtocolObserver(scheduler.getTrace());
+    network.addObserver(observer::observeFrame);
+    for (int nodeId = 1; nodeId <= configuration.loopCounts().size(); nodeId++) {
+      nodes.add(new SimulatedNode(nodeId, configuration, scheduler, network));
+    }
+  }
+
+  /** Starts a cluster for a scripted test, and waits until all shards serve. */
+  public static SimulatedCluster startCluster(long seed, ClusterConfiguration configuration) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(new Scheduler(seed, new Trace(null)), configuration);
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public ClusterConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public ProtocolObserver getObserver() {
+    return observer;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public List<SimulatedClient> getRunningClients() {
+    return clients.stream().filter(SimulatedClient::isRunning).toList();
+  }
+
+  /** Starts a client process on a machine of its own. */
+  public SimulatedClient startClient() {
+    SimulatedClient client =
+        new SimulatedClient(clients.size() + 1, scheduler, network, configuration.listAddresses());
+    clients.add(client);
+    return client;
+  }
+
+  /**
+   * Runs the simulation until {@code condition} holds, or fails after {@link #PROGRESS_TIMEOUT}.
+   */
+  public void waitUntil(String description, BooleanSupplier condition) {
+    scheduler.runUntil(condition, PROGRESS_TIMEOUT, () -> description + "; " + nodes);
+  }
+
+  /** Runs the simulation until {@code future} completes, and returns or throws its result. */
+  public <T> T waitForResult(CompletableFuture<T> future) {
+    waitUntil("a result", future::isDone);
+    return future.join();
+  }
+
+  /** Waits until all nodes have their data, and each shard has a serving leader. */
+  public void waitUntilHealthy() {
+    waitUntil(
+        "all replicas to recover and all shards to serve",
+        () ->
+            nodes.stream().allMatch(SimulatedNode::isRecovered)
+                && IntStream.rangeClosed(0, configuration.shardCount())
+                    .allMatch(shardId -> findLeader(shardId).isPresent()));
+  }
+
+  /** Returns the node that serves {@code shardId} in the highest term. */
+  public Optional<SimulatedNode> findLeader(int shardId) {
+    SimulatedNode leader = null;
+    long leaderTerm = 0;
+    for (SimulatedNode node : nodes) {
+      for (ReplicaStatus replica : node.getReplicas()) {
+        if (replica.shardId() == shardId
+            && replica.role() == ReplicaStatus.Role.LEADER
+            && replica.term() > leaderTerm) {
+          leader = node;
+          leaderTerm = replica.term();
+        }
+      }
+    }
+    return Optional.ofNullable(leader);
+  }
+
+  /** Returns the sum over all running replicas. */
+  public int getUndecidedVoteCount() {
+    return nodes.stream()
+        .flatMap(node -> node.getReplicas().stream())
+        .mapToInt(ReplicaStatus::undecidedCount)
+        .sum();
+  }
+
+  /** Returns the total of a server's event counter over all processes so far. */
+  public long getServerEventCount(String counterName) {
+    return scheduler.getTrace().getCount("server." + counterName)
+        + nodes.stream().mapToLong(node -> node.getLiveEventCount(counterName)).sum();
+  }
+
+  /** Returns whether only a minority of each shard would lack data after {@code node} is wiped. */
+  public boolean canWipeDisk(SimulatedNode node) {
+    long otherCount =
+        nodes.stream().filter(other -> !other.equals(node) && other.isMissingData()).count();
+    return otherCount < configuration.replicationFactor() / 2;
+  }
+
+  /** Stops all nodes, which adds their counters to the trace. */
+  public void stopNodes() {
+    nodes.forEach(SimulatedNode::kill);
+  }
+}

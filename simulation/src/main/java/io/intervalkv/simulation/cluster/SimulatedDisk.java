@@ -1,0 +1,24 @@
+package io.intervalkv.simulation.cluster;
+
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The files and storage engines of one node, across restarts. */
+record SimulatedDisk(
+    InMemoryDirectory nodeDirectory,
+    List<InMemoryDirectory> logDirectories,
+    List<MemoryEngine> engines) {
+  static SimulatedDisk createEmpty(int loopCount, RandomGenerator random) {
+    return new SimulatedDisk(
+        new InMemoryDirectory(random.nextLong()),
+        random.longs(loopCount).mapToObj(InMemoryDirectory::new).toList(),
+        Stream.generate(MemoryEngine::new).limit(loopCount).toList());
+  }
+
+  List<InMemoryDirectory> listDirectories() {
+    return Stream.concat(Stream.of(nodeDirectory), logDirectories.stream()).toList();
+  }
+}

@@ -1,0 +1,239 @@
+package io.intervalkv.simulation.cluster;
+
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.node.Node;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.simulation.network.SimulatedNetwork;
+import io.intervalkv.simulation.runtime.Draws;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulatedEventLoop;
+import io.intervalkv.simulation.runtime.SimulatedExecutor;
+import io.intervalkv.simulation.runtime.SimulatedProcess;
+import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.state.ReplicaChecksum;
+import io.intervalkv.storage.state.StateExecutors;
+import io.intervalkv.transport.Acceptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs the production {@link Node}, with a disk that survives its processes. */
+public final class SimulatedNode {
+  private final int nodeId;
+  private final NodeConfig config;
+  private final Machine machine;
+  private final SimulatedNetwork network;
+  private final Trace trace;
+  private final RandomGenerator random;
+  private SimulatedDisk disk;
+  private @Nullable RunningNode running;
+  private boolean isPowerLossPending;
+  private boolean isWiped;
+
+  private record RunningNode(SimulatedProcess process, Node node) {}
+
+  SimulatedNode(
+      int nodeId,
+      ClusterConfiguration configuration,
+      Scheduler scheduler,
+      SimulatedNetwork network) {
+    this.nodeId = nodeId;
+    this.config = configuration.createNodeConfig(nodeId);
+    this.machine = new Machine(config.advertisedAddress().host(), scheduler);
+    this.network = network;
+    this.trace = scheduler.getTrace();
+    this.random = scheduler.createRandom();
+    this.disk = SimulatedDisk.createEmpty(config.loopCount(), random);
+    machine.setDiskLatencyNanos(configuration.diskLatency().toNanos());
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public boolean isRunning() {
+    return running != null;
+  }
+
+  /** Returns the loops of the running process, or none. */
+  public List<SimulatedEventLoop> getLoops() {
+    return running == null ? List.of() : running.process.getLoops();
+  }
+
+  /** Starts a process, unless one runs. Cancels a power loss that has not happened yet. */
+  public void start() {
+    isPowerLossPending = false;
+    disk.listDirectories().forEach(InMemoryDirectory::clearFault);
+    if (running != null) {
+      return;
+    }
+    trace.recordEvent("node.start", machine);
+    machine.setPowered(true);
+    SimulatedProcess process = new SimulatedProcess(machine, config.loopCount());
+    network.attachProcess(process);
+    process.setExceptionHandler(this::handleException);
+    running = new RunningNode(process, new Node(config, new Environment(process)));
+    running.node.start();
+  }
+
+  /** Ends the process. The page cache survives, but the engine's memory does not. */
+  public void kill() {
+    if (running == null) {
+      return;
+    }
+    if (isPowerLossPending) {
+      // A file operation may have failed already, which a mere kill cannot cause.
+      cutPower();
+      return;
+    }
+    trace.printLine(() -> machine + " stops");
+    getStatus().counters().forEach((name, count) -> trace.addCount("server." + name, count));
+    running.process.stop();
+    running = null;
+    disk.engines().forEach(engine -> engine.crash(random));
+  }
+
+  /** Ends the process without closing its connections, and loses or tears unsynced writes. */
+  public void cutPower() {
+    isPowerLossPending = false;
+    machine.setPowered(false);
+    kill();
+    disk.listDirectories().forEach(InMemoryDirectory::simulatePowerLoss);
+  }
+
+  /** Cuts the power during one of the next file operations in a random directory. */
+  public void cutPowerInFileOperation(RandomGenerator faultRandom) {
+    isPowerLossPending = true;
+    Draws.drawElement(faultRandom, disk.listDirectories())
+        .injectFault(InMemoryDirectory.Fault.IO_ERROR, faultRandom.nextInt(12));
+  }
+
+  /** Ends the process, and replaces the disk with an empty one. */
+  public void wipeDisk() {
+    trace.recordEvent("node.wiped_disk", machine);
+    kill();
+    disk = SimulatedDisk.createEmpty(config.loopCount(), random);
+    isWiped = true;
+  }
+
+  /** Returns the state of each replica that has started. */
+  public List<ReplicaStatus> getReplicas() {
+    return getStatus().replicas();
+  }
+
+  /** Returns whether all loops have started, and no replica waits for its data. */
+  boolean isRecovered() {
+    NodeStatus status = createEmptyStatus();
+    boolean isRecovered =
+        addLoopStatuses(status)
+            && status.replicas().stream()
+                .noneMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
+    isWiped &= !isRecovered;
+    return isRecovered;
+  }
+
+  /** Returns whether the disk was wiped, and has not been seen with current data since. */
+  boolean isMissingData() {
+    return isWiped && !isRecovered();
+  }
+
+  /** Returns the count in the running process. {@link Trace} has those of earlier processes. */
+  long getLiveEventCount(String counterName) {
+    return getStatus().counters().getOrDefault(counterName, 0L);
+  }
+
+  /** Passes the shard id and the checksum of each replica that has one to {@code callback}. */
+  public void computeChecksums(BiConsumer<Integer, ReplicaChecksum> callback) {
+    if (running != null) {
+      running.node.computeChecksums(callback);
+    }
+  }
+
+  private NodeStatus getStatus() {
+    NodeStatus status = createEmptyStatus();
+    addLoopStatuses(status);
+    return status;
+  }
+
+  private NodeStatus createEmptyStatus() {
+    return new NodeStatus(nodeId, new ArrayList<>(), new TreeMap<>());
+  }
+
+  /** Returns whether all loops have started. */
+  private boolean addLoopStatuses(NodeStatus status) {
+    boolean isStarted = running != null;
+    for (int loopIndex = 0; running != null && loopIndex < config.loopCount(); loopIndex++) {
+      isStarted &= running.node.addLoopStatus(loopIndex, status);
+    }
+    return isStarted;
+  }
+
+  private boolean handleException(Throwable exception) {
+    for (Throwable cause = exception;
+        isPowerLossPending && cause != null;
+        cause = cause.getCause()) {
+      if (cause instanceof StorageIoException
+          && String.valueOf(cause.getMessage()).startsWith("injected")) {
+        trace.recordEvent("node.power_loss_in_file_operation", cause);
+        cutPower();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public String toString() {
+    return machine + (running == null ? " is down" : " has " + getReplicas());
+  }
+
+  private final class Environment implements NodeEnvironment {
+    private final SimulatedProcess process;
+    private final List<LoopResources> loops = new ArrayList<>();
+
+    Environment(SimulatedProcess process) {
+      this.process = process;
+      for (SimulatedEventLoop loop : process.getLoops()) {
+        SimulatedExecutor executor = new SimulatedExecutor(loop);
+        loops.add(
+            new LoopResources(
+                loop,
+                network.createConnector(loop),
+                executor,
+                new StateExecutors(executor, executor, executor),
+                disk.logDirectories().get(loops.size()),
+                disk.engines().get(loops.size())));
+      }
+    }
+
+    @Override
+    public List<LoopResources> getLoops() {
+      return loops;
+    }
+
+    @Override
+    public StorageDirectory getNodeDirectory() {
+      return disk.nodeDirectory();
+    }
+
+    @Override
+    public void listen(List<Acceptor> acceptors) {
+      network.listen(config.advertisedAddress(), nodeId, process, acceptors::get);
+    }
+
+    @Override
+    public Map<String, Long> getProcessCounters() {
+      return Map.of();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.intervalkv.simulation.fault;
+
+/** The faults that {@link FaultInjector} injects. Each one ends after a random duration. */
+enum FaultKind {
+  /** One node loses its unsynced writes. Its peers get no close. */
+  POWER_LOSS,
+  POWER_LOSS_OF_SEVERAL,
+  POWER_LOSS_OF_ALL,
+  /** Power fails between or inside the file operations of one task. */
+  POWER_LOSS_IN_FILE_OPERATION,
+  /** Files keep their unsynced writes, and connections close. */
+  KILL,
+  KILL_OF_SEVERAL,
+  /** A node restarts with an empty disk. */
+  WIPED_DISK,
+  PAUSE,
+  PAUSE_OF_ONE_LOOP,
+  CLIENT_PAUSE,
+  SLOW_DISK,
+  SLOW_LINK,
+  /** One node is cut off from the others, and from some clients. */
+  ISOLATION,
+  /** The machines are split into two sides. */
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** Two nodes cannot reach each other, but both reach the rest. */
+  BROKEN_LINK,
+  CONNECTION_RESETS,
+  /** Frames are lost, duplicated and reordered at high rates. */
+  UNRELIABLE_NETWORK,
+  /** Any node's clock moves by up to a second. */
+  SMALL_CLOCK_JUMP,
+  /** One node's clock, or a client's, moves by up to eight hours. */
+  LARGE_CLOCK_JUMP,
+  /** A client is killed or goes silent at a step of a commit. */
+  CLIENT_DEATH
+}

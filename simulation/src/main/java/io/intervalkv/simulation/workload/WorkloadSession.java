@@ -1,0 +1,321 @@
+package io.intervalkv.simulation.workload;
+
+import static io.intervalkv.simulation.runtime.Draws.drawChance;
+import static io.intervalkv.simulation.runtime.Draws.drawDuration;
+
+import io.intervalkv.bench.history.TransactionRecord.Outcome;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.OutcomeExpiredException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulationFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application in one client process: runs transactions and outcome queries, and records them.
+ */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Each chain ends in trackCall, which sees all errors.
+final class WorkloadSession {
+  private final Workload workload;
+  private final SimulatedClient client;
+  private final HistoryRecorder recorder;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private @Nullable Database database;
+  private int pendingCallCount;
+  private long lastCommitStartNanos = -1;
+
+  /** The options of one transaction, and where its session token came from. */
+  private record Origin(TransactionOptions options, int tokenSessionId, long tokenTime) {}
+
+  WorkloadSession(Workload workload, SimulatedClient client) {
+    this.workload = workload;
+    this.client = client;
+    this.recorder = workload.getRecorder();
+    this.scheduler = client.getMachine().getScheduler();
+    this.random = scheduler.createRandom();
+  }
+
+  boolean isRunning() {
+    return client.isRunning();
+  }
+
+  boolean isConnected() {
+    return database != null && isRunning();
+  }
+
+  boolean isIdle() {
+    return pendingCallCount == 0 || !isRunning();
+  }
+
+  boolean hasCommitSince(long timeNanos) {
+    return lastCommitStartNanos >= timeNanos;
+  }
+
+  /** Connects, with retries, and then runs {@code workerCount} concurrent transaction loops. */
+  void start(Duration timeout, int workerCount) {
+    trackCall(
+        "connect",
+        client
+            .connect(DatabaseOptions.DEFAULT.withConnectTimeout(timeout).withTimeout(timeout))
+            .thenAccept(connected -> database = connected),
+        () -> {
+          if (database == null) {
+            start(timeout, workerCount);
+            return;
+          }
+          for (int index = 0; index < workerCount; index++) {
+            scheduleTransaction();
+          }
+        });
+  }
+
+  /** Asks for the outcome of any session's attempt after {@code delay}. */
+  void queryOutcome(RecordedAttempt attempt, TransactionId id, Duration delay) {
+    pendingCallCount++;
+    client
+        .getLoop()
+        .schedule(
+            delay.toNanos(),
+            () -> {
+              pendingCallCount--;
+              trackCall(
+                  "getOutcome",
+                  getDatabase()
+                      .getOutcomeAsync(TransactionId.parse(id.toString()))
+                      .thenAccept(
+                          result -> {
+                            scheduler
+                                .getTrace()
+                                .recordEvent("client.getOutcome." + result.getStatus(), id);
+                            recorder.recordQueryResult(attempt, result);
+                          }),
+                  () -> {});
+            });
+  }
+
+  /** Reads all keys in one transaction. The result is whether that succeeded. */
+  CompletableFuture<Boolean> readAllKeys() {
+    Transaction transaction = getDatabase().beginTransaction();
+    RecordedAttempt attempt = recorder.recordAttempt(transaction, client.getClientId());
+    CompletableFuture<Void> reads = attempt.readKeys(recorder.getDataSet().getKeys());
+    trackCall("finalRead", reads, () -> attempt.finish(Outcome.NOT_COMMITTED, 0));
+    return reads.handle((_, error) -> error == null);
+  }
+
+  private Database getDatabase() {
+    return Objects.requireNonNull(database);
+  }
+
+  private void scheduleTransaction() {
+    client
+        .getLoop()
+        .schedule(
+            workload.drawThinkTimeNanos(random),
+            () -> {
+              if (workload.isStopped()) {
+                return;
+              }
+              TransactionPlan plan = workload.drawPlan(random);
+              if (drawChance(random, 0.25)) {
+                runWithRetries(plan, drawOrigin());
+              } else {
+                runOneAttempt(plan, drawOrigin());
+              }
+            });
+  }
+
+  private Origin drawOrigin() {
+    TransactionOptions options =
+        drawChance(random, 0.05)
+            ? TransactionOptions.DEFAULT.withTimeout(drawDuration(random, 1, 100))
+            : TransactionOptions.DEFAULT;
+    if (!drawChance(random, 0.15)) {
+      return new Origin(options, 0, 0);
+    }
+    WorkloadSession source = workload.drawSession(random).orElse(this);
+    SessionToken token = SessionToken.parse(source.getDatabase().getSessionToken().toString());
+    return new Origin(
+        options.withSessionToken(token), source.client.getClientId(), recorder.advanceTime());
+  }
+
+  private void runOneAttempt(TransactionPlan plan, Origin origin) {
+    long startNanos = scheduler.getNowNanos();
+    Transaction transaction = getDatabase().beginTransaction(origin.options);
+    RecordedAttempt attempt = beginAttempt(transaction, origin);
+    boolean isRollback = drawChance(random, 0.02);
+    CompletableFuture<Void> result =
+        plan.runSteps(attempt, client.getLoop())
+            .thenCompose(
+                _ -> {
+                  if (isRollback) {
+                    return CompletableFuture.completedFuture(null);
+                  }
+                  beginCommit(attempt);
+                  return transaction
+                      .commitAsync()
+                      .thenAccept(commitResult -> finishAttempt(attempt, commitResult, startNanos));
+                });
+    trackCall(
+        "transaction",
+        result,
+        () -> {
+          transaction.rollback();
+          attempt.finish(Outcome.NOT_COMMITTED, 0);
+          scheduleTransaction();
+        });
+  }
+
+  private void runWithRetries(TransactionPlan plan, Origin origin) {
+    long startNanos = scheduler.getNowNanos();
+    List<RecordedAttempt> attempts = new ArrayList<>();
+    CompletableFuture<?> result =
+        getDatabase()
+            .runTransactionForResultAsync(
+                origin.options,
+                transaction -> {
+                  // Running the body again claims that the previous attempt did not commit.
+                  attempts.forEach(previous -> previous.finish(Outcome.NOT_COMMITTED, 0));
+                  RecordedAttempt attempt = beginAttempt(transaction, origin);
+                  attempts.add(attempt);
+                  return plan.runSteps(attempt, client.getLoop())
+                      .thenApply(
+                          _ -> {
+                            beginCommit(attempt);
+                            return attempt;
+                          });
+                })
+            .whenComplete(
+                (success, error) -> {
+                  if (success == null) {
+                    attempts
+                        .getLast()
+                        .finish(
+                            unwrapError(error) instanceof OutcomeUnknownException
+                                ? Outcome.UNKNOWN
+                                : Outcome.NOT_COMMITTED,
+                            0);
+                    return;
+                  }
+                  OptionalLong version = success.commitVersion();
+                  scheduler
+                      .getTrace()
+                      .addCount("client.runTransaction.retries", success.attemptCount() - 1);
+                  finishAttempt(
+                      success.value(),
+                      version.isPresent()
+                          ? new CommitResult.Committed(version.getAsLong())
+                          : new CommitResult.NoWrites(),
+                      startNanos);
+                });
+    trackCall("runTransaction", result, this::scheduleTransaction);
+  }
+
+  private RecordedAttempt beginAttempt(Transaction transaction, Origin origin) {
+    RecordedAttempt attempt = recorder.recordAttempt(transaction, client.getClientId());
+    if (origin.tokenSessionId != 0) {
+      recorder.recordToken(attempt, origin.tokenSessionId, origin.tokenTime);
+    }
+    if (drawChance(random, 0.15)) {
+      // An early id has an arbitrary home shard, ages during the reads, and can be queried early.
+      attempt.getId();
+      workload.drawOutcomeQueries(attempt, 0.2);
+    }
+    return attempt;
+  }
+
+  private void beginCommit(RecordedAttempt attempt) {
+    attempt.beginCommit();
+    workload.drawOutcomeQueries(attempt, 0.08);
+  }
+
+  private void finishAttempt(RecordedAttempt attempt, CommitResult result, long startNanos) {
+    scheduler
+        .getTrace()
+        .addCount(
+            "client.commit."
+                + result.getStatus()
+                + (result instanceof CommitResult.Aborted aborted ? "." + aborted.reason() : ""),
+            1);
+    switch (result) {
+      case CommitResult.Committed committed -> {
+        attempt.finish(Outcome.COMMITTED, committed.version());
+        lastCommitStartNanos = Math.max(lastCommitStartNanos, startNanos);
+      }
+      case CommitResult.NoWrites _ -> attempt.finishWithoutWrites();
+      case CommitResult.Aborted _ -> attempt.finish(Outcome.NOT_COMMITTED, 0);
+      case CommitResult.Unknown _ -> {
+        attempt.finish(Outcome.UNKNOWN, 0);
+        workload.drawOutcomeQueries(attempt, 0.5);
+      }
+    }
+  }
+
+  /** Counts a documented error of {@code call}, and fails the run on any other. */
+  private void trackCall(String callName, CompletableFuture<?> call, Runnable continuation) {
+    pendingCallCount++;
+    // A separate task, because a future would swallow an exception from its callback.
+    call.whenComplete(
+        (_, error) ->
+            client
+                .getLoop()
+                .execute(
+                    () -> {
+                      pendingCallCount--;
+                      if (error != null) {
+                        countError(callName, unwrapError(error));
+                      }
+                      continuation.run();
+                    }));
+  }
+
+  private void countError(String callName, Throwable error) {
+    String description =
+        switch (error) {
+          case TransactionAbortedException abort -> abort.getReason().name();
+          case DatabaseUnavailableException _,
+              OutcomeUnknownException _,
+              OutcomeExpiredException _ ->
+              error.getClass().getSimpleName();
+          // A wrong clock can date an id in the future, which a shard refuses to resolve for now.
+          case DatabaseException _
+              when String.valueOf(error.getMessage()).contains("too far ahead") ->
+              "FUTURE_VERSION";
+          case SimulationFailure failure -> throw failure;
+          default ->
+              throw new SimulationFailure(
+                  callName + " on " + client.getMachine() + " failed with " + error, error);
+        };
+    scheduler.getTrace().recordEvent("client." + callName + ".error." + description, error);
+  }
+
+  private static Throwable unwrapError(Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
+  @Override
+  public String toString() {
+    return client.getMachine().toString();
+  }
+}
