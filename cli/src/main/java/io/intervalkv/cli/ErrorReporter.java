@@ -1,6 +1,15 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
+import java.nio.file.FileSystemException;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ParameterException;
 
 /**
@@ -27,8 +36,24 @@ final class ErrorReporter {
     return switch (failure) {
       case LimitExceededException _ -> ExitCode.FAILURE;
       case IllegalArgumentException _ -> ExitCode.USAGE_ERROR;
+      case DatabaseUnavailableException _ -> ExitCode.UNAVAILABLE;
+      case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
+      case TransactionAbortedException aborted
+          when aborted.getReason() == AbortReason.SHARD_UNAVAILABLE ->
+          ExitCode.UNAVAILABLE;
       default -> ExitCode.FAILURE;
     };
+  }
+
+  /** A node's failure that its operator did not cause is a defect, so its stack trace is logged. */
+  static int reportNodeFailure(Throwable failure) {
+    if (!(failure instanceof NodeStartupException
+        || failure instanceof UnknownFormatVersionException
+        || failure instanceof CorruptStorageException)) {
+      LoggerFactory.getLogger(ErrorReporter.class).error("The node failed", failure);
+    }
+    printError(describeFailure(failure));
+    return ExitCode.FAILURE;
   }
 
   /** Control characters are replaced, so that a quoted argument cannot start a second line. */
@@ -39,7 +64,7 @@ final class ErrorReporter {
   private static String describeFailure(Throwable failure) {
     // The message of a FileSystemException is often only a path; its class names the cause.
     return failure.getMessage() == null
-            || failure instanceof java.nio.file.FileSystemException
+            || failure instanceof FileSystemException
             || failure instanceof Error
         ? failure.toString()
         : failure.getMessage();

@@ -13,6 +13,12 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       SimulateCommand.class,
+      ServerCommand.class,
+      GetCommand.class,
+      PutCommand.class,
+      DeleteCommand.class,
+      OutcomeCommand.class,
+      StatusCommand.class,
     })
 public final class Main {
   @Option(

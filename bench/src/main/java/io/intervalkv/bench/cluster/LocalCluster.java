@@ -77,8 +77,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts the nodes that do not run, and waits until all shards serve and all replicas vote. After
-   * a failure, the nodes that this call started are stopped again.
+   * Starts the nodes that do not run, and calls {@link #waitUntilServing}. After a failure, the
+   * nodes that this call started are stopped again.
    */
   public void start() {
     runWithDirectoryLock(
@@ -98,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Waits until all shards serve and all replicas vote, which needs every node to run.
+   * Waits until all shards serve, and then up to 30 s until all replicas vote. Every node must run.
    *
    * @throws LocalClusterException if a node exits, or after 120 s
    */

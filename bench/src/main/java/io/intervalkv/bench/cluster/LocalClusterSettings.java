@@ -110,7 +110,6 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
         "--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1),
         "--initial-nodes=" + getConnectString(),
         "--shards=" + shardCount,
-        "--replicas=" + (nodeCount < ZONE_COUNT ? 1 : ZONE_COUNT),
         "--loops=" + loopCount,
         "--memory-mib=" + getHeapMebibytes() / 2);
   }

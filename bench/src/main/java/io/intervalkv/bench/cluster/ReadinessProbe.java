@@ -1,29 +1,60 @@
 package io.intervalkv.bench.cluster;
 
-import io.intervalkv.protocol.cluster.NodeAddress;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.util.List;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Checks that every node accepts connections. */
+/** Asks a starting cluster whether it is ready. Each check takes at most a few seconds. */
 final class ReadinessProbe implements AutoCloseable {
-  private final List<NodeAddress> addresses;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadinessProbe.class);
+  private static final DatabaseOptions OPTIONS =
+      DatabaseOptions.DEFAULT.withConnectTimeout(Duration.ofMillis(500));
+
+  /** A paused node or a long catch-up must not fail the start of a cluster that serves. */
+  private static final Duration REDUNDANCY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final String connectString;
+  private @Nullable Database database;
+  private long lastLeaderlessNanos = System.nanoTime();
   private String lastProblem = "no node was contacted";
 
   ReadinessProbe(String connectString) {
-    addresses = NodeAddress.parseList(connectString);
+    this.connectString = connectString;
   }
 
+  /** Returns true if all shards serve, and all replicas vote or have had 30 s to catch up. */
   boolean isReady() {
-    for (NodeAddress address : addresses) {
-      try {
-        new Socket(InetAddress.ofLiteral(address.host()), address.port()).close();
-      } catch (IOException exception) {
-        lastProblem = address + ": " + exception.getMessage();
-        return false;
+    try {
+      if (database == null) {
+        database = Database.connect(connectString, OPTIONS);
       }
+      ClusterStatus status = database.getClusterStatus();
+      if (status.isServing()) {
+        return isRedundantOrTimedOut(status);
+      }
+      lastProblem = "the shards " + status.getLeaderlessShardIds() + " have no leader";
+    } catch (DatabaseUnavailableException exception) {
+      lastProblem = String.valueOf(exception.getMessage());
     }
+    lastLeaderlessNanos = System.nanoTime();
+    return false;
+  }
+
+  private boolean isRedundantOrTimedOut(ClusterStatus status) {
+    if (status.nodes().stream().allMatch(report -> report.status() != null)
+        && status.getShardHealth().stream()
+            .allMatch(shard -> shard.healthyReplicaCount() == shard.replicaCount())) {
+      return true;
+    }
+    if (System.nanoTime() - lastLeaderlessNanos < REDUNDANCY_TIMEOUT.toNanos()) {
+      return false;
+    }
+    LOGGER.warn("All shards serve, but some replicas do not vote yet. See 'intervalkv status'.");
     return true;
   }
 
@@ -32,5 +63,9 @@ final class ReadinessProbe implements AutoCloseable {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    if (database != null) {
+      database.close();
+    }
+  }
 }

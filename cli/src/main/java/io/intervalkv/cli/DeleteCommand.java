@@ -1,0 +1,25 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.protocol.Key;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "delete", sortOptions = false, description = "Delete a key.")
+final class DeleteCommand implements Callable<Integer> {
+  @Mixin KeyOptions keyOptions;
+  @Mixin ClientOptions clientOptions;
+
+  @Override
+  public Integer call() {
+    Key key = keyOptions.createKey();
+    boolean isDeleted =
+        clientOptions.commitWrites(
+            transaction -> {
+              if (transaction.get(key).isPresent()) {
+                transaction.delete(key);
+              }
+            });
+    return isDeleted ? ExitCode.SUCCESS : clientOptions.reportAbsentKey(key);
+  }
+}

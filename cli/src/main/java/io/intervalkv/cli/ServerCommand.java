@@ -1,0 +1,82 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.runtime.NodeServer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "server", sortOptions = false, description = "Run one node in the foreground.")
+final class ServerCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Properties file whose keys are flag names without '--'. Flags override it.")
+  @Nullable Path configFile;
+
+  @Mixin ServerOptions flagOptions;
+
+  @Option(
+      names = "--parent-pid",
+      paramLabel = "PID",
+      description = "Stop when this process exits. Temporary clusters use it.")
+  @Nullable Long parentPid;
+
+  @Override
+  public Integer call() {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "info");
+    ServerOptions options = configFile == null ? flagOptions : mergeOptions(configFile);
+    NodeAddress listenAddress = NodeAddress.parse(options.listenAddress);
+    NodeServer server =
+        NodeServer.start(options.createNodeConfig(), listenAddress, options.getDataDirectory());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "signal-shutdown"));
+    LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress);
+    if (parentPid != null) {
+      ProcessHandle.of(parentPid)
+          .ifPresentOrElse(parent -> closeAfterExit(server, parent), server::close);
+    }
+    return server.awaitTermination().map(ErrorReporter::reportNodeFailure).orElse(ExitCode.SUCCESS);
+  }
+
+  private ServerOptions mergeOptions(Path file) {
+    ServerOptions options = new ServerOptions();
+    CommandLine parser = new CommandLine(options).setOverwrittenOptionsAllowed(true);
+    List<String> flags = new ArrayList<>(ConfigFile.readFlags(file, parser.getCommandSpec()));
+    for (OptionSpec flag : command.commandLine().getParseResult().matchedOptions()) {
+      if (parser.getCommandSpec().optionsMap().containsKey(flag.longestName())) {
+        flags.add(flag.longestName() + "=" + flag.originalStringValues().getFirst());
+      }
+    }
+    try {
+      parser.parseArgs(flags.toArray(String[]::new));
+    } catch (ParameterException exception) {
+      throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+    }
+    return options;
+  }
+
+  private static void closeAfterExit(NodeServer server, ProcessHandle parent) {
+    var _ = parent.onExit().thenRun(server::close);
+  }
+
+  /** A clean stop on a signal exits with 0, instead of the JVM's 128 plus the signal number. */
+  private static void stopServer(NodeServer server) {
+    server.close();
+    if (server.awaitTermination().isEmpty()) {
+      Runtime.getRuntime().halt(ExitCode.SUCCESS);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.runtime.NodeServer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The settings of one node. Each flag is also a key of the configuration file. */
+final class ServerOptions {
+  static final String DEFAULT_ADDRESS = "127.0.0.1:" + LocalClusterSettings.DEFAULT_BASE_PORT;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "D",
+      description = "Directory of this node's data; created if absent. Required.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+  String listenAddress = DEFAULT_ADDRESS;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Address at which clients and nodes reach this node. Default: --listen.")
+  @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Failure zone of this node. Default: ${DEFAULT-VALUE}.")
+  String zone = "default";
+
+  @Option(
+      names = "--initial-nodes",
+      paramLabel = "ADDRESSES",
+      description = "Advertised addresses of all nodes, separated by commas. Default: this node.")
+  @Nullable String initialNodes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shard count. Default: ${DEFAULT-VALUE}.")
+  int shardCount = LocalClusterSettings.DEFAULT_SHARD_COUNT;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas per shard, capped at the node count. Default: ${DEFAULT-VALUE}.")
+  int replicationFactor = ClusterSettings.DEFAULT_REPLICATION_FACTOR;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loop count. Default: as stored, or one per 4 cores and at most 8.")
+  int loopCount = NodeConfig.AUTOMATIC_LOOP_COUNT;
+
+  @Option(
+      names = "--memory-mib",
+      paramLabel = "MIB",
+      description = "Cache memory, half of it on the heap. Default: half of the maximum heap size.")
+  @Nullable Integer memoryMebibytes;
+
+  Path getDataDirectory() {
+    if (dataDirectory == null || dataDirectory.toString().isEmpty()) {
+      throw new IllegalArgumentException("server needs --data-directory");
+    }
+    return dataDirectory;
+  }
+
+  NodeConfig createNodeConfig() {
+    NodeAddress address =
+        NodeAddress.parse(Objects.requireNonNullElse(advertisedAddress, listenAddress));
+    if (address.host().matches("[0.:]+")) {
+      throw new IllegalArgumentException(
+          "other machines cannot connect to the wildcard address " + address + "; set --advertise");
+    }
+    List<NodeAddress> nodes =
+        initialNodes == null ? List.of(address) : NodeAddress.parseList(initialNodes);
+    NodeConfig config =
+        new NodeConfig(
+            address,
+            zone,
+            new ClusterSettings(nodes, shardCount, replicationFactor),
+            loopCount,
+            memoryMebibytes == null
+                ? NodeServer.getDefaultMemoryBudgetBytes()
+                : memoryMebibytes.longValue() << 20,
+            NodeTuning.DEFAULT);
+    long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
+    if (config.getRowCacheBytes() >> 20 > heapMebibytes / 2) {
+      throw new IllegalArgumentException(
+          "--memory-mib is %d, but the maximum heap size is %d MiB; set -Xmx in INTERVALKV_JAVA_OPTIONS"
+              .formatted(memoryMebibytes, heapMebibytes));
+    }
+    return config;
+  }
+}

@@ -1,0 +1,127 @@
+package io.intervalkv.cli;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.ClusterStatus.NodeReport;
+import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", sortOptions = false, description = "Print the health of a cluster.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin ClientOptions clientOptions;
+
+  @Override
+  public Integer call() {
+    ClusterStatus status;
+    try (Database database = clientOptions.connect()) {
+      status = database.getClusterStatus();
+    }
+    if (clientOptions.isJson) {
+      ClientOptions.printJson(createJson(status));
+    } else {
+      printText(status);
+    }
+    if (status.isServing()) {
+      return ExitCode.SUCCESS;
+    }
+    ErrorReporter.printError("the shards " + status.getLeaderlessShardIds() + " have no leader");
+    return ExitCode.UNAVAILABLE;
+  }
+
+  private static void printText(ClusterStatus status) {
+    System.out.printf(
+        "cluster %016x: %s, %d data shards, tolerated failure count %d%n",
+        status.map().getClusterId(),
+        status.isServing() ? "serving" : "not serving",
+        status.map().getDataShards().size(),
+        status.getToleratedFailureCount());
+    for (NodeReport report : status.nodes()) {
+      NodeInfo node = report.node();
+      System.out.printf(
+          "node %d  %s  %s  %s%n",
+          node.nodeId(), node.address(), node.zone(), describeNode(report));
+    }
+    for (ShardHealth shard : status.getShardHealth()) {
+      if (shard.leaderNodeId().isEmpty() || shard.healthyReplicaCount() < shard.replicaCount()) {
+        System.out.printf(
+            "shard %d  %s  %d of %d replicas healthy%n",
+            shard.shardId(),
+            shard.leaderNodeId().isEmpty()
+                ? "no leader"
+                : "leader on node " + shard.leaderNodeId().getAsInt(),
+            shard.healthyReplicaCount(),
+            shard.replicaCount());
+      }
+    }
+  }
+
+  private static String describeNode(NodeReport report) {
+    NodeStatus status = report.status();
+    if (status == null) {
+      return "unreachable: " + report.error();
+    }
+    return "%d replicas, %d leaders".formatted(status.replicas().size(), countLeaders(status));
+  }
+
+  private static long countLeaders(NodeStatus status) {
+    return status.replicas().stream()
+        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+        .count();
+  }
+
+  private static JsonObject createJson(ClusterStatus status) {
+    JsonObject fields = new JsonObject();
+    fields.addProperty("cluster_id", HexFormat.of().toHexDigits(status.map().getClusterId()));
+    fields.addProperty("epoch", status.map().getEpoch());
+    fields.addProperty("serving", status.isServing());
+    fields.addProperty("tolerated_failure_count", status.getToleratedFailureCount());
+    fields.addProperty("shard_count", status.map().getDataShards().size());
+    JsonArray nodes = new JsonArray();
+    status.nodes().forEach(report -> nodes.add(createNodeJson(report)));
+    fields.add("nodes", nodes);
+    JsonArray shards = new JsonArray();
+    status.getShardHealth().forEach(shard -> shards.add(createShardJson(shard)));
+    fields.add("shards", shards);
+    return fields;
+  }
+
+  private static JsonObject createNodeJson(NodeReport report) {
+    JsonObject fields = new JsonObject();
+    fields.addProperty("node_id", report.node().nodeId());
+    fields.addProperty("address", report.node().address().toString());
+    fields.addProperty("zone", report.node().zone());
+    NodeStatus status = report.status();
+    fields.addProperty("reachable", status != null);
+    if (status == null) {
+      fields.addProperty("error", report.error());
+      return fields;
+    }
+    fields.addProperty("replica_count", status.replicas().size());
+    fields.addProperty("leader_count", countLeaders(status));
+    fields.addProperty(
+        "undecided_count",
+        status.replicas().stream().mapToLong(ReplicaStatus::undecidedCount).sum());
+    JsonObject counters = new JsonObject();
+    status.counters().forEach(counters::addProperty);
+    fields.add("counters", counters);
+    return fields;
+  }
+
+  private static JsonObject createShardJson(ShardHealth shard) {
+    JsonObject fields = new JsonObject();
+    fields.addProperty("shard_id", shard.shardId());
+    fields.addProperty(
+        "leader_node_id", shard.leaderNodeId().isEmpty() ? null : shard.leaderNodeId().getAsInt());
+    fields.addProperty("healthy_replica_count", shard.healthyReplicaCount());
+    fields.addProperty("replica_count", shard.replicaCount());
+    return fields;
+  }
+}

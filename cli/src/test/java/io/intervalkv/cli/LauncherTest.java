@@ -1,0 +1,145 @@
+package io.intervalkv.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests a copy of the scripts, in a project whose Maven and JDK are shell scripts. */
+class LauncherTest {
+  @TempDir Path directory;
+  private Path project;
+  private Path jdk;
+  private Path sourceFile;
+
+  @BeforeEach
+  void createProject() throws IOException {
+    project = directory.resolve("a project");
+    for (String script : List.of("bin/intervalkv", "bin/test", "bin/lib/jdk.sh")) {
+      writeExecutable(
+          project.resolve(script), Files.readString(Commands.PROJECT_ROOT.resolve(script)));
+    }
+    sourceFile = project.resolve("cli/src/main/Main.java");
+    for (Path file :
+        List.of(project.resolve("pom.xml"), project.resolve("cli/pom.xml"), sourceFile)) {
+      writeExecutable(file, "version 1");
+    }
+    writeExecutable(
+        project.resolve("mvnw"),
+        """
+        #!/bin/sh
+        echo build >> builds.txt
+        echo "[INFO] progress"
+        if grep invalid cli/src/main/Main.java; then exit 1; fi
+        mkdir -p cli/target/launcher/lib
+        touch cli/target/launcher/lib/library.jar
+        cp cli/src/main/Main.java cli/target/launcher/intervalkv-cli.jar
+        """);
+    jdk = createJdk("25.0.3");
+  }
+
+  @Test
+  void buildsOnlyAfterContentChanges() throws IOException {
+    CommandResult firstResult = runLauncher(project.resolve("bin/intervalkv"));
+    assertThat(firstResult.getStdout()).startsWith("version 1");
+    assertThat(firstResult.stderr()).startsWith("intervalkv: building").hasLineCount(1);
+
+    Files.setLastModifiedTime(sourceFile, FileTime.fromMillis(4_000_000_000_000L));
+    Path movedProject = Files.move(project, directory.resolve("moved project"));
+    assertThat(runLauncher(movedProject.resolve("bin/intervalkv")).assertSuccess())
+        .startsWith("version 1");
+    Files.move(movedProject, project);
+
+    Files.writeString(sourceFile, "version 2");
+    assertThat(runLauncher(project.resolve("bin/intervalkv")).getStdout()).startsWith("version 2");
+    assertThat(project.resolve("builds.txt")).hasContent("build\nbuild");
+    try (Stream<Path> files = Files.walk(project.resolve("cli/target/dist"))) {
+      assertThat(files.filter(file -> file.endsWith("intervalkv-cli.jar")))
+          .as("running nodes keep the jars of the first build")
+          .map(Files::readString)
+          .containsExactlyInAnyOrder("version 1", "version 2");
+    }
+  }
+
+  @Test
+  void buildsOnceForConcurrentCommands() {
+    assertThat(
+            Collections.nCopies(4, project.resolve("bin/intervalkv")).parallelStream()
+                .map(this::runLauncher))
+        .allMatch(result -> result.getStdout().startsWith("version 1"));
+    assertThat(project.resolve("builds.txt")).hasContent("build");
+  }
+
+  @Test
+  void passesArgumentsUnchangedThroughASymbolicLink() throws IOException {
+    Path link =
+        Files.createSymbolicLink(directory.resolve("link"), project.resolve("bin/intervalkv"));
+    assertThat(runLauncher(link, "put", "a b", "*", "").getStdout())
+        .endsWith("[io.intervalkv.cli.Main][put][a b][*][]");
+  }
+
+  @Test
+  void reportsAFailedBuild() throws IOException {
+    Files.writeString(sourceFile, "invalid syntax");
+    CommandResult result = runLauncher(project.resolve("bin/intervalkv"));
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(result.stderr()).contains("invalid syntax", "the build failed");
+    assertThat(result.getStdout()).isEmpty();
+  }
+
+  @Test
+  void skipsAnOlderJdkInJavaHome() throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(project.resolve("bin/intervalkv").toString());
+    builder.environment().keySet().removeIf(name -> name.startsWith("INTERVALKV_"));
+    builder.environment().put("JAVA_HOME", createJdk("17.0.15").toString());
+    builder.environment().put("PATH", jdk.resolve("bin") + ":" + System.getenv("PATH"));
+    assertThat(Commands.runProcess(builder).stderr()).contains("building with " + jdk.toRealPath());
+  }
+
+  @Test
+  void explainsAMissingJdk() throws IOException {
+    jdk = createJdk("17.0.15");
+    for (String script : List.of("bin/intervalkv", "bin/test")) {
+      runLauncher(project.resolve(script))
+          .assertError(ExitCode.FAILURE, "no JDK 25 found", "openjdk-25-jdk");
+    }
+  }
+
+  private CommandResult runLauncher(Path script, String... arguments) {
+    ProcessBuilder builder = new ProcessBuilder(script.toString()).directory(directory.toFile());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().remove("INTERVALKV_CLASS_PATH");
+    builder.environment().put("INTERVALKV_JAVA_HOME", jdk.toString());
+    return Commands.runProcess(builder);
+  }
+
+  /** Its java executable prints the content of the main jar, and then its arguments. */
+  private Path createJdk(String version) throws IOException {
+    Path home = directory.resolve("jdk " + version);
+    writeExecutable(home.resolve("release"), "JAVA_VERSION=\"" + version + "\"\n");
+    writeExecutable(home.resolve("bin/javac"), "");
+    writeExecutable(
+        home.resolve("bin/java"),
+        """
+        #!/bin/sh
+        cat "${CLASSPATH%/*}/intervalkv-cli.jar"
+        printf '[%s]' "$@"
+        """);
+    return home;
+  }
+
+  private static void writeExecutable(Path file, String content) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, content);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+  }
+}
