@@ -85,7 +85,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    Future<?> future = ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    Future<?> future =
+        ioLoop.schedule(() -> runGuardedTask(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
   }
 
@@ -162,7 +163,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     }
   }
 
-  private void runTask(Runnable task) {
+  private void runGuardedTask(Runnable task) {
     try {
       task.run();
     } catch (Throwable error) {
@@ -189,7 +190,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         if (task == null) {
           break;
         }
-        runTask(task);
+        runGuardedTask(task);
       }
       for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
         connection.flushFrames();
