@@ -1,5 +1,6 @@
 package io.intervalkv.transport.routing;
 
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -75,7 +76,8 @@ final class ShardRoute {
 
   /** Returns how long the pending requests may take on a healthy leader. */
   long getExpectedDelayNanos() {
-    return latency.getExpectedDelayNanos(pendingBytes);
+    // Without the limit, a backlog behind a failed leader would keep postponing the search.
+    return latency.getExpectedDelayNanos(Math.min(pendingBytes, Limits.MAX_FRAME_BYTES));
   }
 
   void updateReplicas(List<RequestChannel> newReplicas, long newMapEpoch) {

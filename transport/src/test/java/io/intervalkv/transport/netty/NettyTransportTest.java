@@ -1,0 +1,312 @@
+package io.intervalkv.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.ConnectionRefusedException;
+import io.intervalkv.transport.Handshake;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NettyTransportTest {
+  private static final String HOST = "127.0.0.1";
+  private static final long CLUSTER_ID = 5;
+  private static final byte MALFORMED_MARKER = -1;
+  private static final byte FATAL_MARKER = -2;
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final List<NettyEventLoop> serverLoops = List.of(createLoop(), createLoop());
+  private final NettyEventLoop clientLoop = createLoop();
+  private final BlockingQueue<byte[]> serverFrames = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> serverCloses = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> clientFrames = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> clientCloses = new LinkedBlockingQueue<>();
+  private NettyServer server;
+
+  @BeforeEach
+  void startServer() throws BindException {
+    server =
+        NettyServer.listen(
+            new NodeAddress(HOST, 0),
+            serverLoops,
+            List.of(createEchoAcceptor(0), createEchoAcceptor(1)));
+  }
+
+  @AfterEach
+  void stopLoops() {
+    server.close();
+    clientLoop.close();
+    serverLoops.forEach(NettyEventLoop::close);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void batchesFramesIntoOneWriteToTheSelectedLoop() throws Exception {
+    byte[][] frames = IntStream.range(0, 100).mapToObj(byte[]::new).toArray(byte[][]::new);
+    sendFrames(new NodeAddress("localhost", server.getPort()), CLUSTER_ID, 1, frames);
+    for (byte[] frame : frames) {
+      assertThat(clientFrames.take()).isEqualTo(frame);
+    }
+    assertThat(clientLoop.getSocketWriteCount()).isEqualTo(1);
+    assertThat(clientLoop.getSentBytes()).isEqualTo(100 * 4 + 99 * 100 / 2);
+    assertThat(serverLoops.get(0).getSentBytes()).isZero();
+  }
+
+  @Test
+  void transfersTheLargestFrameBetweenSmallOnes() throws Exception {
+    byte[] largest = new byte[Limits.MAX_FRAME_BYTES];
+    new SplittableRandom(1).nextBytes(largest);
+    largest[0] = 0;
+    sendFrames(getAddress(), CLUSTER_ID, 0, new byte[] {1}, largest, new byte[] {2});
+    assertThat(clientFrames.take()).containsExactly(1);
+    assertThat(Arrays.mismatch(clientFrames.take(), largest)).isEqualTo(-1);
+    assertThat(clientFrames.take()).containsExactly(2);
+  }
+
+  @Test
+  void deliversFramesThatWereSentJustBeforeTheLoopClosed() throws Exception {
+    Connection connection = sendFrames(getAddress(), CLUSTER_ID, 1, new byte[] {1});
+    clientFrames.take();
+    clientLoop.execute(() -> connection.send(writer -> writer.writeByte(2)));
+    clientLoop.close();
+    assertThat(serverFrames.take()).containsExactly(1);
+    assertThat(serverFrames.take()).containsExactly(2);
+    assertThat(serverCloses.take()).isNotEmpty();
+    assertThat(clientCloses).isEmpty();
+  }
+
+  @Test
+  void reportsRefusals() throws Exception {
+    sendFrames(getAddress(), CLUSTER_ID + 1, 1);
+    assertThat(clientCloses.take()).isEqualTo("refused: wrong clusterId");
+    sendFrames(getAddress(), CLUSTER_ID, 2);
+    assertThat(clientCloses.take()).startsWith("refused: loopIndex=2");
+  }
+
+  @Test
+  void closesOnlyTheConnectionWithABadFrame() throws Exception {
+    Connection healthy = sendFrames(getAddress(), CLUSTER_ID, 0);
+    sendFrames(getAddress(), CLUSTER_ID, 0, new byte[] {MALFORMED_MARKER});
+    assertThat(clientCloses.take()).isEqualTo("failed: malformed frame: bad marker");
+    sendFrames(getAddress(), CLUSTER_ID, 0, new byte[Limits.MAX_FRAME_BYTES + 1]);
+    assertThat(clientCloses.take()).contains("the limit is " + Limits.MAX_FRAME_BYTES);
+    clientLoop.execute(() -> healthy.send(writer -> writer.writeByte(3)));
+    assertThat(clientFrames.take()).containsExactly(3);
+  }
+
+  @Test
+  void explainsInvalidAndMissingHandshakes() throws Exception {
+    assertThat(exchangeBytes("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8)))
+        .contains("magic number");
+    assertThat(exchangeBytes(createHandshakeBytes(7, 9)))
+        .contains("versions 7 to 9 are not supported");
+    assertThat(exchangeBytes(new byte[0])).contains("no handshake within");
+  }
+
+  @Test
+  void reportsAPeerThatIsNotANodeAndAClosedPort() throws Exception {
+    NodeAddress address;
+    try (ServerSocket other = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new NodeAddress(HOST, other.getLocalPort());
+      sendFrames(address, CLUSTER_ID, 0);
+      try (Socket socket = other.accept()) {
+        socket.getOutputStream().write("HTTP/1.1 400".getBytes(StandardCharsets.UTF_8));
+        assertThat(clientCloses.take()).contains("not an IntervalKV node");
+      }
+    }
+    sendFrames(address, CLUSTER_ID, 0);
+    assertThat(clientCloses.take()).startsWith("failed: ").containsIgnoringCase("refused");
+  }
+
+  @Test
+  void reportsABusyPort() {
+    assertThatThrownBy(
+            () ->
+                NettyServer.listen(
+                    getAddress(), List.of(clientLoop), List.of(createEchoAcceptor(0))))
+        .isInstanceOf(BindException.class)
+        .hasMessageContainingAll(getAddress().toString(), "in use");
+  }
+
+  @Test
+  void stopsReadingUntilTheClientReadsItsReplies() throws Exception {
+    int frameCount = 96;
+    int frameBytes = 1 << 20;
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      output.write(createHandshakeBytes(1, 9));
+      input.skipNBytes(5);
+      assertThat(input.readInt()).as("negotiated version").isEqualTo(1);
+      CompletableFuture<Void> writing =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  for (int index = 0; index < frameCount; index++) {
+                    output.writeInt(frameBytes);
+                    output.write(new byte[frameBytes]);
+                  }
+                } catch (IOException exception) {
+                  throw new UncheckedIOException(exception);
+                }
+              });
+      int receivedCount = 0;
+      while (serverFrames.poll(500, TimeUnit.MILLISECONDS) != null) {
+        receivedCount++;
+      }
+      assertThat(receivedCount).isLessThan(frameCount);
+      input.skipNBytes((long) frameCount * (frameBytes + 4));
+      writing.get();
+    }
+  }
+
+  @Test
+  void passesUncaughtErrorsToTheFatalErrorHandler() throws Exception {
+    clientLoop.execute(() -> throwViolation("task"));
+    assertThat(fatalErrors.take()).hasMessage("task");
+    clientLoop.execute(
+        () -> {
+          clientLoop.schedule(1, () -> throwViolation("cancelled timer")).cancel();
+          clientLoop.schedule(1000, () -> throwViolation("timer"));
+        });
+    assertThat(fatalErrors.take()).hasMessage("timer");
+    sendFrames(getAddress(), CLUSTER_ID, 1, new byte[] {FATAL_MARKER});
+    assertThat(fatalErrors.take()).hasMessage("listener");
+  }
+
+  @Test
+  void servesSocketsWhileATaskResubmitsItself() throws Exception {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    clientLoop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (!isStopped.get()) {
+              clientLoop.execute(this);
+            }
+          }
+        });
+    sendFrames(getAddress(), CLUSTER_ID, 0, new byte[] {1});
+    assertThat(clientFrames.take()).containsExactly(1);
+    isStopped.set(true);
+  }
+
+  private NettyEventLoop createLoop() {
+    return new NettyEventLoop("test", true, fatalErrors::add);
+  }
+
+  private NodeAddress getAddress() {
+    return new NodeAddress(HOST, server.getPort());
+  }
+
+  private static void throwViolation(String message) {
+    throw new InvariantViolationError(message);
+  }
+
+  private static byte[] createHandshakeBytes(int minVersion, int maxVersion) {
+    return ByteBuffer.allocate(WireFormat.HANDSHAKE_BYTES)
+        .putInt(WireFormat.MAGIC)
+        .putInt(minVersion)
+        .putInt(maxVersion)
+        .put((byte) 0)
+        .putLong(CLUSTER_ID)
+        .array();
+  }
+
+  private String exchangeBytes(byte[] request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(request);
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private Connection sendFrames(
+      NodeAddress address, long clusterId, int loopIndex, byte[]... frames) {
+    Handshake handshake =
+        new Handshake(
+            Handshake.Purpose.REQUESTS,
+            clusterId,
+            Endpoints.NONE,
+            Endpoints.createEndpoint(1, loopIndex));
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Connection connection =
+                  clientLoop.connect(
+                      address, handshake, createListener(clientFrames::add, clientCloses));
+              for (byte[] frame : frames) {
+                connection.send(writer -> writer.writeRawBytes(frame, 0, frame.length));
+              }
+              return connection;
+            },
+            clientLoop::execute)
+        .join();
+  }
+
+  private Acceptor createEchoAcceptor(int loopIndex) {
+    return (handshake, connection) -> {
+      if (handshake.clusterId() != CLUSTER_ID) {
+        throw new ConnectionRefusedException("wrong clusterId");
+      }
+      return createListener(
+          frame -> {
+            assertThat(serverLoops.get(loopIndex).isLoopThread()).isTrue();
+            if (frame.length == 1 && frame[0] == MALFORMED_MARKER) {
+              throw new MalformedDataException("bad marker");
+            }
+            if (frame.length == 1 && frame[0] == FATAL_MARKER) {
+              throwViolation("listener");
+            }
+            serverFrames.add(frame);
+            connection.send(writer -> writer.writeRawBytes(frame, 0, frame.length));
+          },
+          serverCloses);
+    };
+  }
+
+  private static ConnectionListener createListener(
+      Consumer<byte[]> frameHandler, BlockingQueue<String> closes) {
+    return new ConnectionListener() {
+      @Override
+      public void handleFrame(BinaryReader frame) {
+        frameHandler.accept(frame.readRawBytes(frame.getRemainingBytes()));
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {
+        closes.add((isRefused ? "refused: " : "failed: ") + reason);
+      }
+    };
+  }
+}

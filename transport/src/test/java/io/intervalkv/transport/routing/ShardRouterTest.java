@@ -1,0 +1,242 @@
+package io.intervalkv.transport.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Times in these tests are simulated. */
+class ShardRouterTest {
+  private static final Reply SUCCESS = new Reply.WatermarkReply(7);
+  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final ManualEventLoop loop = cluster.loop;
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<String> timeouts = new ArrayList<>();
+  private final ShardRouter router = new ShardRouter(loop, cluster, cluster.map, Endpoints.NONE);
+  private final ShardRequester.ReplyHandler handler =
+      new ShardRequester.ReplyHandler() {
+        @Override
+        public void handleReply(Reply reply) {
+          replies.add(reply);
+        }
+
+        @Override
+        public void handleTimeout(String lastError) {
+          timeouts.add(lastError);
+        }
+      };
+
+  @Test
+  void usesOneConnectionAndOneTimerForAHealthyLeader() {
+    cluster.script = call -> answerWithLeader(call, 1);
+    sendRequests(1000);
+    assertThat(loop.getTaskCount()).as("frames in flight, plus the sweep").isEqualTo(1001);
+    loop.advanceMillis(100);
+    assertThat(replies).hasSize(1000);
+    assertThat(cluster.calls).hasSize(1000);
+    assertThat(cluster.connectCount).isEqualTo(1);
+    assertThat(loop.getTaskCount()).isZero();
+  }
+
+  @Test
+  void followsAHintOnceAndRemembersTheLeader() {
+    cluster.script = call -> answerWithLeader(call, 3);
+    sendRequests(10);
+    loop.advanceMillis(3);
+    sendRequests(10);
+    loop.advanceMillis(3);
+    assertThat(replies).hasSize(20);
+    assertThat(List.of(cluster.countCalls(1), cluster.countCalls(2), cluster.countCalls(3)))
+        .containsExactly(10L, 0L, 20L);
+  }
+
+  @Test
+  void limitsTheRateOfCyclicHints() {
+    cluster.script = call -> answerWithLeader(call, call.nodeId() % 3 + 1);
+    sendRequests(1);
+    loop.advanceMillis(200);
+    assertThat(cluster.calls).as("an unlimited rate would give 200").hasSizeBetween(10, 80);
+  }
+
+  @Test
+  void reroutesWithoutADelayWhenTheConnectionCloses() {
+    sendRequests(10);
+    loop.advanceMillis(1);
+    cluster.script = call -> answerWithLeader(call, 2);
+    cluster.stopNode(1);
+    loop.advanceMillis(3);
+    assertThat(replies).hasSize(10);
+    assertThat(cluster.countCalls(2)).isEqualTo(10);
+  }
+
+  @Test
+  void movesAllRequestsAwayFromASilentLeaderAndIgnoresItsLateReplies() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() != 1) {
+            answerWithLeader(call, 3);
+          }
+        };
+    sendRequests(100);
+    loop.advanceMillis(30);
+    assertThat(replies).hasSize(100);
+    assertThat(cluster.countCalls(2)).isEqualTo(1);
+    cluster.calls.stream()
+        .filter(call -> call.nodeId() == 1)
+        .forEach(call -> call.sendReply(SUCCESS));
+    loop.advanceMillis(2);
+    sendRequests(1);
+    loop.advanceMillis(2);
+    assertThat(replies).hasSize(101);
+    assertThat(cluster.countCalls(1)).isEqualTo(100);
+  }
+
+  @Test
+  void sendsNoDuplicateToASlowLeader() {
+    cluster.script =
+        call ->
+            loop.schedule(call.nodeId() == 1 ? 200_000_000 : 0, () -> answerWithLeader(call, 1));
+    sendRequests(100);
+    loop.advanceMillis(300);
+    assertThat(replies).hasSize(100);
+    assertThat(cluster.countCalls(1)).isEqualTo(100);
+    assertThat(cluster.countCalls(2)).isBetween(1L, 15L);
+  }
+
+  @Test
+  void repeatsARequestThatTheLeaderDropped() {
+    sendRequests(1);
+    loop.advanceMillis(1);
+    cluster.script = call -> answerWithLeader(call, 1);
+    loop.advanceMillis(400);
+    assertThat(replies).hasSize(1);
+  }
+
+  @Test
+  void backsOffWhenOverloadedAndLeavesAnOverloadedFormerLeader() {
+    AtomicInteger leaderNodeId = new AtomicInteger(1);
+    cluster.script =
+        call -> {
+          if (call.nodeId() == 1) {
+            call.sendReply(new Reply.Failure(ErrorCode.OVERLOADED, "queue is full"));
+          } else {
+            answerWithLeader(call, leaderNodeId.get());
+          }
+        };
+    sendRequests(1);
+    loop.advanceMillis(200);
+    assertThat(cluster.countCalls(1)).isBetween(3L, 7L);
+    leaderNodeId.set(2);
+    loop.advanceMillis(100);
+    assertThat(replies).containsExactly(SUCCESS);
+  }
+
+  @Test
+  void reloadsTheMapAfterWrongShard() {
+    ShardRouter staleRouter =
+        new ShardRouter(loop, cluster, ScriptedCluster.createMap(1, List.of(1)), Endpoints.NONE);
+    cluster.map = ScriptedCluster.createMap(2, List.of(3));
+    cluster.script =
+        call ->
+            call.sendReply(
+                call.nodeId() == 3 ? SUCCESS : new Reply.Failure(ErrorCode.WRONG_SHARD, "moved"));
+    staleRouter.sendRequest(1, new Request.GetStatus(), loop.getNanosAfterMillis(1000), handler);
+    loop.advanceMillis(50);
+    assertThat(replies).containsExactly(SUCCESS);
+    assertThat(cluster.calls.get(cluster.calls.size() - 1).frame().mapEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsRefusalsAndClearsUnavailabilityWithoutTraffic() {
+    List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "wrong clusterId"));
+    sendRequests(1);
+    loop.advanceMillis(500);
+    assertThat(router.isShardUnavailable(1)).isFalse();
+    loop.advanceMillis(10_000);
+    assertThat(timeouts).singleElement().asString().contains("node:2", "wrong clusterId");
+    assertThat(router.isShardUnavailable(1)).isTrue();
+    assertThat(router.isShardUnavailable(2)).isFalse();
+    assertThat(cluster.connectCount).isLessThan(200);
+    cluster.refusalsByNodeId.clear();
+    cluster.script = call -> answerWithLeader(call, 2);
+    loop.advanceMillis(1000);
+    assertThat(router.isShardUnavailable(1)).isFalse();
+  }
+
+  @Test
+  void keepsAShardAvailableWhileOneRequestWaitsForAKey() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() != 1 || call.getRequest() instanceof Request.Read) {
+            answerWithLeader(call, 1);
+          }
+        };
+    sendRequests(1);
+    loop.advanceMillis(1900);
+    assertThat(replies).isEmpty();
+    assertThat(router.isShardUnavailable(1)).isFalse();
+  }
+
+  @Test
+  void outvotesOneWrongClockAndFollowsAStep() {
+    cluster.script = call -> call.sendReply(SUCCESS);
+    cluster.clockOffsetMicrosByNodeId.putAll(
+        Map.of(1, HOUR_MICROS, 2, HOUR_MICROS, 3, 9 * HOUR_MICROS));
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      router.sendToNode(nodeId, new Request.GetStatus(), loop.getNanosAfterMillis(100), handler);
+    }
+    loop.advanceMillis(3000);
+    assertThat(router.getServerMicros())
+        .isCloseTo(loop.getWallClockMicros() + HOUR_MICROS, within(1000L));
+    cluster.clockOffsetMicrosByNodeId.put(1, -HOUR_MICROS);
+    sendRequests(1);
+    loop.advanceMillis(10);
+    assertThat(router.getServerMicros())
+        .isCloseTo(loop.getWallClockMicros() - HOUR_MICROS, within(1000L));
+  }
+
+  @Test
+  void connectsOnceASeedStopsRefusing() {
+    List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "still forming"));
+    List<ShardRouter> routers = new ArrayList<>();
+    ShardRouter.connect(
+        loop, cluster, cluster.getSeeds(), 500_000_000L, routers::add, timeouts::add);
+    ShardRouter.connect(
+        loop, cluster, cluster.getSeeds(), 5_000_000_000L, routers::add, timeouts::add);
+    loop.advanceMillis(1000);
+    cluster.refusalsByNodeId.remove(2);
+    loop.advanceMillis(10_000);
+    assertThat(timeouts).singleElement().asString().contains("still forming");
+    assertThat(routers).hasSize(1);
+    assertThat(loop.getTaskCount()).isZero();
+  }
+
+  private void sendRequests(int requestCount) {
+    for (int index = 0; index < requestCount; index++) {
+      router.sendRequest(
+          1, new Request.ReportResolved(1, index), loop.getNanosAfterMillis(2000), handler);
+    }
+  }
+
+  private static void answerWithLeader(Call call, int leaderNodeId) {
+    call.sendReply(
+        call.nodeId() == leaderNodeId
+            ? SUCCESS
+            : new Reply.Failure(
+                ErrorCode.NOT_LEADER, ScriptedCluster.getEndpoint(leaderNodeId), "follower"));
+  }
+}

@@ -1,0 +1,68 @@
+package io.intervalkv.transport.testing;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** An event loop whose time advances only when a test says so. */
+public final class ManualEventLoop implements EventLoop {
+  public static final long WALL_CLOCK_ORIGIN_MICROS = 1_800_000_000_000_000L;
+
+  private record Task(long dueNanos, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long nowNanos = 1_000;
+  private long nextSequence;
+
+  /** Runs everything that is due within {@code millis}. */
+  public void advanceMillis(long millis) {
+    long endNanos = getNanosAfterMillis(millis);
+    while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
+      Task task = tasks.remove();
+      nowNanos = task.dueNanos();
+      task.action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  public long getNanosAfterMillis(long millis) {
+    return nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  public int getTaskCount() {
+    return tasks.size();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return WALL_CLOCK_ORIGIN_MICROS + nowNanos / 1000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable action) {
+    Task task = new Task(nowNanos + delayNanos, nextSequence++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+}
