@@ -20,4 +20,29 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Shares the transport tests' scripted cluster. A test jar would not resolve in
+                   builds that skip test compilation. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../transport/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>io/intervalkv/client/**/*.java</include>
+                <include>io/intervalkv/transport/testing/*.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

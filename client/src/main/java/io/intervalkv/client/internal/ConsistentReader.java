@@ -37,6 +37,7 @@ final class ConsistentReader {
 
   private int pendingRequestCount;
   private long deadlineNanos;
+  private boolean isEnded;
   private @Nullable RuntimeException failure;
 
   ConsistentReader(Session session, long startVersion, int attemptNumber, long expiryNanos) {
@@ -57,13 +58,11 @@ final class ConsistentReader {
   }
 
   void startCall(ReadCall call, long callDeadlineNanos) {
-    if (failure != null) {
-      call.result.completeExceptionally(failure);
+    if (failure != null || isEnded) {
+      call.result.completeExceptionally(failure != null ? failure : createEndedException());
       return;
     }
-    if (pendingCalls.isEmpty()) {
-      deadlineNanos = Math.min(callDeadlineNanos, expiryNanos);
-    }
+    deadlineNanos = Math.min(callDeadlineNanos, expiryNanos);
     pendingCalls.add(call);
     List<KeyEntry> missingEntries = new ArrayList<>(call.entries.length);
     for (int index = 0; index < call.entries.length; index++) {
@@ -80,9 +79,14 @@ final class ConsistentReader {
 
   /** Fails the pending calls, because the attempt commits or rolls back. */
   void cancelCalls() {
+    isEnded = true;
     if (!pendingCalls.isEmpty()) {
-      fail(new IllegalStateException("the transaction ended before this read completed"));
+      fail(createEndedException());
     }
+  }
+
+  private static IllegalStateException createEndedException() {
+    return new IllegalStateException("the transaction ended before this read completed");
   }
 
   private void completeCalls() {

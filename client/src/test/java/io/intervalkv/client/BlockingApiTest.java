@@ -1,0 +1,146 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.netty.NettyServer;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the threaded client against a node on loopback that accepts every second attempt. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BlockingApiTest {
+  private static final Key KEY = Key.of("key");
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request> decisions = new LinkedBlockingQueue<>();
+  private final NettyEventLoop serverLoop = new NettyEventLoop("node", true, fatalErrors::add);
+  private NettyServer server;
+  private volatile NodeAddress address;
+
+  @BeforeEach
+  void startNode() throws BindException {
+    Acceptor acceptor = (handshake, connection) -> createListener(connection);
+    server =
+        NettyServer.listen(new NodeAddress("127.0.0.1", 0), List.of(serverLoop), List.of(acceptor));
+    address = new NodeAddress("127.0.0.1", server.getPort());
+  }
+
+  @AfterEach
+  void stopNode() {
+    serverLoop.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void runsTransactionsOnManyThreadsAndDeliversEveryDecisionBeforeClosing() throws Exception {
+    Database database = Database.connect(address.toString());
+    IntStream.range(0, 200)
+        .parallel()
+        .forEach(
+            index -> {
+              TransactionResult<TransactionId> result =
+                  database.runTransactionForResult(
+                      TransactionOptions.DEFAULT,
+                      transaction -> {
+                        assertThat(transaction.get(KEY)).isEmpty();
+                        transaction.put(KEY, new byte[1]);
+                        return transaction.getId();
+                      });
+              assertThat(result.attemptCount()).isEqualTo(2);
+              assertThat(result.commitVersion()).hasValue(9);
+            });
+    assertThat(database.getNetworkCounters().packetsSent()).isPositive();
+    database.close();
+    for (int index = 0; index < 200; index++) {
+      assertThat(((Request.Decide) decisions.take()).decision())
+          .isEqualTo(new ParticipantState.Committed(9));
+    }
+    assertThatThrownBy(database::getClusterStatus).hasMessageContaining("closed");
+  }
+
+  @Test
+  void rethrowsTheBodysExceptionAndRefusesBlockingCallsOnTheLoop() {
+    try (Database database = Database.connect(address.toString())) {
+      assertThatThrownBy(
+              () -> database.runTransaction(transaction -> transaction.get(KEY).orElseThrow()))
+          .isInstanceOf(NoSuchElementException.class);
+      var result =
+          database.runTransactionAsync(
+              transaction -> CompletableFuture.completedFuture(transaction.get(KEY)));
+      assertThatThrownBy(result::join).hasMessageContaining("would deadlock");
+    }
+  }
+
+  @Test
+  void namesTheAddressThatDoesNotAnswer() {
+    server.close();
+    DatabaseOptions options = DatabaseOptions.DEFAULT.withConnectTimeout(Duration.ofMillis(200));
+    assertThatThrownBy(() -> Database.connect(address.toString(), options))
+        .isInstanceOf(DatabaseUnavailableException.class)
+        .hasMessageContaining(address.toString());
+  }
+
+  private ConnectionListener createListener(Connection connection) {
+    return new ConnectionListener() {
+      @Override
+      public void handleFrame(BinaryReader reader) {
+        RequestFrame frame = RequestFrame.decode(reader);
+        if (frame.request() instanceof Request.Decide) {
+          decisions.add(frame.request());
+        } else {
+          connection.send(new ReplyFrame(frame.requestId(), 0, createReply(frame.request())));
+        }
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {}
+    };
+  }
+
+  private Reply createReply(Request request) {
+    if (request instanceof Request.Read read) {
+      return new Reply.ReadReply(List.of(new ReadResult(null, 0, 0, read.sessionVersion() + 1)));
+    }
+    if (request instanceof Request.Prepare prepare) {
+      return new Reply.StateReply(
+          prepare.attemptNumber() == 1
+              ? ParticipantState.Aborted.UNSPECIFIED
+              : new ParticipantState.Vote(9, 9, 9));
+    }
+    ClusterMap map = ScriptedCluster.createMap(1, List.of(1));
+    return new Reply.MapReply(
+        new ClusterMap(
+            1,
+            1,
+            List.of(new NodeInfo(1, address, "zone", 1)),
+            map.getMetadataShard(),
+            map.getDataShards()));
+  }
+}
