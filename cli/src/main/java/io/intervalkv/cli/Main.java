@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.cli.bench.BenchCommand;
+import io.intervalkv.cli.bench.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,6 +13,7 @@ import picocli.CommandLine.ScopeType;
     description = "A sharded, replicated, serializable key-value store.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       SimulateCommand.class,
       ServerCommand.class,
@@ -19,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       DeleteCommand.class,
       OutcomeCommand.class,
       StatusCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   @Option(

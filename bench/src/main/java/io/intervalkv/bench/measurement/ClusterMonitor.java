@@ -1,0 +1,145 @@
+package io.intervalkv.bench.measurement;
+
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.ClusterStatus.NodeReport;
+import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/** Measures the servers by polling their status, on a session of its own. Thread-safe. */
+public final class ClusterMonitor implements AutoCloseable {
+  /** Below the poll interval, so that a paused node does not delay the next sample. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(800);
+
+  private static final long POLL_INTERVAL_MILLIS = 1000;
+
+  /** How long a replica keeps reporting a vote in {@link ReplicaStatus#maxUndecidedMillis}. */
+  private static final long UNDECIDED_WINDOW_MILLIS = 5000;
+
+  private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Database database;
+  private final CounterAccumulator counters = new CounterAccumulator();
+  private long maxUndecidedMillis;
+
+  public ClusterMonitor(String connectString) {
+    database =
+        Database.connect(connectString, DatabaseOptions.DEFAULT.withStatusTimeout(STATUS_TIMEOUT));
+  }
+
+  /** Samples the counters from the start to the end of the measured period. */
+  public void measureServers(Timeline timeline) throws InterruptedException {
+    long startMillis = timeline.getMeasurementStartMillis();
+    for (long sampleMillis = startMillis;
+        sampleMillis <= timeline.getEndMillis();
+        sampleMillis += POLL_INTERVAL_MILLIS) {
+      Timeline.sleepUntil(sampleMillis);
+      ClusterStatus status = sampleCounters();
+      // Earlier samples would report votes of the load and the warm-up.
+      if (sampleMillis >= startMillis + UNDECIDED_WINDOW_MILLIS) {
+        recordUndecidedTime(status);
+      }
+    }
+  }
+
+  /**
+   * Returns how many data shards each reachable node leads. It also samples the counters, which a
+   * node that is killed next would lose.
+   */
+  public Map<NodeAddress, Integer> countLeaders() {
+    ClusterStatus status = sampleCounters();
+    Map<NodeAddress, Integer> leaderCounts = new LinkedHashMap<>();
+    status.nodes().forEach(report -> leaderCounts.put(report.node().address(), 0));
+    for (ShardHealth shard : status.getShardHealth()) {
+      if (shard.shardId() != ClusterMap.METADATA_SHARD_ID && shard.leaderNodeId().isPresent()) {
+        NodeInfo leader = status.map().getNode(shard.leaderNodeId().getAsInt());
+        leaderCounts.merge(leader.address(), 1, Integer::sum);
+      }
+    }
+    return leaderCounts;
+  }
+
+  /**
+   * Waits until every data shard has a leader that has decided all votes from before this call.
+   * Other applications may add votes meanwhile.
+   *
+   * @return the ids of the shards for which that did not happen within {@code timeout}
+   */
+  public Set<Integer> waitForDecisions(Duration timeout) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Set<Integer> pendingShardIds = new TreeSet<>();
+    database.getClusterMap().getDataShards().forEach(shard -> pendingShardIds.add(shard.shardId()));
+    while (true) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      ClusterStatus status = database.getClusterStatus();
+      recordUndecidedTime(status);
+      for (ReplicaStatus leader : findLeaders(status)) {
+        if (leader.undecidedCount() == 0 || leader.maxUndecidedMillis() < elapsedMillis) {
+          pendingShardIds.remove(leader.shardId());
+        }
+      }
+      if (pendingShardIds.isEmpty() || elapsedMillis > timeout.toMillis()) {
+        return pendingShardIds;
+      }
+      Thread.sleep(RECOVERY_POLL_INTERVAL);
+    }
+  }
+
+  public synchronized ServerMeasurements getMeasurements() {
+    return new ServerMeasurements(
+        counters.getTotal(CounterNames.CPU_MICROS),
+        counters.getTotal(CounterNames.PACKETS_SENT),
+        counters.getTotal(CounterNames.LOG_SYNCS),
+        counters.getTotal(CounterNames.ELECTIONS_WON),
+        maxUndecidedMillis);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  /** The lock covers the call: samples that arrive out of order would look like a restart. */
+  private synchronized ClusterStatus sampleCounters() {
+    ClusterStatus status = database.getClusterStatus();
+    for (NodeReport report : status.nodes()) {
+      NodeStatus node = report.status();
+      if (node != null) {
+        counters.addSample(node.nodeId(), node.counters());
+      }
+    }
+    return status;
+  }
+
+  private synchronized void recordUndecidedTime(ClusterStatus status) {
+    for (ReplicaStatus leader : findLeaders(status)) {
+      maxUndecidedMillis = Math.max(maxUndecidedMillis, leader.maxUndecidedMillis());
+    }
+  }
+
+  private static List<ReplicaStatus> findLeaders(ClusterStatus status) {
+    List<ReplicaStatus> leaders = new ArrayList<>();
+    for (NodeReport report : status.nodes()) {
+      NodeStatus node = report.status();
+      if (node != null) {
+        leaders.addAll(node.replicas());
+      }
+    }
+    leaders.removeIf(replica -> replica.role() != ReplicaStatus.Role.LEADER);
+    return leaders;
+  }
+}

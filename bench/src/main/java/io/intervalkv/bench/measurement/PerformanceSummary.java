@@ -1,0 +1,163 @@
+package io.intervalkv.bench.measurement;
+
+import static io.intervalkv.bench.measurement.WindowStatistics.divideCounts;
+import static io.intervalkv.bench.measurement.WindowStatistics.getPercentileMillis;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** The merged measurements of all processes. */
+public final class PerformanceSummary {
+  /** Percentiles of one latency, in milliseconds. */
+  public record Latency(double p50, double p90, double p99, double p999, double max) {
+    static Latency summarizeHistogram(Histogram micros) {
+      return new Latency(
+          getPercentileMillis(micros, 50),
+          getPercentileMillis(micros, 90),
+          getPercentileMillis(micros, 99),
+          getPercentileMillis(micros, 99.9),
+          getPercentileMillis(micros, 100));
+    }
+  }
+
+  /** For each limited quantity, its highest value in any window of one length. */
+  public record WorstWindow(
+      double commitP99Millis, double endToEndP99Millis, double abortRatio, double failedRatio) {
+    /** Describes each limit that is exceeded. */
+    public List<String> findExceededLimits() {
+      List<String> limits = new ArrayList<>();
+      if (commitP99Millis > 50) {
+        limits.add("commit p99 <= 50 ms");
+      }
+      if (endToEndP99Millis > 100) {
+        limits.add("end-to-end p99 <= 100 ms");
+      }
+      if (abortRatio >= 0.05) {
+        limits.add("aborts < 5%");
+      }
+      if (failedRatio > 0.001) {
+        limits.add("failures <= 0.1%");
+      }
+      return limits;
+    }
+  }
+
+  /** Requests that were scheduled in the measured period, by result. */
+  public record RequestCounts(
+      long total, long committed, long soldOut, long failed, long unknown, long shed) {}
+
+  /** Resource use for each commit that was acknowledged in the measured period. */
+  public record CostPerCommit(
+      double serverCpuMicros,
+      double clientCpuMicros,
+      double serverPackets,
+      double clientPackets,
+      double syncs) {}
+
+  private final List<ClientMeasurements> clients;
+  private final List<WindowStatistics> seconds = new ArrayList<>();
+  private final WindowStatistics total;
+
+  public PerformanceSummary(List<ClientMeasurements> clients) {
+    this.clients = clients;
+    for (int index = 0; index < clients.getFirst().seconds().size(); index++) {
+      WindowStatistics second = new WindowStatistics();
+      for (ClientMeasurements client : clients) {
+        second.addWindow(client.seconds().get(index));
+      }
+      seconds.add(second);
+    }
+    total = WindowStatistics.mergeWindows(seconds);
+  }
+
+  /** Counts by acknowledgement time, so that a backlog that drains later does not add to it. */
+  public double getCommittedPerSecond() {
+    return divideCounts(total.acknowledgedCount, seconds.size());
+  }
+
+  public RequestCounts getRequestCounts() {
+    return new RequestCounts(
+        total.getRequestCount(),
+        total.committedCount,
+        total.soldOutCount,
+        total.failedCount,
+        total.unknownCount,
+        total.shedCount);
+  }
+
+  public double getSoldOutRatio() {
+    return divideCounts(total.soldOutCount, total.getRequestCount());
+  }
+
+  public double getHotWriteRatio() {
+    return divideCounts(total.hotWriteCount, total.writeCount);
+  }
+
+  public Latency getCommitLatency() {
+    return Latency.summarizeHistogram(total.commitMicros);
+  }
+
+  public Latency getEndToEndLatency() {
+    return Latency.summarizeHistogram(total.endToEndMicros);
+  }
+
+  public Latency getGeneratorDelay() {
+    return Latency.summarizeHistogram(total.generatorDelayMicros);
+  }
+
+  public Map<String, Long> getFailureCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (ClientMeasurements client : clients) {
+      client.failureCounts().forEach((cause, count) -> counts.merge(cause, count, Long::sum));
+    }
+    return counts;
+  }
+
+  public CostPerCommit computeCost(ServerMeasurements servers) {
+    long commitCount = total.acknowledgedCount;
+    return new CostPerCommit(
+        divideCounts(servers.cpuMicros(), commitCount),
+        divideCounts(clients.stream().mapToLong(ClientMeasurements::cpuMicros).sum(), commitCount),
+        divideCounts(servers.packetCount(), commitCount),
+        divideCounts(
+            clients.stream().mapToLong(ClientMeasurements::packetCount).sum(), commitCount),
+        divideCounts(servers.syncCount(), commitCount));
+  }
+
+  /** Returns the limited quantities of the whole measured period. */
+  public WorstWindow summarizeRun() {
+    return findWorstWindow(seconds.size());
+  }
+
+  /** Examines a window at every full second. A shorter run is one window. */
+  public WorstWindow findWorstWindow(int windowSeconds) {
+    int length = Math.min(windowSeconds, seconds.size());
+    List<WindowStatistics> windows =
+        IntStream.rangeClosed(length, seconds.size())
+            .mapToObj(end -> WindowStatistics.mergeWindows(seconds.subList(end - length, end)))
+            .toList();
+    return new WorstWindow(
+        findMaximum(windows, WindowStatistics::getCommitP99Millis),
+        findMaximum(windows, WindowStatistics::getEndToEndP99Millis),
+        findMaximum(windows, WindowStatistics::getAbortRatio),
+        findMaximum(windows, WindowStatistics::getFailedRatio));
+  }
+
+  public List<Double> getCommitP99MillisBySecond() {
+    return seconds.stream().map(WindowStatistics::getCommitP99Millis).toList();
+  }
+
+  public List<Long> getCommittedCountBySecond() {
+    return seconds.stream().map(second -> second.acknowledgedCount).toList();
+  }
+
+  private static double findMaximum(
+      List<WindowStatistics> windows, ToDoubleFunction<WindowStatistics> quantity) {
+    return windows.stream().mapToDouble(quantity).max().orElseThrow();
+  }
+}

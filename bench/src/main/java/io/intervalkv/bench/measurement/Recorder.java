@@ -1,0 +1,80 @@
+package io.intervalkv.bench.measurement;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one process's measurements by second. Times are nanoseconds from the start of the
+ * warm-up. Requests that were scheduled during the warm-up are ignored. Thread-safe.
+ */
+public final class Recorder {
+  private final long warmupNanos;
+  private final List<WindowStatistics> seconds;
+  private final Map<String, Long> failureCounts = new TreeMap<>();
+
+  public Recorder(int warmupSeconds, int measuredSeconds) {
+    warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
+    seconds = IntStream.range(0, measuredSeconds).mapToObj(_ -> new WindowStatistics()).toList();
+  }
+
+  /** Records the duration of one commit call, whatever its result. */
+  public synchronized void recordCommitCall(long arrivalNanos, long durationNanos) {
+    WindowStatistics window = findWindow(arrivalNanos);
+    if (window != null) {
+      window.commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+    }
+  }
+
+  /**
+   * Records the end of a request.
+   *
+   * @param arrivalNanos its scheduled arrival
+   * @param submitNanos when the generator got to it
+   */
+  public synchronized void recordResult(
+      long arrivalNanos, long submitNanos, long endNanos, RequestResult result) {
+    WindowStatistics endWindow = findWindow(endNanos);
+    if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
+      endWindow.acknowledgedCount++;
+    }
+    WindowStatistics window = findWindow(arrivalNanos);
+    if (window == null) {
+      return;
+    }
+    window.addResult(result);
+    if (!result.failureCause().isEmpty()) {
+      failureCounts.merge(result.failureCause(), 1L, Long::sum);
+    }
+    window.generatorDelayMicros.recordValue(
+        TimeUnit.NANOSECONDS.toMicros(submitNanos - arrivalNanos));
+    // A shed request ends at once, and would lower the percentiles of an overloaded run.
+    if (result.status() != RequestResult.Status.SHED) {
+      window.endToEndMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
+    }
+  }
+
+  /** Records the writes of a committed request. */
+  public synchronized void recordWrites(long arrivalNanos, int writeCount, int hotWriteCount) {
+    WindowStatistics window = findWindow(arrivalNanos);
+    if (window != null) {
+      window.writeCount += writeCount;
+      window.hotWriteCount += hotWriteCount;
+    }
+  }
+
+  /** Must be called after the last request has ended. */
+  public synchronized ClientMeasurements createMeasurements(long cpuMicros, long packetCount) {
+    return new ClientMeasurements(seconds, cpuMicros, packetCount, failureCounts);
+  }
+
+  private @Nullable WindowStatistics findWindow(long timeNanos) {
+    long secondIndex = TimeUnit.NANOSECONDS.toSeconds(timeNanos - warmupNanos);
+    return timeNanos >= warmupNanos && secondIndex < seconds.size()
+        ? seconds.get((int) secondIndex)
+        : null;
+  }
+}

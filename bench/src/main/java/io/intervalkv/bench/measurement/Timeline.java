@@ -1,0 +1,28 @@
+package io.intervalkv.bench.measurement;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The phases of a run, on the wall clock, so that several processes share them.
+ *
+ * @param startMillis the start of the warm-up
+ * @param seconds the length of the measured period, which follows the warm-up
+ */
+public record Timeline(long startMillis, int warmupSeconds, int seconds) {
+  public long getMeasurementStartMillis() {
+    return startMillis + TimeUnit.SECONDS.toMillis(warmupSeconds);
+  }
+
+  public long getEndMillis() {
+    return getMeasurementMillis(1);
+  }
+
+  /** Returns the time at which {@code fraction} of the measured period has passed. */
+  public long getMeasurementMillis(double fraction) {
+    return getMeasurementStartMillis() + (long) (fraction * TimeUnit.SECONDS.toMillis(seconds));
+  }
+
+  public static void sleepUntil(long wallClockMillis) throws InterruptedException {
+    Thread.sleep(Math.max(0, wallClockMillis - System.currentTimeMillis()));
+  }
+}

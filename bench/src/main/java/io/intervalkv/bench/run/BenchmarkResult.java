@@ -1,0 +1,43 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.ServerMeasurements;
+import io.intervalkv.bench.verification.VerificationResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything that one run found.
+ *
+ * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
+ */
+public record BenchmarkResult(
+    BenchmarkSettings settings,
+    int nodeCount,
+    int shardCount,
+    double loadSeconds,
+    PerformanceSummary performance,
+    ServerMeasurements servers,
+    FaultResult faults,
+    VerificationResult verification) {
+  /**
+   * What was injected.
+   *
+   * @param events descriptions, with times from the start of the measured period
+   * @param ledShardCount the data shards that the faulted nodes led
+   * @param sessionDeathCount sessions that died in the middle of a commit
+   */
+  public record FaultResult(List<String> events, int ledShardCount, int sessionDeathCount) {}
+
+  /** Describes each limit that the whole run exceeded. */
+  public List<String> findExceededLimits() {
+    List<String> limits = new ArrayList<>(performance.summarizeRun().findExceededLimits());
+    if (performance.getSoldOutRatio() >= 0.01) {
+      limits.add("sold out < 1%");
+    }
+    if (verification.violationCount() > 0) {
+      limits.add("no violation");
+    }
+    return limits;
+  }
+}

@@ -1,0 +1,116 @@
+package io.intervalkv.bench.run;
+
+import com.google.gson.Gson;
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
+import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
+import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
+import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
+import io.intervalkv.bench.verification.VerificationResult;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Formats a result as one line of JSON. Scripts depend on the field names. */
+public final class JsonReport {
+  private final Map<String, Object> fields = new LinkedHashMap<>();
+
+  private JsonReport() {}
+
+  public static String formatResult(BenchmarkResult result) {
+    JsonReport report = new JsonReport();
+    report.addSettings(result);
+    report.addPerformance(result.performance());
+    report.addCost(result);
+    report.addVerification(result);
+    return new Gson().toJson(report.fields);
+  }
+
+  private void addSettings(BenchmarkResult result) {
+    BenchmarkSettings settings = result.settings();
+    fields.put("workload", "reservation");
+    fields.put("nodes", result.nodeCount());
+    fields.put("shards", result.shardCount());
+    fields.put("keys", settings.keyCount());
+    fields.put("capacity", settings.capacity());
+    fields.put("skew", settings.skew());
+    fields.put("seed", settings.seed());
+    fields.put("rate", settings.rate());
+    fields.put("warmup_seconds", settings.warmupSeconds());
+    fields.put("seconds", settings.seconds());
+    fields.put("client_processes", settings.clientProcessCount());
+    addDecimal("load_seconds", result.loadSeconds());
+    fields.put("fault", settings.fault().toString());
+    fields.put("fault_events", result.faults().events());
+    fields.put("fault_led_shard_count", result.faults().ledShardCount());
+    fields.put("client_death_count", result.faults().sessionDeathCount());
+  }
+
+  private void addPerformance(PerformanceSummary performance) {
+    addDecimal("committed_per_second", performance.getCommittedPerSecond());
+    addDecimal("abort_ratio", performance.summarizeRun().abortRatio());
+    addDecimal("failed_ratio", performance.summarizeRun().failedRatio());
+    addDecimal("sold_out_ratio", performance.getSoldOutRatio());
+    addDecimal("hot_write_ratio", performance.getHotWriteRatio());
+    RequestCounts counts = performance.getRequestCounts();
+    fields.put("request_count", counts.total());
+    fields.put("committed_count", counts.committed());
+    fields.put("sold_out_count", counts.soldOut());
+    fields.put("failed_count", counts.failed());
+    fields.put("unknown_count", counts.unknown());
+    fields.put("shed_count", counts.shed());
+    fields.put("failure_causes", performance.getFailureCounts());
+    addLatency("commit", performance.getCommitLatency());
+    addLatency("end_to_end", performance.getEndToEndLatency());
+    addLatency("generator_delay", performance.getGeneratorDelay());
+    addWindow("worst_10s", performance.findWorstWindow(10));
+    addWindow("worst_1s", performance.findWorstWindow(1));
+    fields.put("committed_by_second", performance.getCommittedCountBySecond());
+    fields.put("commit_p99_ms_by_second", performance.getCommitP99MillisBySecond());
+  }
+
+  private void addCost(BenchmarkResult result) {
+    CostPerCommit cost = result.performance().computeCost(result.servers());
+    addDecimal("server_cpu_us_per_commit", cost.serverCpuMicros());
+    addDecimal("client_cpu_us_per_commit", cost.clientCpuMicros());
+    addDecimal("server_packets_per_commit", cost.serverPackets());
+    addDecimal("client_packets_per_commit", cost.clientPackets());
+    addDecimal("packets_per_commit", cost.serverPackets() + cost.clientPackets());
+    addDecimal("syncs_per_commit", cost.syncs());
+    fields.put("election_count", result.servers().electionCount());
+    fields.put("max_undecided_ms", result.servers().maxUndecidedMillis());
+  }
+
+  private void addVerification(BenchmarkResult result) {
+    VerificationResult verification = result.verification();
+    fields.put("verified_shipment_id_count", verification.shipmentIdCount());
+    fields.put("live_shipment_count", verification.liveShipmentCount());
+    fields.put("queried_outcome_count", verification.unknownCount());
+    fields.put("queried_outcome_committed_count", verification.unknownCommittedCount());
+    fields.put("history_checked", verification.historyTransactionCount().isPresent());
+    fields.put("history_transaction_count", verification.historyTransactionCount().orElse(0));
+    fields.put("violation_count", verification.violationCount());
+    fields.put("violations", verification.violationDescriptions());
+    fields.put("limits_held", result.findExceededLimits().isEmpty());
+    fields.put("exceeded_limits", result.findExceededLimits());
+  }
+
+  private void addLatency(String prefix, Latency latency) {
+    addDecimal(prefix + "_p50_ms", latency.p50());
+    addDecimal(prefix + "_p90_ms", latency.p90());
+    addDecimal(prefix + "_p99_ms", latency.p99());
+    addDecimal(prefix + "_p999_ms", latency.p999());
+    addDecimal(prefix + "_max_ms", latency.max());
+  }
+
+  private void addWindow(String prefix, WorstWindow window) {
+    addDecimal(prefix + "_commit_p99_ms", window.commitP99Millis());
+    addDecimal(prefix + "_end_to_end_p99_ms", window.endToEndP99Millis());
+    addDecimal(prefix + "_abort_ratio", window.abortRatio());
+    addDecimal(prefix + "_failed_ratio", window.failedRatio());
+    fields.put(prefix + "_limits_held", window.findExceededLimits().isEmpty());
+  }
+
+  private void addDecimal(String name, double value) {
+    fields.put(name, Math.rint(value * 1e7) / 1e7);
+  }
+}

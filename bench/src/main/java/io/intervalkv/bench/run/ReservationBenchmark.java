@@ -1,0 +1,234 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterException;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.fault.NodeFaultInjector;
+import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.measurement.ClusterMonitor;
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
+import io.intervalkv.bench.store.BulkAccess;
+import io.intervalkv.bench.verification.ReservationVerifier;
+import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.verification.Violations;
+import io.intervalkv.bench.worker.WorkerProcess;
+import io.intervalkv.bench.worker.WorkerSettings;
+import io.intervalkv.bench.worker.WorkerSettings.Role;
+import io.intervalkv.bench.workload.ReservationParameters;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Coordinates one run: load, client processes, fault and verification. */
+public final class ReservationBenchmark {
+  /** Lets the timeline reach every client process before its first arrival. */
+  private static final long START_DELAY_MILLIS = 200;
+
+  /** At a commit latency of 2 ms, the process has one commit in flight on average. */
+  private static final int MAX_KILLED_CLIENT_RATE = 500;
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final BenchmarkSettings settings;
+  private final ReservationParameters parameters;
+  private final @Nullable LocalCluster cluster;
+  private final String connectString;
+  private final Consumer<String> progress;
+  private final List<WorkerProcess> workers = new ArrayList<>();
+  private final List<String> faultEvents = new ArrayList<>();
+
+  private ReservationBenchmark(
+      BenchmarkSettings settings,
+      @Nullable LocalCluster cluster,
+      String connectString,
+      Consumer<String> progress) {
+    this.settings = settings;
+    this.cluster = cluster;
+    this.connectString = connectString;
+    this.progress = progress;
+    parameters =
+        new ReservationParameters(
+            new SecureRandom().nextLong(),
+            settings.seed(),
+            settings.keyCount(),
+            settings.capacity(),
+            settings.skew());
+  }
+
+  /**
+   * Runs the benchmark. It throws if the run or its verification cannot complete.
+   *
+   * @param progress receives one line of text for each step
+   */
+  public static BenchmarkResult runBenchmark(BenchmarkSettings settings, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    String connectString = settings.connectString();
+    if (connectString != null) {
+      return new ReservationBenchmark(settings, null, connectString, progress).runPhases();
+    }
+    LocalClusterSettings clusterSettings =
+        LocalClusterSettings.createWithFreePorts(settings.nodeCount(), settings.shardCount());
+    progress.accept(
+        "Starting a temporary cluster with %d nodes and %d shards"
+            .formatted(settings.nodeCount(), settings.shardCount()));
+    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSettings)) {
+      return new ReservationBenchmark(settings, cluster, cluster.getConnectString(), progress)
+          .runPhases();
+    }
+  }
+
+  private BenchmarkResult runPhases() throws IOException, InterruptedException {
+    try (Database database = Database.connect(connectString);
+        ClusterMonitor monitor = new ClusterMonitor(connectString)) {
+      BulkAccess store = new BulkAccess(database, parameters.runId());
+      progress.accept("Loading %,d resources".formatted(settings.keyCount()));
+      long loadStartNanos = System.nanoTime();
+      long loadVersion = store.loadResources(settings.keyCount(), settings.capacity());
+      double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
+
+      Timeline timeline = startWorkers();
+      int ledShardCount = runMeasuredPeriod(timeline, monitor);
+      List<ClientMeasurements> clients = new ArrayList<>();
+      for (WorkerProcess worker : findWorkers(Role.MEASURED)) {
+        clients.add(worker.receiveResult(ClientMeasurements.class));
+      }
+      int sessionDeathCount = 0;
+      for (WorkerProcess worker : findWorkers(Role.DYING_SESSIONS)) {
+        sessionDeathCount += worker.receiveResult(Integer.class);
+        reportFault(timeline, sessionDeathCount + " sessions have died in the middle of a commit");
+      }
+
+      VerificationResult verification = verifyRun(store, monitor, loadVersion);
+      return new BenchmarkResult(
+          settings,
+          database.getClusterMap().getNodes().size(),
+          database.getClusterMap().getDataShards().size(),
+          loadSeconds,
+          new PerformanceSummary(clients),
+          monitor.getMeasurements(),
+          new FaultResult(faultEvents, ledShardCount, sessionDeathCount),
+          verification);
+    } finally {
+      for (WorkerProcess worker : workers) {
+        worker.close();
+      }
+    }
+  }
+
+  private Timeline startWorkers() throws IOException, InterruptedException {
+    int processCount = settings.clientProcessCount();
+    for (int index = 0; index < processCount; index++) {
+      startWorker(Role.MEASURED, (settings.rate() + index) / processCount);
+    }
+    if (settings.fault() == Fault.CLIENT_DEATH) {
+      startWorker(Role.KILLED, Math.min(Math.ceilDiv(settings.rate(), 10), MAX_KILLED_CLIENT_RATE));
+      startWorker(Role.DYING_SESSIONS, 0);
+    }
+    for (WorkerProcess worker : workers) {
+      worker.waitUntilConnected();
+    }
+    Timeline timeline =
+        new Timeline(
+            System.currentTimeMillis() + START_DELAY_MILLIS,
+            settings.warmupSeconds(),
+            settings.seconds());
+    for (WorkerProcess worker : workers) {
+      worker.startRun(timeline);
+    }
+    progress.accept(
+        "Running %,d requests/s for %d s, after a warm-up of %d s"
+            .formatted(settings.rate(), settings.seconds(), settings.warmupSeconds()));
+    return timeline;
+  }
+
+  private void startWorker(Role role, int rate) throws IOException {
+    workers.add(
+        new WorkerProcess(
+            new WorkerSettings(
+                role,
+                connectString,
+                parameters,
+                workers.size(),
+                rate,
+                settings.isHistoryChecked())));
+  }
+
+  /** Returns the number of data shards that the faulted nodes led. */
+  private int runMeasuredPeriod(Timeline timeline, ClusterMonitor monitor)
+      throws IOException, InterruptedException {
+    FutureTask<Integer> injection = new FutureTask<>(() -> injectFault(timeline, monitor));
+    Thread.ofPlatform().daemon().name("fault-injector").start(injection);
+    monitor.measureServers(timeline);
+    try {
+      return injection.get();
+    } catch (ExecutionException exception) {
+      throw new IOException("cannot inject the fault: " + exception.getCause(), exception);
+    }
+  }
+
+  private int injectFault(Timeline timeline, ClusterMonitor monitor)
+      throws IOException, InterruptedException {
+    if (cluster != null && settings.fault().isNodeFault()) {
+      return new NodeFaultInjector(
+              cluster, monitor::countLeaders, timeline, event -> reportFault(timeline, event))
+          .injectFault(settings.fault());
+    }
+    for (WorkerProcess worker : findWorkers(Role.KILLED)) {
+      Timeline.sleepUntil(timeline.getMeasurementMillis(0.5));
+      worker.kill();
+      reportFault(timeline, "killed " + worker);
+    }
+    return 0;
+  }
+
+  private VerificationResult verifyRun(BulkAccess store, ClusterMonitor monitor, long loadVersion)
+      throws IOException, InterruptedException {
+    progress.accept("Verifying");
+    try {
+      if (cluster != null) {
+        // This also reports a node that crashed, which the other replicas would hide.
+        cluster.waitUntilServing();
+      }
+      // Outcome queries and reads resolve transactions too, and would hide a failed recovery.
+      Set<Integer> undecidedShardIds = monitor.waitForDecisions(RECOVERY_TIMEOUT);
+      Violations violations = new Violations();
+      if (!undecidedShardIds.isEmpty()) {
+        violations.addViolation(
+            "no recovery: shards %s have undecided votes or no leader %d s after the run"
+                .formatted(undecidedShardIds, RECOVERY_TIMEOUT.toSeconds()));
+      }
+      ReservationVerifier verifier =
+          new ReservationVerifier(parameters, settings.isHistoryChecked(), violations);
+      for (WorkerProcess worker : workers) {
+        worker.readLog(verifier::addEntry);
+      }
+      return verifier.verifyStore(store, loadVersion);
+    } catch (DatabaseException | LocalClusterException exception) {
+      throw new IOException("the verification is incomplete: " + exception.getMessage(), exception);
+    }
+  }
+
+  private List<WorkerProcess> findWorkers(Role role) {
+    return workers.stream().filter(worker -> worker.getRole() == role).toList();
+  }
+
+  private void reportFault(Timeline timeline, String description) {
+    double seconds = (System.currentTimeMillis() - timeline.getMeasurementStartMillis()) / 1000.0;
+    String event = String.format(Locale.ROOT, "at %.1f s: %s", seconds, description);
+    faultEvents.add(event);
+    progress.accept("Fault " + event);
+  }
+}

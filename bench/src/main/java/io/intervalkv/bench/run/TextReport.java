@@ -1,0 +1,147 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
+import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
+import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
+import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
+import io.intervalkv.bench.verification.VerificationResult;
+import java.util.List;
+import java.util.Locale;
+
+/** Formats a result for a terminal. */
+public final class TextReport {
+  private final StringBuilder text = new StringBuilder();
+
+  private TextReport() {}
+
+  public static String formatResult(BenchmarkResult result) {
+    TextReport report = new TextReport();
+    report.addSettings(result);
+    report.addPerformance(result.performance());
+    report.addCost(result);
+    report.addVerification(result.verification());
+    List<String> exceededLimits = result.findExceededLimits();
+    report.addLine(
+        "Limits",
+        "%s",
+        exceededLimits.isEmpty() ? "held" : "NOT held: " + String.join(", ", exceededLimits));
+    return report.text.toString();
+  }
+
+  private void addSettings(BenchmarkResult result) {
+    BenchmarkSettings settings = result.settings();
+    addLine(
+        "Workload",
+        "reservation on %,d keys, capacity %,d, skew %s, seed %d",
+        settings.keyCount(),
+        settings.capacity(),
+        settings.skew(),
+        settings.seed());
+    addLine(
+        "Load",
+        "%,d requests/s for %d s, after a warm-up of %d s",
+        settings.rate(),
+        settings.seconds(),
+        settings.warmupSeconds());
+    addLine(
+        "Cluster",
+        "%d nodes, %d shards, %d client processes",
+        result.nodeCount(),
+        result.shardCount(),
+        settings.clientProcessCount());
+    result.faults().events().forEach(event -> addLine("Fault", "%s", event));
+  }
+
+  private void addPerformance(PerformanceSummary performance) {
+    RequestCounts counts = performance.getRequestCounts();
+    WorstWindow run = performance.summarizeRun();
+    addLine(
+        "Committed",
+        "%,.1f/s (%,d of %,d requests); %.1f%% of the writes were on the hot set",
+        performance.getCommittedPerSecond(),
+        counts.committed(),
+        counts.total(),
+        100 * performance.getHotWriteRatio());
+    addLine("Aborted", "%.2f%% of the attempts", 100 * run.abortRatio());
+    addLine(
+        "Failed",
+        "%.3f%% of the requests (%,d refused or timed out, %,d unknown, %,d shed)",
+        100 * run.failedRatio(),
+        counts.failed(),
+        counts.unknown(),
+        counts.shed());
+    performance.getFailureCounts().forEach((cause, count) -> addLine("", "%,d %s", count, cause));
+    addLine("Sold out", "%.2f%% of the requests", 100 * performance.getSoldOutRatio());
+    addLatency("Commit", performance.getCommitLatency());
+    addLatency("End to end", performance.getEndToEndLatency());
+    addLatency("Generator delay", performance.getGeneratorDelay());
+    addWindow("Worst 10 s", performance.findWorstWindow(10));
+    addWindow("Worst 1 s", performance.findWorstWindow(1));
+  }
+
+  private void addCost(BenchmarkResult result) {
+    CostPerCommit cost = result.performance().computeCost(result.servers());
+    addLine(
+        "CPU per commit",
+        "%.0f us on servers, %.0f us on clients",
+        cost.serverCpuMicros(),
+        cost.clientCpuMicros());
+    addLine(
+        "I/O per commit",
+        "%.2f packets from servers, %.2f from clients, %.2f syncs",
+        cost.serverPackets(),
+        cost.clientPackets(),
+        cost.syncs());
+    addLine(
+        "Recovery",
+        "%d elections; votes were undecided for at most %,d ms",
+        result.servers().electionCount(),
+        result.servers().maxUndecidedMillis());
+  }
+
+  private void addVerification(VerificationResult verification) {
+    addLine(
+        "Verified",
+        "%,d resources, %,d shipment ids (%,d live), %,d unknown outcomes (%,d committed)",
+        verification.resourceCount(),
+        verification.shipmentIdCount(),
+        verification.liveShipmentCount(),
+        verification.unknownCount(),
+        verification.unknownCommittedCount());
+    verification
+        .historyTransactionCount()
+        .ifPresentOrElse(
+            count -> addLine("History", "checked, %,d transactions", count),
+            () -> addLine("History", "not checked (see --check-history)"));
+    addLine("Violations", "%,d", verification.violationCount());
+    verification.violationDescriptions().forEach(description -> addLine("", "%s", description));
+  }
+
+  private void addLatency(String label, Latency latency) {
+    addLine(
+        label,
+        "p50 %.2f, p90 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms",
+        latency.p50(),
+        latency.p90(),
+        latency.p99(),
+        latency.p999(),
+        latency.max());
+  }
+
+  private void addWindow(String label, WorstWindow window) {
+    addLine(
+        label,
+        "commit p99 %.1f ms, end-to-end p99 %.1f ms, %.2f%% aborted, %.3f%% failed (limits %s)",
+        window.commitP99Millis(),
+        window.endToEndP99Millis(),
+        100 * window.abortRatio(),
+        100 * window.failedRatio(),
+        window.findExceededLimits().isEmpty() ? "held" : "not held");
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
+  private void addLine(String label, String format, Object... arguments) {
+    text.append("%-17s%s\n".formatted(label, String.format(Locale.ROOT, format, arguments)));
+  }
+}

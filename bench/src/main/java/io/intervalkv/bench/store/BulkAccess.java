@@ -1,0 +1,156 @@
+package io.intervalkv.bench.store;
+
+import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.ReservationRecords;
+import io.intervalkv.bench.workload.ShipmentId;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.Key;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Loads and reads all of a run's records, in concurrent batches of one shard each. */
+public final class BulkAccess implements StoreReader {
+  private static final int BATCH_KEY_COUNT = 500;
+  private static final int MAX_PENDING_COUNT =
+      Math.min(2 * Runtime.getRuntime().availableProcessors(), 48);
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
+
+  private record Batch(List<Key> keys, int[] indexes) {}
+
+  private final Database database;
+  private final long runId;
+  private final ReservationKeys keys;
+  private final ArrayDeque<CompletableFuture<?>> pendingCalls = new ArrayDeque<>();
+
+  public BulkAccess(Database database, long runId) {
+    this.database = database;
+    this.runId = runId;
+    this.keys = new ReservationKeys(runId, database.getClusterMap());
+  }
+
+  /** Writes every resource with its full capacity, and returns the highest commit version. */
+  public long loadResources(int resourceCount, int capacity) {
+    AtomicLong maxVersion = new AtomicLong();
+    processBatches(
+        resourceCount,
+        keys::createResourceKey,
+        batch -> {
+          byte[][] values = new byte[batch.keys().size()][];
+          Arrays.setAll(
+              values,
+              position ->
+                  ReservationRecords.encodeResource(runId, batch.indexes()[position], capacity));
+          return writeValues(batch.keys(), values)
+              .thenAccept(version -> maxVersion.accumulateAndGet(version, Math::max));
+        });
+    return maxVersion.get();
+  }
+
+  @Override
+  public void readResources(int resourceCount, ValueConsumer consumer) {
+    processBatches(resourceCount, keys::createResourceKey, batch -> readBatch(batch, consumer));
+  }
+
+  @Override
+  public void readShipments(int clientIndex, int shipmentCount, ValueConsumer consumer) {
+    processBatches(
+        shipmentCount,
+        sequence -> keys.createShipmentKey(new ShipmentId(clientIndex, sequence)),
+        batch -> readBatch(batch, consumer));
+  }
+
+  @Override
+  public long[] queryCommitVersions(List<String> transactionIds) {
+    long[] commitVersions = new long[transactionIds.size()];
+    for (int index = 0; index < commitVersions.length; index++) {
+      int resultIndex = index;
+      addCall(
+          database
+              .getOutcomeAsync(TransactionId.parse(transactionIds.get(index)))
+              .thenAccept(
+                  outcome ->
+                      commitVersions[resultIndex] =
+                          outcome instanceof CommitResult.Committed committed
+                              ? committed.version()
+                              : 0));
+    }
+    waitForCalls(0);
+    return commitVersions;
+  }
+
+  private CompletableFuture<Long> writeValues(List<Key> batchKeys, byte[][] values) {
+    return database
+        .runTransactionForResultAsync(
+            OPTIONS,
+            transaction -> {
+              for (int position = 0; position < values.length; position++) {
+                transaction.put(batchKeys.get(position), values[position]);
+              }
+              return CompletableFuture.completedFuture(true);
+            })
+        .thenApply(result -> result.commitVersion().orElseThrow());
+  }
+
+  private CompletableFuture<?> readBatch(Batch batch, ValueConsumer consumer) {
+    return database
+        .runTransactionAsync(OPTIONS, transaction -> transaction.getAllAsync(batch.keys()))
+        .thenAccept(
+            values -> {
+              // The callback of a future that is complete already runs on the calling thread.
+              synchronized (this) {
+                for (int position = 0; position < values.size(); position++) {
+                  consumer.accept(batch.indexes()[position], values.get(position).orElse(null));
+                }
+              }
+            });
+  }
+
+  private void processBatches(
+      int keyCount, IntFunction<Key> keyFactory, Function<Batch, CompletableFuture<?>> operation) {
+    Map<Integer, Batch> batchesByShard = new HashMap<>();
+    for (int index = 0; index < keyCount; index++) {
+      Key key = keyFactory.apply(index);
+      int shard = keys.findShard(key);
+      Batch batch =
+          batchesByShard.computeIfAbsent(
+              shard, _ -> new Batch(new ArrayList<>(), new int[BATCH_KEY_COUNT]));
+      batch.indexes()[batch.keys().size()] = index;
+      batch.keys().add(key);
+      if (batch.keys().size() == BATCH_KEY_COUNT) {
+        batchesByShard.remove(shard);
+        addCall(operation.apply(batch));
+      }
+    }
+    batchesByShard.values().forEach(batch -> addCall(operation.apply(batch)));
+    waitForCalls(0);
+  }
+
+  private void addCall(CompletableFuture<?> call) {
+    pendingCalls.add(call);
+    waitForCalls(MAX_PENDING_COUNT);
+  }
+
+  private void waitForCalls(int maxPendingCount) {
+    try {
+      while (pendingCalls.size() > maxPendingCount) {
+        pendingCalls.remove().join();
+      }
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.intervalkv.bench.store;
+
+import io.intervalkv.bench.measurement.RequestResult;
+import io.intervalkv.bench.measurement.RequestResult.Status;
+import io.intervalkv.bench.verification.LoggedRequest;
+import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
+import io.intervalkv.bench.verification.LoggedRequest.Outcome;
+import io.intervalkv.bench.verification.RequestLog;
+import io.intervalkv.bench.workload.Booking;
+import io.intervalkv.bench.workload.RequestExecutor;
+import io.intervalkv.bench.workload.ReservationRecords;
+import io.intervalkv.bench.workload.ReservationRequest;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
+
+/** Runs bookings and releases in one IntervalKV session, with the client library's retries. */
+public final class ReservationClient implements RequestExecutor {
+  /**
+   * Where and what the client logs.
+   *
+   * @param isCommitAnnounced whether each attempt's id reaches the file before its commit begins,
+   *     which a client that is going to die requires
+   */
+  public record LogOptions(RequestLog log, boolean isHistoryRecorded, boolean isCommitAnnounced) {}
+
+  /** What the body of an attempt concluded from its reads. */
+  private enum Verdict {
+    WRITTEN,
+    SOLD_OUT,
+    MISSING_KEY
+  }
+
+  private final Database database;
+  private final ReservationKeys keys;
+  private final LogOptions logOptions;
+
+  public ReservationClient(Database database, ReservationKeys keys, LogOptions logOptions) {
+    this.database = database;
+    this.keys = keys;
+    this.logOptions = logOptions;
+  }
+
+  @Override
+  public CompletableFuture<RequestResult> executeRequest(
+      ReservationRequest request, LongConsumer commitNanosConsumer) {
+    Execution execution = new Execution(request, commitNanosConsumer);
+    return database
+        .runTransactionForResultAsync(TransactionOptions.DEFAULT, execution::runAttempt)
+        .handle(
+            (result, error) ->
+                error == null ? execution.handleResult(result) : execution.handleError(error));
+  }
+
+  /** The state of one request. The session's event loop owns it after the constructor. */
+  private final class Execution {
+    private final ReservationRequest request;
+    private final LongConsumer commitNanosConsumer;
+    private final long startNanos = System.nanoTime();
+    private final Key shipmentKey;
+    private final List<Key> readKeys;
+    private List<ObservedRead> reads = List.of();
+    private String transactionId = "";
+    private int attemptCount;
+    private boolean isCommitting;
+    private long commitStartNanos;
+
+    Execution(ReservationRequest request, LongConsumer commitNanosConsumer) {
+      this.request = request;
+      this.commitNanosConsumer = commitNanosConsumer;
+      int[] resourceIndexes = request.booking().resourceIndexes();
+      shipmentKey = keys.createShipmentKey(request.booking().shipmentId());
+      readKeys = new ArrayList<>(resourceIndexes.length + 1);
+      for (int resourceIndex : resourceIndexes) {
+        readKeys.add(keys.createResourceKey(resourceIndex));
+      }
+      if (request.isRelease()) {
+        readKeys.add(shipmentKey);
+      }
+    }
+
+    CompletableFuture<Verdict> runAttempt(Transaction transaction) {
+      // An abort is visible only as the next attempt, so its commit time includes the backoff.
+      endCommitCall();
+      attemptCount++;
+      reads = List.of();
+      transactionId = "";
+      return transaction
+          .getAllVersionedAsync(readKeys)
+          .thenApply(values -> writeRecords(transaction, values));
+    }
+
+    private Verdict writeRecords(Transaction transaction, List<VersionedValue> values) {
+      for (VersionedValue value : values) {
+        if (value.value().isEmpty()) {
+          return Verdict.MISSING_KEY;
+        }
+      }
+      if (logOptions.isHistoryRecorded()) {
+        recordReads(values);
+      }
+      if (!request.isRelease() && isSoldOut(values)) {
+        return Verdict.SOLD_OUT;
+      }
+      Booking booking = request.booking();
+      for (int position = 0; position < booking.resourceIndexes().length; position++) {
+        if (booking.isTaken(position)) {
+          transaction.put(
+              readKeys.get(position),
+              ReservationRecords.addCapacity(
+                  values.get(position).value().orElseThrow(), request.isRelease() ? 1 : -1));
+        }
+      }
+      if (request.isRelease()) {
+        transaction.delete(shipmentKey);
+      } else {
+        transaction.put(shipmentKey, ReservationRecords.encodeShipment(booking));
+      }
+      if (logOptions.isCommitAnnounced()) {
+        transactionId = transaction.getId().toString();
+        logRequest(Outcome.UNKNOWN, 0);
+        logOptions.log().flush();
+      }
+      isCommitting = true;
+      commitStartNanos = System.nanoTime();
+      return Verdict.WRITTEN;
+    }
+
+    private boolean isSoldOut(List<VersionedValue> values) {
+      for (int position = 0; position < values.size(); position++) {
+        if (request.booking().isTaken(position) && getCapacity(values.get(position)) <= 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void recordReads(List<VersionedValue> values) {
+      reads = new ArrayList<>(values.size());
+      for (VersionedValue value : values) {
+        boolean isResource = reads.size() < request.booking().resourceIndexes().length;
+        reads.add(new ObservedRead(value.writeVersion(), isResource ? getCapacity(value) : 0));
+      }
+    }
+
+    RequestResult handleResult(TransactionResult<Verdict> result) {
+      endCommitCall();
+      return switch (result.value()) {
+        case WRITTEN -> {
+          logRequest(Outcome.COMMITTED, result.commitVersion().orElseThrow());
+          yield new RequestResult(Status.COMMITTED, attemptCount);
+        }
+        case SOLD_OUT -> {
+          logRequest(Outcome.NOT_COMMITTED, 0);
+          yield new RequestResult(Status.SOLD_OUT, attemptCount);
+        }
+        case MISSING_KEY -> {
+          logRequest(Outcome.MISSING_KEY, 0);
+          yield new RequestResult(Status.FAILED, attemptCount, "missing key");
+        }
+      };
+    }
+
+    RequestResult handleError(Throwable error) {
+      endCommitCall();
+      String cause = error.getClass().getSimpleName();
+      if (error instanceof OutcomeUnknownException unknown) {
+        transactionId = unknown.getTransactionId().toString();
+        logRequest(Outcome.UNKNOWN, 0);
+        return new RequestResult(Status.UNKNOWN, attemptCount, cause);
+      }
+      if (error instanceof DatabaseException) {
+        logRequest(Outcome.NOT_COMMITTED, 0);
+        return new RequestResult(Status.FAILED, attemptCount, cause);
+      }
+      throw new CompletionException(error);
+    }
+
+    private void endCommitCall() {
+      if (isCommitting) {
+        isCommitting = false;
+        commitNanosConsumer.accept(System.nanoTime() - commitStartNanos);
+      }
+    }
+
+    private void logRequest(Outcome outcome, long commitVersion) {
+      logOptions
+          .log()
+          .append(
+              new LoggedRequest(
+                  request,
+                  outcome,
+                  commitVersion,
+                  transactionId,
+                  startNanos,
+                  System.nanoTime(),
+                  reads));
+    }
+
+    private static int getCapacity(VersionedValue resource) {
+      return ReservationRecords.getRemainingCapacity(resource.value().orElseThrow());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.intervalkv.bench.verification;
+
+import io.intervalkv.bench.history.History;
+import io.intervalkv.bench.history.HistoryChecker;
+import io.intervalkv.bench.history.TransactionRecord;
+import io.intervalkv.bench.history.TransactionRecord.Outcome;
+import io.intervalkv.bench.history.TransactionRecord.Read;
+import io.intervalkv.bench.history.TransactionRecord.Write;
+import io.intervalkv.bench.history.Violation;
+import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
+import io.intervalkv.bench.workload.Booking;
+import io.intervalkv.bench.workload.ShipmentId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Translates logged requests for the {@link HistoryChecker}. A resource's key is its index, and its
+ * value id is its capacity. Shipments have negative keys. A client index identifies a session.
+ */
+final class ReservationHistory {
+  private static final long SHIPMENT_VALUE_ID = 0;
+
+  private final History history = new History();
+
+  /** Adds a request whose outcome is settled. {@code commitVersion} is 0 if it did not commit. */
+  void addRequest(LoggedRequest entry, long commitVersion) {
+    if (entry.reads().isEmpty()) {
+      return;
+    }
+    Booking booking = entry.request().booking();
+    boolean isRelease = entry.request().isRelease();
+    List<Read> reads = new ArrayList<>();
+    List<Write> writes = new ArrayList<>();
+    for (int position = 0; position < booking.resourceIndexes().length; position++) {
+      ObservedRead read = entry.reads().get(position);
+      int resourceIndex = booking.resourceIndexes()[position];
+      reads.add(new Read(resourceIndex, read.writeVersion(), read.capacity()));
+      if (booking.isTaken(position)) {
+        writes.add(new Write(resourceIndex, read.capacity() + (isRelease ? 1L : -1L)));
+      }
+    }
+    ShipmentId shipmentId = booking.shipmentId();
+    long shipmentKey = ~((long) shipmentId.clientIndex() << Integer.SIZE | shipmentId.sequence());
+    if (isRelease) {
+      reads.add(new Read(shipmentKey, entry.reads().getLast().writeVersion(), SHIPMENT_VALUE_ID));
+    }
+    writes.add(new Write(shipmentKey, isRelease ? TransactionRecord.ABSENT : SHIPMENT_VALUE_ID));
+    history.addTransaction(
+        new TransactionRecord(
+            history.getTransactionCount(),
+            shipmentId.clientIndex(),
+            entry.startNanos(),
+            entry.outcome() == LoggedRequest.Outcome.UNKNOWN
+                ? TransactionRecord.NEVER
+                : entry.endNanos(),
+            commitVersion > 0 ? Outcome.COMMITTED : Outcome.NOT_COMMITTED,
+            commitVersion,
+            reads,
+            commitVersion > 0 ? writes : List.of()));
+  }
+
+  int getTransactionCount() {
+    return history.getTransactionCount();
+  }
+
+  /** All clients run on this machine, where {@link System#nanoTime} is one clock. */
+  List<Violation> findViolations(long loadVersion) {
+    return HistoryChecker.findViolations(
+        history, new HistoryChecker.Options(true, loadVersion, ReservationHistory::formatKey));
+  }
+
+  private static String formatKey(long key) {
+    return key >= 0
+        ? "resource " + key
+        : new ShipmentId((int) (~key >>> Integer.SIZE), (int) ~key).toString();
+  }
+}

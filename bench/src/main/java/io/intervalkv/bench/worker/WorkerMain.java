@@ -1,0 +1,130 @@
+package io.intervalkv.bench.worker;
+
+import io.intervalkv.bench.fault.DyingSessions;
+import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.measurement.Recorder;
+import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.store.ReservationClient;
+import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.verification.RequestLog;
+import io.intervalkv.bench.workload.RequestExecutor;
+import io.intervalkv.bench.workload.ShardLayout;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A client process. Its argument is its request log, and {@link WorkerProtocol} controls it. */
+public final class WorkerMain {
+  private static final Duration LOG_FLUSH_INTERVAL = Duration.ofMillis(100);
+
+  private final WorkerProtocol protocol = new WorkerProtocol(System.in, System.out);
+  private final WorkerSettings settings;
+  private final RequestLog log;
+
+  private WorkerMain(Path logFile) throws IOException {
+    log = new RequestLog(Files.newOutputStream(logFile, StandardOpenOption.WRITE));
+    settings = protocol.receiveMessage(WorkerSettings.class);
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, error) -> exitWithError(error));
+    new WorkerMain(Path.of(arguments[0])).runWorker();
+  }
+
+  private void runWorker() throws IOException, InterruptedException {
+    Object result;
+    try (Database database = Database.connect(settings.connectString())) {
+      protocol.sendMessage(true);
+      Timeline timeline = protocol.receiveMessage(Timeline.class);
+      Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
+      ReservationKeys keys =
+          new ReservationKeys(settings.parameters().runId(), database.getClusterMap());
+      ReservationClient.LogOptions logOptions =
+          new ReservationClient.LogOptions(
+              log, settings.isHistoryRecorded(), settings.role() != WorkerSettings.Role.MEASURED);
+      if (settings.role() == WorkerSettings.Role.DYING_SESSIONS) {
+        result =
+            new DyingSessions(
+                    new NettyEventLoop("dying-sessions", true, WorkerMain::exitWithError),
+                    settings.connectString(),
+                    settings.parameters(),
+                    keys,
+                    logOptions)
+                .runSessions(timeline, settings.clientIndex());
+      } else {
+        result =
+            generateLoad(
+                database, timeline, keys, new ReservationClient(database, keys, logOptions));
+      }
+    }
+    log.flush();
+    protocol.sendMessage(result);
+  }
+
+  private ClientMeasurements generateLoad(
+      Database database, Timeline timeline, ShardLayout layout, RequestExecutor executor)
+      throws InterruptedException {
+    Recorder recorder = new Recorder(timeline.warmupSeconds(), timeline.seconds());
+    Thread.ofPlatform().daemon().name("request-log").start(this::flushLogPeriodically);
+    CompletableFuture<ResourceUse> startUse =
+        sampleResourceUse(database, timeline.getMeasurementStartMillis());
+    CompletableFuture<ResourceUse> endUse = sampleResourceUse(database, timeline.getEndMillis());
+    new OpenLoopDriver(settings, timeline, layout, executor, recorder).runSchedule();
+    return recorder.createMeasurements(
+        endUse.join().cpuMicros() - startUse.join().cpuMicros(),
+        endUse.join().packetCount() - startUse.join().packetCount());
+  }
+
+  private record ResourceUse(long cpuMicros, long packetCount) {}
+
+  private static CompletableFuture<ResourceUse> sampleResourceUse(
+      Database database, long wallClockMillis) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new ResourceUse(
+                TimeUnit.MICROSECONDS.convert(
+                    ProcessHandle.current().info().totalCpuDuration().orElseThrow()),
+                database.getNetworkCounters().packetsSent()),
+        CompletableFuture.delayedExecutor(
+            wallClockMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  private void flushLogPeriodically() {
+    try {
+      while (true) {
+        Thread.sleep(LOG_FLUSH_INTERVAL);
+        log.flush();
+      }
+    } catch (InterruptedException exception) {
+      exitWithError(exception);
+    }
+  }
+
+  /**
+   * The operating system closes the pipe however the coordinator ends. Until then this thread keeps
+   * the process, and so the sockets of silent sessions, alive.
+   */
+  private static void exitAfterEndOfInput() {
+    try {
+      System.in.readAllBytes();
+    } catch (IOException exception) {
+      exitWithError(exception);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void exitWithError(Throwable error) {
+    System.err.println("client process " + ProcessHandle.current().pid() + " failed: " + error);
+    if (!(error instanceof DatabaseException || error instanceof IOException)) {
+      error.printStackTrace();
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

@@ -1,0 +1,28 @@
+package io.intervalkv.bench.worker;
+
+import io.intervalkv.bench.workload.ReservationParameters;
+
+/**
+ * The task of one client process.
+ *
+ * @param clientIndex unique in the run; a {@link Role#DYING_SESSIONS} worker also uses all higher
+ *     indexes
+ * @param rate requests per second; ignored by a {@link Role#DYING_SESSIONS} worker
+ */
+public record WorkerSettings(
+    Role role,
+    String connectString,
+    ReservationParameters parameters,
+    int clientIndex,
+    int rate,
+    boolean isHistoryRecorded) {
+  /** What the process does. */
+  public enum Role {
+    /** Generates load and measures it. */
+    MEASURED,
+    /** Generates load until it gets SIGKILL, so it logs each commit before it begins it. */
+    KILLED,
+    /** Opens short-lived sessions that die in the middle of a commit. */
+    DYING_SESSIONS
+  }
+}

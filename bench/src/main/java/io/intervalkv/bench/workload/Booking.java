@@ -1,0 +1,34 @@
+package io.intervalkv.bench.workload;
+
+/**
+ * The plan of one shipment.
+ *
+ * @param resourceIndexes the distinct resources that the booking and its release read
+ * @param takenMask bit {@code i} is set if the booking takes one unit from {@code
+ *     resourceIndexes[i]}
+ * @param releaseDelayNanos the time from the booking's arrival until its release is due, or {@link
+ *     #NEVER_RELEASED}
+ */
+public record Booking(
+    ShipmentId shipmentId, int[] resourceIndexes, int takenMask, long releaseDelayNanos) {
+  public static final long NEVER_RELEASED = -1;
+
+  public boolean isTaken(int position) {
+    return (takenMask >> position & 1) != 0;
+  }
+
+  /** Returns the number of keys that the booking, or its release, writes. */
+  public int getWriteCount() {
+    return Integer.bitCount(takenMask) + 1;
+  }
+
+  public int countHotWrites(HotSet hotSet) {
+    int hotWriteCount = 0;
+    for (int position = 0; position < resourceIndexes.length; position++) {
+      if (isTaken(position) && hotSet.contains(resourceIndexes[position])) {
+        hotWriteCount++;
+      }
+    }
+    return hotWriteCount;
+  }
+}

@@ -1,0 +1,12 @@
+package io.intervalkv.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** Groups the workloads. */
+@Command(
+    name = "bench",
+    description = "Run a workload, measure it and verify the data.",
+    synopsisSubcommandLabel = "WORKLOAD",
+    commandListHeading = "Workloads:%n",
+    subcommands = ReservationCommand.class)
+public final class BenchCommand {}

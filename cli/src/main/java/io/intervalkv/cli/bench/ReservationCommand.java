@@ -1,0 +1,142 @@
+package io.intervalkv.cli.bench;
+
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.run.BenchmarkResult;
+import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.JsonReport;
+import io.intervalkv.bench.run.ReservationBenchmark;
+import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.cli.ExitCode;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "reservation",
+    sortOptions = false,
+    description = {
+      "Book and release 2 to 11 resources per transaction at a fixed rate, then verify the data."
+          + " Writes only to the namespace '"
+          + ReservationKeys.NAMESPACE
+          + "'. Exits with 6 after a violation."
+    })
+final class ReservationCommand implements Callable<Integer> {
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT,...",
+      description = "Use this running cluster. Default: start a temporary one.")
+  @Nullable String connectString;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes of the temporary cluster. Default: 3.")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards of the temporary cluster. Default: 12.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      description = "Resources. Default: 400 for each request per second.")
+  @Nullable Integer keyCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Bookings plus releases per second. Default: ${DEFAULT-VALUE}.")
+  int rate = 1000;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Length of the measured period. Default: ${DEFAULT-VALUE}.")
+  int seconds = 30;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description = "Load before the measured period. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = 6;
+
+  @Option(
+      names = "--skew",
+      paramLabel = "X",
+      description = "Zipf exponent inside the hot set. Default: ${DEFAULT-VALUE}.")
+  double skew = BenchmarkSettings.DEFAULT_SKEW;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "N",
+      description = "Initial capacity of each resource. Default: ${DEFAULT-VALUE}.")
+  int capacity = BenchmarkSettings.DEFAULT_CAPACITY;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Workload seed. Default: random.")
+  long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--client-processes",
+      paramLabel = "N",
+      description = "Load-generating JVMs. Default: from the rate and this machine's cores.")
+  @Nullable Integer clientProcessCount;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "NAME",
+      description =
+          "client-death; with a temporary cluster also kill-leader, pause-leader, pause-follower"
+              + " or kill-all. Default: none.")
+  String fault = Fault.NONE.toString();
+
+  @Option(
+      names = "--check-history",
+      negatable = true,
+      description = "Check serializability and session order. Default: if the run fits in memory.")
+  @Nullable Boolean isHistoryChecked;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  boolean isJson;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BenchmarkResult result =
+        ReservationBenchmark.runBenchmark(createSettings(), System.err::println);
+    System.out.print(
+        isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+    return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
+  }
+
+  private BenchmarkSettings createSettings() {
+    if (connectString != null && (nodeCount != null || shardCount != null)) {
+      throw new IllegalArgumentException(
+          "--nodes and --shards describe a temporary cluster, and cannot be used with --connect");
+    }
+    return new BenchmarkSettings(
+        connectString,
+        Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
+        Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
+        Objects.requireNonNullElse(keyCount, BenchmarkSettings.computeDefaultKeyCount(rate)),
+        capacity,
+        skew,
+        seed,
+        rate,
+        warmupSeconds,
+        seconds,
+        Objects.requireNonNullElse(
+            clientProcessCount, BenchmarkSettings.computeDefaultClientProcessCount(rate)),
+        Fault.parseFault(fault),
+        Objects.requireNonNullElse(
+            isHistoryChecked,
+            BenchmarkSettings.canHoldHistory(rate, (long) warmupSeconds + seconds)));
+  }
+}
