@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,8 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     }
     leaderCount = servingCount;
     snapshotScheduler.tick(nowNanos);
-    storage.flushIfRequired(nowNanos);
+    storage.flushIfRequired(
+        nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }
 
   private void routeFrame(Peer sender, PeerFrame.ShardFrame frame) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 
 /** The log and the state store of one loop, and the flushes that let the log be truncated. */
 final class LoopStorage {
@@ -97,11 +98,14 @@ final class LoopStorage {
     return true;
   }
 
-  void flushIfRequired(long nowNanos) {
+  /**
+   * @param retainedIndexes gives {@link ReplicaDriver#findRetainedIndex} by shard id
+   */
+  void flushIfRequired(long nowNanos, IntToLongFunction retainedIndexes) {
     if (isFlushing
         || nowNanos < nextFlushNanos
         || unflushedBytes == 0
-        || (unflushedBytes < maxReplayBytes && !log.isTruncationBlocked())) {
+        || (unflushedBytes < maxReplayBytes && !isTruncationWaitingForFlush(retainedIndexes))) {
       return;
     }
     isFlushing = true;
@@ -111,7 +115,20 @@ final class LoopStorage {
         () -> {
           isFlushing = false;
           states.forEach(
-              (shardId, state) -> log.reportFlushedIndex(shardId, state.getFlushedIndex()));
+              (shardId, state) ->
+                  log.reportFlushedIndex(
+                      shardId,
+                      Math.min(state.getFlushedIndex(), retainedIndexes.applyAsLong(shardId))));
         });
+  }
+
+  /** While a follower needs flushed entries, a further flush would not shorten the log. */
+  private boolean isTruncationWaitingForFlush(IntToLongFunction retainedIndexes) {
+    return log.isTruncationBlocked()
+        && states.entrySet().stream()
+            .allMatch(
+                entry ->
+                    entry.getValue().getFlushedIndex()
+                        <= retainedIndexes.applyAsLong(entry.getKey()));
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class OutgoingSnapshot {
   /** Receives the result, unless the transfer is cancelled first. */
   interface Listener {
-    void handleCompletion(LogPosition position);
+    void handleCompletion(LogPosition position, long durationNanos);
 
     void handleFailure(String reason);
   }
@@ -38,6 +38,8 @@ final class OutgoingSnapshot {
   private boolean hasReadLastChunk;
   private boolean isEnded;
   private int nextChunkNumber;
+  private long startIndex;
+  private long startNanos;
   private long lastAckNanos;
   private long lastProgressNanos;
   private long lastResendNanos;
@@ -69,8 +71,15 @@ final class OutgoingSnapshot {
     return isEnded;
   }
 
+  /** Returns the index that the snapshot is taken at. Valid once the transfer has started. */
+  long getStartIndex() {
+    return startIndex;
+  }
+
   void start() {
     isStarted = true;
+    startIndex = state.getAppliedIndex();
+    startNanos = loop.getMonotonicNanos();
     state.openSnapshot(
         openedReader -> {
           if (isEnded) {
@@ -116,7 +125,7 @@ final class OutgoingSnapshot {
       case COMPLETE -> {
         LogPosition position = reader.getPosition().position();
         cancel();
-        listener.handleCompletion(position);
+        listener.handleCompletion(position, lastAckNanos - startNanos);
       }
       case REFUSED -> fail("the receiver refused it");
     }

@@ -120,6 +120,12 @@ public final class ReplicaDriver implements RequestTarget {
     }
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
+    snapshotSender.expireCatchUps(nowNanos);
+  }
+
+  /** Returns an index after which a follower needs all entries, or {@link Long#MAX_VALUE}. */
+  public long findRetainedIndex() {
+    return snapshotSender.findRetainedIndex();
   }
 
   public void handleFrame(Peer sender, PeerFrame.ShardFrame frame) {

@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.peer.Peer;
@@ -20,7 +21,11 @@ final class SnapshotSender {
   private final RaftReplica raft;
   private final ReplicaState state;
   private final Map<Integer, OutgoingSnapshot> transfersByMemberId = new TreeMap<>();
+  private final Map<Integer, CatchUp> catchUpsByMemberId = new TreeMap<>();
   private long lastTransferId;
+
+  /** A follower has installed the snapshot at {@code index}, and receives the later entries. */
+  private record CatchUp(long index, long deadlineNanos) {}
 
   SnapshotSender(
       ReplicaEnvironment environment,
@@ -48,7 +53,13 @@ final class SnapshotSender {
     OutgoingSnapshot.Listener listener =
         new OutgoingSnapshot.Listener() {
           @Override
-          public void handleCompletion(LogPosition position) {
+          public void handleCompletion(LogPosition position, long durationNanos) {
+            // The deadline bounds the log for a follower that is too slow to ever catch up.
+            long deadlineNanos =
+                environment.getEventLoop().getMonotonicNanos()
+                    + durationNanos
+                    + settings.progressTimeout().toNanos();
+            catchUpsByMemberId.put(memberId, new CatchUp(position.index(), deadlineNanos));
             environment.countEvent("snapshots_sent");
             raft.finishSnapshotTransfer(memberId, position);
           }
@@ -81,7 +92,38 @@ final class SnapshotSender {
     }
   }
 
+  /**
+   * Returns the lowest index of a snapshot whose receiver still needs the entries after it, or
+   * {@link Long#MAX_VALUE}. If the log dropped them, each transfer would be followed by another.
+   */
+  long findRetainedIndex() {
+    long index = Long.MAX_VALUE;
+    for (OutgoingSnapshot transfer : transfersByMemberId.values()) {
+      if (transfer.isStarted() && !transfer.isEnded()) {
+        index = Math.min(index, transfer.getStartIndex());
+      }
+    }
+    for (CatchUp catchUp : catchUpsByMemberId.values()) {
+      index = Math.min(index, catchUp.index);
+    }
+    return index;
+  }
+
+  /** Stops retaining entries for followers that have caught up or have run out of time. */
+  void expireCatchUps(long nowNanos) {
+    if (catchUpsByMemberId.isEmpty()) {
+      return;
+    }
+    catchUpsByMemberId.values().removeIf(catchUp -> nowNanos >= catchUp.deadlineNanos);
+    for (FollowerStatus follower : raft.getFollowerStatuses()) {
+      if (follower.matchIndex() >= raft.getCommitIndex()) {
+        catchUpsByMemberId.remove(follower.memberId());
+      }
+    }
+  }
+
   void cancelTransfers() {
+    catchUpsByMemberId.clear();
     transfersByMemberId.values().forEach(OutgoingSnapshot::cancel);
     transfersByMemberId.clear();
   }

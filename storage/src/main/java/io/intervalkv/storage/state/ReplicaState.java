@@ -187,7 +187,8 @@ public final class ReplicaState implements ShardState {
     }
   }
 
-  private long getAppliedIndex() {
+  /** Returns the index of the last {@link #markApplied} or install, or 0. */
+  public long getAppliedIndex() {
     return appliedPosition == null ? 0 : appliedPosition.position().index();
   }
 
