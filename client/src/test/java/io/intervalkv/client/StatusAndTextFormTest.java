@@ -21,7 +21,7 @@ class StatusAndTextFormTest extends ScriptedSessionFixture {
               call.nodeId() == 2 ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
           List<ReplicaStatus> replicas =
               IntStream.range(0, 3)
-                  .mapToObj(shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0))
+                  .mapToObj(shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0, List.of()))
                   .toList();
           call.sendReply(new Reply.StatusReply(new NodeStatus(call.nodeId(), replicas, Map.of())));
         };

@@ -21,5 +21,10 @@ public enum AbortReason {
   /** The session version is far ahead of a shard's clock. */
   FUTURE_VERSION,
   /** The abort is recorded, but its reason is not. */
-  UNSPECIFIED
+  UNSPECIFIED,
+  /**
+   * An add found no counter, or one that its bounds exclude. This is not yet an answer for the
+   * application, because the transaction's reads may be stale.
+   */
+  COUNTER_CHECK_FAILED
 }

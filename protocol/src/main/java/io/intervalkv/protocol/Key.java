@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Key implements Encodable, Comparable<Key> {
   public static final String DEFAULT_NAMESPACE = "default";
+
+  /** Reserved for the rows of idempotency keys, which shards delete after a retention period. */
+  public static final String IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
+
   private static final byte[] EMPTY = new byte[0];
 
   private final String namespace;
@@ -57,6 +61,22 @@ public final class Key implements Encodable, Comparable<Key> {
   /** Returns the key with the same partition key and sort key in another, non-empty namespace. */
   public Key withNamespace(String newNamespace) {
     return new Key(newNamespace, partition, sort);
+  }
+
+  /** Returns the key with the same namespace and partition key and another sort key. */
+  public Key withSort(byte[] newSort) {
+    return new Key(namespace, partition, newSort.clone());
+  }
+
+  /** Returns whether {@code other} has the same namespace and partition key. */
+  public boolean isInSamePartition(Key other) {
+    return hashPosition == other.hashPosition
+        && Arrays.equals(partition, other.partition)
+        && namespace.equals(other.namespace);
+  }
+
+  int compareSort(byte[] otherSort) {
+    return Arrays.compareUnsigned(sort, otherSort);
   }
 
   public String getNamespace() {
@@ -150,11 +170,7 @@ public final class Key implements Encodable, Comparable<Key> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key
-        && hashPosition == key.hashPosition
-        && Arrays.equals(partition, key.partition)
-        && Arrays.equals(sort, key.sort)
-        && namespace.equals(key.namespace);
+    return other instanceof Key key && isInSamePartition(key) && Arrays.equals(sort, key.sort);
   }
 
   @Override

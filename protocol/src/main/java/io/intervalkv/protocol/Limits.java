@@ -12,10 +12,18 @@ public final class Limits {
   /** Applies to the sum of the distinct keys that were read or written and the written values. */
   public static final int MAX_TRANSACTION_BYTES = 16 * 1024 * 1024;
 
-  /** Applies to the distinct keys that were read or written. */
+  /** Applies to the distinct keys that were read or written, plus one for each scanned page. */
   public static final int MAX_TRANSACTION_KEY_COUNT = 10_000;
 
   public static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The most rows in one reply to a scan or an enumeration. */
+  public static final int MAX_PAGE_ROW_COUNT = 10_000;
+
+  /** How long a pinned snapshot can last without a renewal. */
+  public static final long MAX_PIN_MICROS = TimeUnit.HOURS.toMicros(24);
+
+  public static final int MAX_PIN_COUNT = 256;
 
   /** Holds the largest transaction, its encoding overhead and a log entry's other commands. */
   public static final int MAX_FRAME_BYTES = 20 * 1024 * 1024;

@@ -59,10 +59,7 @@ public sealed interface ParticipantState extends Encodable {
     public void encode(BinaryWriter writer) {
       writer.writeByte(2);
       writer.writeEnum(reason);
-      writer.writeBoolean(key != null);
-      if (key != null) {
-        key.encode(writer);
-      }
+      writer.writeNullable(key);
     }
   }
 
@@ -80,9 +77,7 @@ public sealed interface ParticipantState extends Encodable {
       case 0 -> Vote.decodeFields(reader);
       case 1 -> new Committed(reader.readNonNegativeLong());
       case 2 ->
-          new Aborted(
-              reader.readEnum(AbortReason.values()),
-              reader.readBoolean() ? Key.decode(reader) : null);
+          new Aborted(reader.readEnum(AbortReason.values()), reader.readNullable(Key::decode));
       case 3 -> new Forgotten();
       default -> throw new MalformedDataException("unknown participant state " + type);
     };

@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +68,7 @@ final class AccessSet {
       entriesByKey.put(key, entry);
     }
     entry.isWritten = true;
-    entry.writtenValue = value == null ? null : value.clone();
+    entry.writtenValue = value == null ? null : TaggedValues.encodeByteString(value);
     sizeBytes = newSizeBytes;
     hasWrites = true;
   }

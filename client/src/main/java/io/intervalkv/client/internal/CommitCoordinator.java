@@ -7,6 +7,7 @@ import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -74,7 +75,9 @@ final class CommitCoordinator {
                   startMicros,
                   attemptNumber,
                   accesses.getSizeBytes(),
-                  shardAccesses));
+                  shardAccesses,
+                  List.of(),
+                  IntentClaim.NO_OWNER));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ final class ReadCall {
   }
 
   static Optional<byte[]> copyValue(byte @Nullable [] value) {
-    return value == null ? Optional.empty() : Optional.of(value.clone());
+    return value == null ? Optional.empty() : Optional.of(TaggedValues.decodeByteString(value));
   }
 
   /** Takes the values from the entries, and marks those as shown. */

@@ -128,6 +128,10 @@ public final class BinaryReader {
     return elements;
   }
 
+  public <T> @Nullable T readNullable(Function<BinaryReader, T> decoder) {
+    return readBoolean() ? decoder.apply(this) : null;
+  }
+
   public int[] readIntArray() {
     int[] values = new int[readCount(Integer.MAX_VALUE)];
     for (int index = 0; index < values.length; index++) {

@@ -89,6 +89,13 @@ public final class BinaryWriter {
     writeByte(value.ordinal());
   }
 
+  public void writeNullable(@Nullable Encodable value) {
+    writeBoolean(value != null);
+    if (value != null) {
+      value.encode(this);
+    }
+  }
+
   public void writeList(List<? extends Encodable> elements) {
     writeVarLong(elements.size());
     for (Encodable element : elements) {

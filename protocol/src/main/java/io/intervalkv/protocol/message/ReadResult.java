@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one key at every version from {@code validFrom} through {@code validThrough}.
  *
- * @param value null if the key is absent
+ * @param value the {@linkplain TaggedValues tagged value}, or null if the key is absent
  * @param writeVersion the version of the row or tombstone, or 0 if the key has neither
  */
 public record ReadResult(

@@ -3,6 +3,7 @@ package io.intervalkv.protocol.message;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import java.util.List;
 
 /**
  * The state of one replica.
@@ -10,6 +11,7 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param undecidedCount votes in the applied log that have no decision
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
+ * @param contendedKeys the most contended keys, in descending order; empty unless it is the leader
  */
 public record ReplicaStatus(
     int shardId,
@@ -18,7 +20,8 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     int undecidedCount,
-    long maxUndecidedMillis)
+    long maxUndecidedMillis,
+    List<ContendedKey> contendedKeys)
     implements Encodable {
   /** The ordinals are part of the wire format. */
   public enum Role {
@@ -41,6 +44,7 @@ public record ReplicaStatus(
     writer.writeVarLong(appliedIndex);
     writer.writeVarLong(undecidedCount);
     writer.writeVarLong(maxUndecidedMillis);
+    writer.writeList(contendedKeys);
   }
 
   public static ReplicaStatus decode(BinaryReader reader) {
@@ -51,6 +55,7 @@ public record ReplicaStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readList(ContendedKey::decode));
   }
 }

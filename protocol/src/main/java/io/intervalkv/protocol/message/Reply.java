@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
@@ -8,6 +9,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's answer to a {@link Request}. */
 public sealed interface Reply extends Encodable {
@@ -81,6 +83,47 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /**
+   * One page of a scan or an enumeration. Every key of the covered range, present or absent, has
+   * the reported state at every version from {@code validFrom} through {@code validThrough}.
+   *
+   * @param lastKey null if the page covers the whole range. Otherwise the page covers the range
+   *     through this key, which may be absent; such a page may have no row.
+   */
+  record ScanReply(List<ScannedRow> rows, @Nullable Key lastKey, long validFrom, long validThrough)
+      implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(6);
+      writer.writeList(rows);
+      writer.writeNullable(lastKey);
+      writer.writeLong(validFrom);
+      writer.writeLong(validThrough);
+    }
+  }
+
+  /** The shard has committed a pin at or below {@code version}, or the pin's removal. */
+  record PinReply(long version) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(7);
+      writer.writeLong(version);
+    }
+  }
+
+  /**
+   * The queue for a key's intent is longer than the request may wait. Nothing was read, and the
+   * intents that this request had acquired are released.
+   */
+  record KeyOverloaded(Key key, int expectedWaitMicros) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(8);
+      key.encode(writer);
+      writer.writeVarLong(expectedWaitMicros);
+    }
+  }
+
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -92,6 +135,14 @@ public sealed interface Reply extends Encodable {
       case 5 ->
           new Failure(
               reader.readEnum(ErrorCode.values()), reader.readVarInt(), reader.readString());
+      case 6 ->
+          new ScanReply(
+              reader.readList(ScannedRow::decode),
+              reader.readNullable(Key::decode),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong());
+      case 7 -> new PinReply(reader.readNonNegativeLong());
+      case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };
   }

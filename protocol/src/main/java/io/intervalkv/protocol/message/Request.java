@@ -5,11 +5,13 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message to a node. Every request is idempotent, so a sender may repeat it to any replica. Any
@@ -36,9 +38,21 @@ public sealed interface Request extends Encodable {
    * Reads keys of one shard; answered with {@link Reply.ReadReply}.
    *
    * @param atVersion the version to read at, or {@link #LATEST}
+   * @param claim if not null, the request first queues for the intents of the first {@code
+   *     claimedKeyCount} keys, in their order, and may be answered with {@link Reply.KeyOverloaded}
    */
-  record Read(long sessionVersion, long atVersion, List<Key> keys) implements Request {
+  record Read(
+      long sessionVersion,
+      long atVersion,
+      List<Key> keys,
+      @Nullable IntentClaim claim,
+      int claimedKeyCount)
+      implements Request {
     public static final long LATEST = 0;
+
+    public Read(long sessionVersion, long atVersion, List<Key> keys) {
+      this(sessionVersion, atVersion, keys, null, 0);
+    }
 
     @Override
     public void encode(BinaryWriter writer) {
@@ -46,6 +60,8 @@ public sealed interface Request extends Encodable {
       writer.writeLong(sessionVersion);
       writer.writeVarLong(atVersion);
       writer.writeList(keys);
+      writer.writeNullable(claim);
+      writer.writeVarLong(claimedKeyCount);
     }
   }
 
@@ -57,7 +73,9 @@ public sealed interface Request extends Encodable {
    *     longer
    * @param attemptNumber 1 for the first attempt
    * @param transactionBytes the size of the whole transaction, which extends the recovery delay
-   * @param accesses this shard's keys, each at most once; empty only for the home shard
+   * @param accesses this shard's keys, each at most once
+   * @param intentOwnerId the attempt's {@link IntentClaim#ownerId}, whose intents on this shard end
+   *     with the vote, or {@link IntentClaim#NO_OWNER}
    */
   record Prepare(
       AttemptId id,
@@ -67,7 +85,9 @@ public sealed interface Request extends Encodable {
       long startMicros,
       int attemptNumber,
       int transactionBytes,
-      List<KeyAccess> accesses)
+      List<KeyAccess> accesses,
+      List<ScanAccess> scans,
+      long intentOwnerId)
       implements Request {
     @Override
     public void encode(BinaryWriter writer) {
@@ -80,6 +100,8 @@ public sealed interface Request extends Encodable {
       writer.writeVarLong(attemptNumber);
       writer.writeVarLong(transactionBytes);
       writer.writeList(accesses);
+      writer.writeList(scans);
+      writer.writeLong(intentOwnerId);
     }
   }
 
@@ -131,6 +153,88 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /** Renews or releases all intents of an owner on one shard. It has no reply: intents expire. */
+  record UpdateIntents(long ownerId, boolean isRelease) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(8);
+      writer.writeLong(ownerId);
+      writer.writeBoolean(isRelease);
+    }
+  }
+
+  /**
+   * Reads a range of one partition; answered with {@link Reply.ScanReply}.
+   *
+   * @param atVersion the version to read at, or {@link Read#LATEST}
+   * @param maxRowCount from 1 to {@link Limits#MAX_PAGE_ROW_COUNT}
+   * @param claim if not null, younger transactions cannot write in the range while the intent
+   *     lasts. Intents on ranges are shared, so the request never queues.
+   */
+  record Scan(
+      long sessionVersion,
+      long atVersion,
+      ScanRange range,
+      int maxRowCount,
+      boolean isReverse,
+      @Nullable IntentClaim claim)
+      implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(9);
+      writer.writeLong(sessionVersion);
+      writer.writeVarLong(atVersion);
+      range.encode(writer);
+      writer.writeVarLong(maxRowCount);
+      writer.writeBoolean(isReverse);
+      writer.writeNullable(claim);
+    }
+  }
+
+  /**
+   * Reads a shard's part of a namespace at a pinned version, in an order that is fixed but has no
+   * meaning; answered with {@link Reply.ScanReply}.
+   *
+   * @param position the previous reply's {@code lastKey}; for the first page, any key of the
+   *     namespace
+   * @param maxRowCount from 1 to {@link Limits#MAX_PAGE_ROW_COUNT}
+   */
+  record Enumerate(long atVersion, Key position, boolean isFirstPage, int maxRowCount)
+      implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(10);
+      writer.writeLong(atVersion);
+      position.encode(writer);
+      writer.writeBoolean(isFirstPage);
+      writer.writeVarLong(maxRowCount);
+    }
+  }
+
+  /**
+   * Creates, renews or removes a pin, which keeps all versions from its own upward readable;
+   * answered with {@link Reply.PinReply}.
+   *
+   * @param version the version to pin. {@link Read#LATEST} selects a fresh one, such that the
+   *     maximum over all shards is at or above every commit that was acknowledged before.
+   * @param durationMicros up to {@link Limits#MAX_PIN_MICROS}; 0 removes the pin
+   */
+  record Pin(long pinId, long sessionVersion, long version, long durationMicros)
+      implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(11);
+      writer.writeLong(pinId);
+      writer.writeLong(sessionVersion);
+      writer.writeLong(version);
+      writer.writeLong(durationMicros);
+    }
+  }
+
+  default boolean hasReply() {
+    return !(this instanceof Decide || this instanceof UpdateIntents);
+  }
+
   static Request decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -140,7 +244,9 @@ public sealed interface Request extends Encodable {
           new Read(
               reader.readNonNegativeLong(),
               reader.readVarLong(),
-              reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT));
+              reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readNullable(IntentClaim::decode),
+              reader.readVarInt());
       case 3 ->
           new Prepare(
               AttemptId.decode(reader),
@@ -150,7 +256,9 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               reader.readVarInt(),
               reader.readVarInt(),
-              reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT));
+              reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readLong());
       case 4 ->
           new Decide(
               AttemptId.decode(reader),
@@ -159,6 +267,27 @@ public sealed interface Request extends Encodable {
       case 5 -> new Resolve(AttemptId.decode(reader));
       case 6 -> new GetOutcome(AttemptId.decode(reader));
       case 7 -> new ReportResolved(reader.readVarInt(), reader.readNonNegativeLong());
+      case 8 -> new UpdateIntents(reader.readLong(), reader.readBoolean());
+      case 9 ->
+          new Scan(
+              reader.readNonNegativeLong(),
+              reader.readVarLong(),
+              ScanRange.decode(reader),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readNullable(IntentClaim::decode));
+      case 10 ->
+          new Enumerate(
+              reader.readNonNegativeLong(),
+              Key.decode(reader),
+              reader.readBoolean(),
+              reader.readVarInt());
+      case 11 ->
+          new Pin(
+              reader.readLong(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

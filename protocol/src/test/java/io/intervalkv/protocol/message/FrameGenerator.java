@@ -2,10 +2,12 @@ package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -39,7 +41,26 @@ final class FrameGenerator {
                 generateLong(),
                 generateInt(),
                 generateInt(),
-                generateList(this::generateAccess)),
+                generateList(this::generateAccess),
+                generateList(() -> new ScanAccess(generateRange(), generateLong(), generateLong())),
+                generateLong()),
+            new Request.Read(
+                generateLong(),
+                generateLong(),
+                generateList(this::generateKey),
+                generateClaim(),
+                generateInt()),
+            new Request.UpdateIntents(random.nextLong(), random.nextBoolean()),
+            new Request.Scan(
+                generateLong(),
+                generateLong(),
+                generateRange(),
+                generateInt(),
+                random.nextBoolean(),
+                generateClaim()),
+            new Request.Enumerate(
+                generateLong(), generateKey(), random.nextBoolean(), generateInt()),
+            new Request.Pin(random.nextLong(), generateLong(), generateLong(), generateLong()),
             new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),
             new Request.GetOutcome(generateId()),
@@ -61,6 +82,15 @@ final class FrameGenerator {
             new Reply.StateReply(generateVote()),
             new Reply.StateReply(new ParticipantState.Forgotten()),
             new Reply.WatermarkReply(generateLong()),
+            new Reply.ScanReply(
+                generateList(
+                    () ->
+                        new ScannedRow(generateKey(), generateLong(), new byte[random.nextInt(9)])),
+                random.nextBoolean() ? generateKey() : null,
+                generateLong(),
+                generateLong()),
+            new Reply.PinReply(generateLong()),
+            new Reply.KeyOverloaded(generateKey(), generateInt()),
             new Reply.Failure(selectConstant(ErrorCode.values()), generateInt(), "message é"))
         .map(reply -> new ReplyFrame(generateLong(), generateLong(), reply))
         .toList();
@@ -88,7 +118,17 @@ final class FrameGenerator {
         generateLong(),
         generateLong(),
         generateInt(),
-        generateLong());
+        generateLong(),
+        generateList(() -> new ContendedKey(generateKey(), generateLong())));
+  }
+
+  private ScanRange generateRange() {
+    Key key = generateKey();
+    return new ScanRange(key.withSort(new byte[0]), key.getSort(), generateValue());
+  }
+
+  private IntentClaim generateClaim() {
+    return new IntentClaim(random.nextLong(), generateLong(), random.nextBoolean(), generateInt());
   }
 
   private ReadResult generateReadResult() {
@@ -98,6 +138,10 @@ final class FrameGenerator {
   }
 
   private KeyAccess generateAccess() {
+    if (random.nextInt(4) == 0) {
+      return new KeyAccess(
+          generateKey(), new CounterAdd(random.nextLong(), random.nextLong(), random.nextLong()));
+    }
     boolean isWrite = random.nextBoolean();
     long observedVersion = isWrite && random.nextBoolean() ? KeyAccess.NOT_READ : generateLong();
     return new KeyAccess(generateKey(), observedVersion, isWrite, isWrite ? generateValue() : null);

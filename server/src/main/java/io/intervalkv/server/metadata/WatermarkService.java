@@ -1,12 +1,14 @@
 package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -30,7 +32,7 @@ final class WatermarkService implements LeaderService {
     if (request instanceof Request.ReportResolved report) {
       recordReport(report);
       responder.sendReply(new Reply.WatermarkReply(shardCountsByReport.firstKey()));
-    } else if (!(request instanceof Request.Decide)) {
+    } else if (request.hasReply()) {
       responder.sendReply(
           new Reply.Failure(
               ErrorCode.INVALID_REQUEST,
@@ -54,6 +56,11 @@ final class WatermarkService implements LeaderService {
   @Override
   public long getMaxUndecidedMillis() {
     return 0;
+  }
+
+  @Override
+  public List<ContendedKey> getContendedKeys() {
+    return List.of();
   }
 
   @Override

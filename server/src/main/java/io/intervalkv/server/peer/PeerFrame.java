@@ -4,7 +4,6 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
@@ -49,11 +48,14 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** Passes a decision that reached a follower to the leader. It is not forwarded again. */
+  /**
+   * Passes a decision, or another request without a reply, that reached a follower to the leader.
+   * It is not forwarded again.
+   */
   record ForwardedDecision(RequestFrame request) implements ShardFrame {
     public ForwardedDecision {
-      if (!(request.request() instanceof Request.Decide)) {
-        throw new MalformedDataException("a forwarded request is not a decision");
+      if (request.request().hasReply()) {
+        throw new MalformedDataException("a forwarded request expects a reply");
       }
     }
 

@@ -172,7 +172,8 @@ public final class ReplicaDriver implements RequestTarget {
         raft.getCommitIndex(),
         raft.getAppliedIndex(),
         stateMachine.getUndecidedCount(),
-        gate.getMaxUndecidedMillis());
+        gate.getMaxUndecidedMillis(),
+        gate.getContendedKeys());
   }
 
   /** Calls {@code callback} with the shard id, unless the replica has no applied state. */

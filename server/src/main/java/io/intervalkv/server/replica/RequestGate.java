@@ -1,6 +1,7 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -13,6 +14,7 @@ import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,10 @@ final class RequestGate {
 
   long getMaxUndecidedMillis() {
     return service == null ? 0 : service.getMaxUndecidedMillis();
+  }
+
+  List<ContendedKey> getContendedKeys() {
+    return service == null ? List.of() : service.getContendedKeys();
   }
 
   void handleRequest(InboundRequest request) {

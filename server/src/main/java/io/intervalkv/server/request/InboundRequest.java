@@ -1,7 +1,6 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.message.Reply;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.server.statemachine.Responder;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ public final class InboundRequest implements Responder {
   }
 
   public boolean hasReply() {
-    return !(frame.request() instanceof Request.Decide);
+    return frame.request().hasReply();
   }
 
   /** Sends the first reply and ignores later ones, such as those of a stopped leader. */

@@ -75,7 +75,12 @@ public final class RequestDispatcher {
       return;
     }
     switch (frame.request()) {
-      case Request.Read _, Request.Prepare _, Request.GetStatus _ when isOverloaded -> {
+      case Request.Read _,
+          Request.Scan _,
+          Request.Enumerate _,
+          Request.Prepare _,
+          Request.GetStatus _
+          when isOverloaded -> {
         host.countEvent(OVERLOADED_COUNTER);
         request.sendReply(OVERLOADED);
       }

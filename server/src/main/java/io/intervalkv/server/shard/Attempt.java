@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   /** Receives exactly one of the two calls. */
   interface DecisionWaiter {
-    void handleDecision();
+    void handleDecision(Decision decision);
 
     void handleTimeout(Attempt attempt);
   }
@@ -37,7 +37,7 @@ final class Attempt {
   /** Set while validating. */
   @Nullable PrepareValidation validation;
 
-  /** The keys that are held while voted: those of the writes in their order, then those read. */
+  /** The keys that are held while voted: those of the writes, the adds and the reads, in order. */
   List<KeyState> heldStates = List.of();
 
   /** In deadline order; null if empty. */
@@ -91,6 +91,11 @@ final class Attempt {
 
   Accept getAccept() {
     return Objects.requireNonNull(accept, "attempt is not voted");
+  }
+
+  /** Returns the lowest version at which this voted attempt can commit. */
+  long getLower() {
+    return getAccept().vote().lower();
   }
 
   /** Returns the entry that holds the latest transition. */

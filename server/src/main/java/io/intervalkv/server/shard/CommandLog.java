@@ -23,6 +23,7 @@ final class CommandLog {
   private final Deque<Batch> proposedBatches = new ArrayDeque<>();
   private BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
   private @Nullable Batch openBatch;
+  private Batch lastBatch;
   private long proposedBytes;
   private boolean isStopped;
 
@@ -58,18 +59,20 @@ final class CommandLog {
     }
   }
 
-  CommandLog(EventLoop eventLoop, Proposer proposer, ShardState state) {
+  CommandLog(EventLoop eventLoop, Proposer proposer, ShardState state, long appliedIndex) {
     this.eventLoop = eventLoop;
     this.proposer = proposer;
     this.state = state;
+    lastBatch = new Batch();
+    lastBatch.index = appliedIndex;
+    lastBatch.callbacks = null;
   }
 
-  /** Returns a batch that stands for all entries through {@code index}, which are applied. */
-  Batch createAppliedBatch(long index) {
-    Batch batch = new Batch();
-    batch.index = index;
-    batch.callbacks = null;
-    return batch;
+  /**
+   * Returns the batch of the latest command. At first it stands for the entries of earlier terms.
+   */
+  Batch getLastBatch() {
+    return lastBatch;
   }
 
   Batch appendCommand(ShardCommand command) {
@@ -114,6 +117,7 @@ final class CommandLog {
   private Batch getOpenBatch() {
     if (openBatch == null) {
       openBatch = new Batch();
+      lastBatch = openBatch;
       eventLoop.execute(this::proposeOpenBatch);
     }
     return openBatch;

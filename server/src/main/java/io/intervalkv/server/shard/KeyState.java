@@ -1,7 +1,9 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +38,16 @@ final class KeyState {
   /** Null if empty. */
   private @Nullable List<Attempt> readers;
 
-  /** The validations that wait for this key, in arrival order; null if empty. */
-  @Nullable List<PrepareValidation> waiters;
+  /** Null unless the key has an undecided add. */
+  @Nullable CounterEscrow escrow;
+
+  /** Null if no validation has waited for this key. */
+  @Nullable WaitQueue queue;
+
+  @Nullable IntentOwner intentOwner;
+
+  /** Null if no read waits for the intent. */
+  @Nullable IntentQueue intentQueue;
 
   private @Nullable StoredRow latestRow;
 
@@ -100,6 +110,46 @@ final class KeyState {
     return isObserved ? successorVersion : STALE;
   }
 
+  /** Returns the highest committed version, including adds that are not in a row yet. */
+  long getWriteVersion() {
+    return Math.max(getLatestRow().version(), escrow == null ? 0 : escrow.getMaxUnsettledVersion());
+  }
+
+  /** Returns the value of the latest row, which is a counter. */
+  long getCounterValue() {
+    byte[] value = getLatestRow().value();
+    if (value == null || !TaggedValues.isCounter(value)) {
+      throw new InvariantViolationError("key " + key + " has adds, but is not a counter");
+    }
+    return TaggedValues.decodeCounter(value);
+  }
+
+  CounterEscrow.Verdict checkAdd(CounterAdd add) {
+    byte[] value = getLatestRow().value();
+    if (value == null || !TaggedValues.isCounter(value)) {
+      return CounterEscrow.Verdict.NEVER;
+    }
+    if (escrow != null) {
+      return escrow.checkAdd(getCounterValue(), add);
+    }
+    return add.isAllowedAt(getCounterValue())
+        ? CounterEscrow.Verdict.ALWAYS
+        : CounterEscrow.Verdict.NEVER;
+  }
+
+  CounterEscrow getOrCreateEscrow() {
+    if (escrow == null) {
+      escrow = new CounterEscrow();
+    }
+    return escrow;
+  }
+
+  void wakeWaiters() {
+    if (queue != null) {
+      queue.wakeWaiters();
+    }
+  }
+
   void raiseReadVersion(long version) {
     readVersion = Math.max(readVersion, version);
   }
@@ -116,15 +166,20 @@ final class KeyState {
       writer = null;
     } else if (readers != null && readers.remove(holder) && readers.isEmpty()) {
       readers = null;
+    } else if (escrow != null) {
+      escrow.removeUndecided(holder);
     }
   }
 
   /** Returns an undecided attempt whose hold conflicts with the access, or null. */
-  @Nullable Attempt findConflictingHolder(boolean isWrite) {
+  @Nullable Attempt findConflictingHolder(AccessMode mode) {
     if (writer != null) {
       return writer;
     }
-    return isWrite && readers != null ? readers.getFirst() : null;
+    if (mode != AccessMode.ADD && escrow != null) {
+      return escrow.getAdders().iterator().next();
+    }
+    return mode != AccessMode.READ && readers != null ? readers.getFirst() : null;
   }
 
   /** Estimates the heap memory of this state and its table entry. */

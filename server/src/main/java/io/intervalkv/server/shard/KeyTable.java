@@ -2,6 +2,7 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
@@ -67,7 +68,9 @@ final class KeyTable {
    */
   void installRow(KeyState state, long version, byte @Nullable [] value, CommandLog.Batch batch) {
     StoredRow row =
-        value != null && value.length > context.settings.maxCachedValueBytes()
+        value != null
+                && value.length
+                    > Math.max(context.settings.maxCachedValueBytes(), TaggedValues.COUNTER_BYTES)
             ? new StoredRow(version, value.length, null)
             : StoredRow.create(version, value);
     addLatestRow(state, row);

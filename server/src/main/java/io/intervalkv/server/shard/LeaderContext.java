@@ -6,9 +6,10 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.storage.state.ShardState;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** What the components of one {@link ShardLeader} share. */
+/** The components of one {@link ShardLeader}, and the state that they share. */
 final class LeaderContext {
   final LoopContext loop;
   final EventLoop eventLoop;
@@ -23,6 +24,20 @@ final class LeaderContext {
 
   /** Stands for the entries before this term. The store is not read until they are written. */
   final CommandLog.Batch inheritedBatch;
+
+  final KeyTable keys;
+  final AttemptTable attempts;
+  final RangeTable ranges;
+  final IntentTable intents;
+  final VoteLedger ledger;
+  final RecoveryService recovery;
+  final ContentionTracker contention;
+
+  /** A read version for all keys, which enumerations raise. */
+  long shardReadVersion;
+
+  /** The pins as of the end of the log. */
+  List<SnapshotPin> proposedPins;
 
   /** The bounds as of the end of the log, which later commands must respect. */
   RetentionBounds proposedBounds;
@@ -49,15 +64,26 @@ final class LeaderContext {
     this.shard = shard;
     this.state = state;
     this.applied = applied;
-    this.log = new CommandLog(eventLoop, proposer, state);
-    this.inheritedBatch = log.createAppliedBatch(applied.getLastCommandIndex());
+    this.log = new CommandLog(eventLoop, proposer, state, applied.getLastCommandIndex());
+    this.inheritedBatch = log.getLastBatch();
     this.proposedBounds = applied.getBounds();
+    this.proposedPins = applied.getPins();
     this.voteFloorVersion = proposedBounds.gcVersion();
     this.proposedMaxVersion = applied.getMaxVersion();
+    this.keys = new KeyTable(this);
+    this.attempts = new AttemptTable(this);
+    this.ranges = new RangeTable(this, attempts);
+    this.intents = new IntentTable(this);
+    this.ledger = new VoteLedger(this);
+    this.recovery = new RecoveryService(this);
+    this.contention = new ContentionTracker(eventLoop);
   }
 
-  long getProposedMaxVersion() {
-    return proposedMaxVersion;
+  /**
+   * Returns the version of a new read: at or above each decision of this shard and of the session.
+   */
+  long computeFreshVersion(long sessionVersion) {
+    return Math.max(Math.max(loop.getClusterMicros(), proposedMaxVersion), sessionVersion);
   }
 
   void raiseProposedMaxVersion(long version) {
@@ -87,6 +113,10 @@ final class LeaderContext {
             task.run();
           }
         });
+  }
+
+  boolean isStopped() {
+    return isStopped;
   }
 
   void stop() {

@@ -27,15 +27,11 @@ final class RecoveryService {
   private static final int MAX_RESOLUTION_COUNT = 1024;
 
   private final LeaderContext context;
-  private final AttemptTable attemptTable;
-  private final VoteLedger ledger;
   private int resolutionCount;
   private boolean isSweepScheduled;
 
-  RecoveryService(LeaderContext context, AttemptTable attemptTable, VoteLedger ledger) {
+  RecoveryService(LeaderContext context) {
     this.context = context;
-    this.attemptTable = attemptTable;
-    this.ledger = ledger;
   }
 
   /** Starts the recovery delay of a new vote. It is shorter on the home shard, which goes first. */
@@ -74,7 +70,7 @@ final class RecoveryService {
   }
 
   void handleConnectionClosed(long connectionId) {
-    for (Attempt attempt : attemptTable.getUndecidedAttempts()) {
+    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
       if (attempt.connectionId == connectionId) {
         resolveWithin(attempt, context.isHome(attempt.id) ? 0 : SWEEP_INTERVAL_NANOS);
       }
@@ -91,7 +87,6 @@ final class RecoveryService {
     context.loop.countEvent("resolutions");
     new Resolution(
             context,
-            ledger,
             attempt,
             () -> {
               attempt.isResolving = false;
@@ -110,7 +105,7 @@ final class RecoveryService {
   private void sweepAttempts() {
     isSweepScheduled = false;
     long nowNanos = context.eventLoop.getMonotonicNanos();
-    for (Attempt attempt : List.copyOf(attemptTable.getUndecidedAttempts())) {
+    for (Attempt attempt : List.copyOf(context.attempts.getUndecidedAttempts())) {
       if (attempt.isVoted() && nowNanos >= attempt.resolveAtNanos) {
         startResolution(attempt);
       }
@@ -119,7 +114,7 @@ final class RecoveryService {
         waits.removeFirst().waiter().handleTimeout(attempt);
       }
     }
-    if (!attemptTable.getUndecidedAttempts().isEmpty()) {
+    if (!context.attempts.getUndecidedAttempts().isEmpty()) {
       scheduleSweep();
     }
   }

@@ -5,11 +5,13 @@ import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -29,16 +31,77 @@ final class RequestChecker {
 
   /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkRead(Request.Read request) {
-    if (request.keys().isEmpty() || request.atVersion() < 0) {
-      return createInvalid("a read needs a key and a version that is not negative");
+    if (request.keys().isEmpty() || request.claimedKeyCount() > request.keys().size()) {
+      return createInvalid("a read needs a key, and cannot claim more keys than it has");
     }
     for (Key key : request.keys()) {
-      if (!context.shard.range().contains(key.getHashPosition())) {
+      if (!isOwned(key)) {
         return createWrongShard("key " + key);
       }
     }
-    long version = Math.max(request.sessionVersion(), request.atVersion());
+    return checkVersions(request.sessionVersion(), request.atVersion());
+  }
+
+  /** Returns the reason to refuse {@code request}, or null. */
+  Reply.@Nullable Failure checkScan(Request.Scan request) {
+    if (!isOwned(request.range().partition())) {
+      return createWrongShard("partition " + request.range().partition());
+    }
+    return checkPage(request.maxRowCount(), request.sessionVersion(), request.atVersion());
+  }
+
+  /** Returns the reason to refuse {@code request}, or null. */
+  Reply.@Nullable Failure checkEnumeration(Request.Enumerate request) {
+    if (request.atVersion() == Request.Read.LATEST
+        || (!request.isFirstPage() && !isOwned(request.position()))) {
+      return createInvalid("an enumeration needs a version, and a position in this shard");
+    }
+    return checkPage(request.maxRowCount(), 0, request.atVersion());
+  }
+
+  /** Returns the reason to refuse {@code request}, or null. */
+  Reply.@Nullable Failure checkPin(Request.Pin request) {
+    if (request.durationMicros() == 0) {
+      return null;
+    }
+    if (request.durationMicros() > Limits.MAX_PIN_MICROS) {
+      return createInvalid(
+          "durationMicros=" + request.durationMicros() + " exceeds " + Limits.MAX_PIN_MICROS);
+    }
+    if (context.proposedPins.size() >= Limits.MAX_PIN_COUNT
+        && context.proposedPins.stream().noneMatch(pin -> pin.pinId() == request.pinId())) {
+      return createInvalid("the shard has the maximum of " + Limits.MAX_PIN_COUNT + " pins");
+    }
+    long gcVersion = context.proposedBounds.gcVersion();
+    if (request.version() != Request.Read.LATEST && request.version() < gcVersion) {
+      return createTooOld(request.version(), gcVersion);
+    }
+    return checkVersions(request.sessionVersion(), request.version());
+  }
+
+  private Reply.@Nullable Failure checkPage(int maxRowCount, long sessionVersion, long atVersion) {
+    return maxRowCount < 1 || maxRowCount > Limits.MAX_PAGE_ROW_COUNT
+        ? createInvalid(
+            "maxRowCount=" + maxRowCount + " is outside 1 to " + Limits.MAX_PAGE_ROW_COUNT)
+        : checkVersions(sessionVersion, atVersion);
+  }
+
+  private Reply.@Nullable Failure checkVersions(long sessionVersion, long atVersion) {
+    if (atVersion < 0) {
+      return createInvalid("atVersion=" + atVersion + " is negative");
+    }
+    long version = Math.max(sessionVersion, atVersion);
     return context.isFutureVersion(version) ? createFuture("version " + version) : null;
+  }
+
+  private boolean isOwned(Key key) {
+    return context.shard.range().contains(key.getHashPosition());
+  }
+
+  static Reply.Failure createTooOld(long version, long gcVersion) {
+    return new Reply.Failure(
+        ErrorCode.SNAPSHOT_TOO_OLD,
+        "version " + version + " is below the oldest readable version " + gcVersion);
   }
 
   /** Returns the reason to refuse {@code request} without a vote, or null. */
@@ -76,16 +139,30 @@ final class RequestChecker {
     Set<Key> keys = accesses.size() > 1 ? HashSet.newHashSet(accesses.size()) : null;
     long totalBytes = 0;
     try {
+      for (ScanAccess scan : request.scans()) {
+        if (!isOwned(scan.range().partition())) {
+          return createWrongShard("partition " + scan.range().partition());
+        }
+        if (context.isFutureVersion(scan.validFrom())) {
+          return createFuture("version " + scan.validFrom());
+        }
+        totalBytes += scan.range().getSizeBytes();
+      }
       for (KeyAccess access : accesses) {
-        if (!context.shard.range().contains(access.key().getHashPosition())) {
+        if (!isOwned(access.key())) {
           return createWrongShard("key " + access.key());
         }
         if (keys != null && !keys.add(access.key())) {
           return createInvalid("key " + access.key() + " occurs twice");
         }
         byte[] value = access.value();
-        Limits.checkLimit(
-            "value size in bytes", value == null ? 0 : value.length, Limits.MAX_VALUE_BYTES);
+        if (value != null) {
+          if (!TaggedValues.isByteString(value) && !TaggedValues.isCounter(value)) {
+            return createInvalid("the value of key " + access.key() + " has no valid tag");
+          }
+          Limits.checkLimit(
+              "value size in bytes", TaggedValues.getPayloadBytes(value), Limits.MAX_VALUE_BYTES);
+        }
         totalBytes += access.getSizeBytes();
       }
       Limits.checkLimit(

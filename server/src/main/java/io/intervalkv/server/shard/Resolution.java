@@ -18,7 +18,6 @@ final class Resolution {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LeaderContext context;
-  private final VoteLedger ledger;
   private final Attempt attempt;
   private final Accept accept;
   private final DecisionFunction decisionFunction;
@@ -29,9 +28,8 @@ final class Resolution {
   /**
    * @param endCallback runs once each participant has answered or timed out
    */
-  Resolution(LeaderContext context, VoteLedger ledger, Attempt attempt, Runnable endCallback) {
+  Resolution(LeaderContext context, Attempt attempt, Runnable endCallback) {
     this.context = context;
-    this.ledger = ledger;
     this.attempt = attempt;
     this.accept = attempt.getAccept();
     this.endCallback = endCallback;
@@ -89,7 +87,7 @@ final class Resolution {
 
   private void distributeDecision(Decision decision) {
     if (attempt.isVoted()) {
-      ledger.logDecision(attempt, decision, /* isFromResolver= */ true);
+      context.ledger.logDecision(attempt, decision, /* isFromResolver= */ true);
     }
     Request request = new Request.Decide(accept.id(), decision, /* isFromResolver= */ true);
     for (int shardId : accept.participants()) {

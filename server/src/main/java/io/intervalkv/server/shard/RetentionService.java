@@ -3,20 +3,21 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Periodically logs new {@link RetentionBounds}, and exchanges the resolved watermark. */
+/** Logs pins and, periodically, new {@link RetentionBounds}; exchanges the resolved watermark. */
 final class RetentionService implements ShardRequester.ReplyHandler {
   private final LeaderContext context;
-  private final AttemptTable attemptTable;
   private final long intervalNanos;
   private long watermarkMicros;
 
-  RetentionService(LeaderContext context, AttemptTable attemptTable) {
+  RetentionService(LeaderContext context) {
     this.context = context;
-    this.attemptTable = attemptTable;
     this.intervalNanos = context.settings.maintenanceInterval().toNanos();
   }
 
@@ -28,9 +29,17 @@ final class RetentionService implements ShardRequester.ReplyHandler {
         Math.max(
             context.voteFloorVersion, subtractDuration(nowMicros, settings.versionRetention()));
     long gcVersion = context.voteFloorVersion;
-    for (Attempt attempt : attemptTable.getUndecidedAttempts()) {
+    List<SnapshotPin> livePins =
+        context.proposedPins.stream().filter(pin -> pin.expiryMicros() > nowMicros).toList();
+    if (livePins.size() < context.proposedPins.size()) {
+      logPins(livePins);
+    }
+    for (SnapshotPin pin : livePins) {
+      gcVersion = Math.min(gcVersion, pin.version());
+    }
+    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
       if (attempt.isVoted()) {
-        gcVersion = Math.min(gcVersion, attempt.getAccept().vote().lower() - 1);
+        gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
       }
     }
     long outcomeHorizonMicros =
@@ -55,6 +64,52 @@ final class RetentionService implements ShardRequester.ReplyHandler {
               reportResolved();
               context.schedule(intervalNanos, this::logBounds);
             });
+  }
+
+  void logPin(Request.Pin request, Responder responder) {
+    long version =
+        request.version() == Request.Read.LATEST ? computePinVersion(request) : request.version();
+    long pinnedVersion = version;
+    List<SnapshotPin> pins = new ArrayList<>();
+    for (SnapshotPin pin : context.proposedPins) {
+      if (pin.pinId() != request.pinId()) {
+        pins.add(pin);
+      } else {
+        // The client may use the reply to an earlier copy of this request.
+        pinnedVersion = Math.min(pinnedVersion, pin.version());
+      }
+    }
+    if (request.durationMicros() > 0) {
+      pins.add(
+          new SnapshotPin(
+              request.pinId(),
+              pinnedVersion,
+              context.loop.getClusterMicros() + request.durationMicros()));
+    }
+    logPins(pins).runAfterApplied(() -> responder.sendReply(new Reply.PinReply(version)));
+  }
+
+  /**
+   * An acknowledged commit may be undecided here. Its version is the {@code lower} of one
+   * participant, or at most every preferred version, so the maximum of this result over all shards
+   * covers it.
+   */
+  private long computePinVersion(Request.Pin request) {
+    long version = context.computeFreshVersion(request.sessionVersion());
+    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
+      if (attempt.isVoted()) {
+        version =
+            Math.max(
+                version,
+                Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
+      }
+    }
+    return version;
+  }
+
+  private CommandLog.Batch logPins(List<SnapshotPin> pins) {
+    context.proposedPins = pins;
+    return context.log.appendCommand(new ShardCommand.SetPins(pins));
   }
 
   /** Reports from committed state only: a horizon that a later leader lacks would not bind it. */

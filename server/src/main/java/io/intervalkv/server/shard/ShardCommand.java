@@ -1,14 +1,17 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a shard's log. A log entry is a sequence of commands. */
@@ -33,6 +36,19 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** An add that takes effect if its transaction commits. */
+  record PendingAdd(Key key, CounterAdd add) implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      key.encode(writer);
+      add.encode(writer);
+    }
+
+    static PendingAdd decode(BinaryReader reader) {
+      return new PendingAdd(Key.decode(reader), CounterAdd.decode(reader));
+    }
+  }
+
   /**
    * Accepts an attempt. It holds all that a new leader needs to finish it without the client.
    *
@@ -45,8 +61,23 @@ sealed interface ShardCommand extends Encodable {
       int[] participants,
       Vote vote,
       List<Key> heldReads,
-      List<PendingWrite> writes)
+      List<ScanRange> heldRanges,
+      List<PendingWrite> writes,
+      List<PendingAdd> adds)
       implements ShardCommand {
+    boolean modifiesRange(ScanRange range) {
+      return modifiesKey(range::contains);
+    }
+
+    boolean modifiesNamespace(String namespace) {
+      return modifiesKey(key -> key.getNamespace().equals(namespace));
+    }
+
+    private boolean modifiesKey(Predicate<Key> isSelected) {
+      return writes.stream().anyMatch(write -> isSelected.test(write.key()))
+          || adds.stream().anyMatch(add -> isSelected.test(add.key()));
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(0);
@@ -56,7 +87,9 @@ sealed interface ShardCommand extends Encodable {
       writer.writeIntArray(participants);
       vote.encode(writer);
       writer.writeList(heldReads);
+      writer.writeList(heldRanges);
       writer.writeList(writes);
+      writer.writeList(adds);
     }
   }
 
@@ -103,6 +136,44 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /**
+   * Turns the committed adds to {@code key} at or below {@code throughVersion} into rows, starting
+   * from the key's latest row.
+   */
+  record Settle(Key key, long baseVersion, long baseValue, long throughVersion)
+      implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(5);
+      key.encode(writer);
+      writer.writeLong(baseVersion);
+      writer.writeLong(baseValue);
+      writer.writeLong(throughVersion);
+    }
+  }
+
+  /** Replaces all pins. */
+  record SetPins(List<SnapshotPin> pins) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(6);
+      writer.writeList(pins);
+    }
+  }
+
+  /**
+   * The unsettled adds of a committed attempt. It is never logged, but stored in place of the vote.
+   */
+  record CommittedAdds(AttemptId id, long version, List<PendingAdd> adds) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(7);
+      id.encode(writer);
+      writer.writeLong(version);
+      writer.writeList(adds);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -114,11 +185,19 @@ sealed interface ShardCommand extends Encodable {
               reader.readIntArray(),
               ParticipantState.decode(reader, Vote.class),
               reader.readList(Key::decode),
-              reader.readList(PendingWrite::decode));
+              reader.readList(ScanRange::decode),
+              reader.readList(PendingWrite::decode),
+              reader.readList(PendingAdd::decode));
       case 1 -> new Reject(AttemptId.decode(reader), reader.readBoolean());
       case 2 -> new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
       case 3 -> new Barrier(reader.readLong());
       case 4 -> new SetBounds(RetentionBounds.decode(reader));
+      case 5 ->
+          new Settle(Key.decode(reader), reader.readLong(), reader.readLong(), reader.readLong());
+      case 6 -> new SetPins(reader.readList(SnapshotPin::decode));
+      case 7 ->
+          new CommittedAdds(
+              AttemptId.decode(reader), reader.readLong(), reader.readList(PendingAdd::decode));
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

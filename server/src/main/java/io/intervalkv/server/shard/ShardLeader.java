@@ -2,14 +2,19 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Forgotten;
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.Responder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a data shard for one term. All its state is derived from the log, and dropped with it. */
@@ -21,46 +26,84 @@ final class ShardLeader implements LeaderService {
   private final LeaderContext context;
   private final Runnable stopCallback;
   private final RequestChecker checker;
-  private final KeyTable keyTable;
-  private final AttemptTable attemptTable;
-  private final VoteLedger ledger;
-  private final RecoveryService recovery;
+  private final RetentionService retention;
+
+  /**
+   * The requests that arrive while the state of earlier terms is being restored; null afterwards.
+   */
+  private @Nullable List<Runnable> deferredRequests = new ArrayList<>();
 
   ShardLeader(LeaderContext context, Runnable stopCallback) {
     this.context = context;
     this.stopCallback = stopCallback;
     this.checker = new RequestChecker(context);
-    this.keyTable = new KeyTable(context);
-    this.attemptTable = new AttemptTable(context);
-    this.ledger = new VoteLedger(context, keyTable, attemptTable);
-    this.recovery = new RecoveryService(context, attemptTable, ledger);
-    for (ShardCommand.Accept accept : context.applied.getUndecidedVotes()) {
-      context.loop.countEvent("restored_votes");
-      // The client has probably sent its decision to the previous leader.
-      recovery.resolveWithin(ledger.restoreVote(accept), 0);
+    this.retention = new RetentionService(context);
+    context.ledger.restoreState(this::startServing);
+  }
+
+  private void startServing() {
+    if (context.isStopped()) {
+      return;
     }
-    new RetentionService(context, attemptTable).logBounds();
+    // The clients of inherited votes have probably sent their decisions to the previous leader.
+    context
+        .attempts
+        .getUndecidedAttempts()
+        .forEach(attempt -> context.recovery.resolveWithin(attempt, 0));
+    retention.logBounds();
+    new IdempotencyExpiry(context, this).start();
+    List<Runnable> requests = Objects.requireNonNull(deferredRequests);
+    deferredRequests = null;
+    requests.forEach(Runnable::run);
   }
 
   @Override
   public void handleRequest(Request request, Responder responder) {
+    if (deferredRequests != null) {
+      deferredRequests.add(() -> handleRequest(request, responder));
+      return;
+    }
     switch (request) {
       case Request.Read read -> {
         if (isAdmitted(checker.checkRead(read), responder)) {
-          new ReadOperation(context, keyTable, recovery, read, responder).start();
+          if (read.claim() == null) {
+            new PointRead(context, read, responder, null).start();
+          } else {
+            context.intents.startRead(read, read.claim(), responder);
+          }
         }
       }
+      case Request.Scan scan -> {
+        if (isAdmitted(checker.checkScan(scan), responder)) {
+          if (scan.claim() != null) {
+            context.intents.claimRange(scan.range(), scan.claim(), responder);
+          }
+          new PageRead.Scan(context, scan, responder).start();
+        }
+      }
+      case Request.Enumerate enumerate -> {
+        if (isAdmitted(checker.checkEnumeration(enumerate), responder)) {
+          new PageRead.Enumeration(context, enumerate, responder).start();
+        }
+      }
+      case Request.Pin pin -> {
+        if (isAdmitted(checker.checkPin(pin), responder)) {
+          retention.logPin(pin, responder);
+        }
+      }
+      case Request.UpdateIntents update ->
+          context.intents.updateIntents(update.ownerId(), update.isRelease());
       case Request.Prepare prepare -> {
         if (isAdmitted(checker.checkPrepare(prepare), responder)) {
-          attemptTable.findAttempt(prepare.id(), new PrepareHandler(prepare, responder));
+          context.attempts.findAttempt(prepare.id(), new PrepareHandler(prepare, responder));
         }
       }
       case Request.Decide decide -> handleDecide(decide);
       case Request.Resolve resolve ->
-          attemptTable.findAttempt(resolve.id(), new ResolveHandler(resolve.id(), responder));
+          context.attempts.findAttempt(resolve.id(), new ResolveHandler(resolve.id(), responder));
       case Request.GetOutcome query -> {
         if (isAdmitted(checker.checkOutcomeQuery(query), responder)) {
-          attemptTable.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
+          context.attempts.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
         }
       }
       case Request.GetClusterMap _, Request.GetStatus _, Request.ReportResolved _ ->
@@ -80,7 +123,7 @@ final class ShardLeader implements LeaderService {
 
   /** Ignoring a decision is always safe, because recovery derives it from the votes again. */
   private void handleDecide(Request.Decide request) {
-    Attempt attempt = attemptTable.getUndecidedAttempt(request.id());
+    Attempt attempt = context.attempts.getUndecidedAttempt(request.id());
     if (attempt == null) {
       return;
     }
@@ -90,9 +133,9 @@ final class ShardLeader implements LeaderService {
             || context.isFutureVersion(committed.version()))) {
       context.loop.countEvent("refused_decisions");
     } else if (attempt.isVoted()) {
-      ledger.logDecision(attempt, request.decision(), request.isFromResolver());
+      context.ledger.logDecision(attempt, request.decision(), request.isFromResolver());
     } else {
-      ledger.logRejection(attempt, (Aborted) request.decision(), request.isFromResolver());
+      context.ledger.logRejection(attempt, (Aborted) request.decision(), request.isFromResolver());
     }
   }
 
@@ -102,12 +145,20 @@ final class ShardLeader implements LeaderService {
 
   @Override
   public void handleConnectionClosed(long connectionId) {
-    recovery.handleConnectionClosed(connectionId);
+    if (deferredRequests == null) {
+      context.recovery.handleConnectionClosed(connectionId);
+      context.intents.handleConnectionClosed(connectionId);
+    }
+  }
+
+  @Override
+  public List<ContendedKey> getContendedKeys() {
+    return context.contention.getContendedKeys();
   }
 
   @Override
   public long getMaxUndecidedMillis() {
-    return ledger.getMaxUndecidedMillis();
+    return context.ledger.getMaxUndecidedMillis();
   }
 
   @Override
@@ -139,15 +190,14 @@ final class ShardLeader implements LeaderService {
 
     @Override
     public void handleMissing() {
-      Attempt attempt = attemptTable.addAttempt(request.id(), request.startMicros());
+      Attempt attempt = context.attempts.addAttempt(request.id(), request.startMicros());
       attempt.connectionId = responder.getConnectionId();
       if (context.isFutureVersion(request.sessionVersion())) {
-        ledger.logRejection(
+        context.ledger.logRejection(
             attempt, new Aborted(AbortReason.FUTURE_VERSION, null), /* isFromResolver= */ false);
         attempt.sendState(responder);
       } else {
-        new PrepareValidation(context, keyTable, ledger, recovery, attempt, request, responder)
-            .start();
+        new PrepareValidation(context, attempt, request, responder).start();
       }
     }
 
@@ -171,14 +221,14 @@ final class ShardLeader implements LeaderService {
     public void handleFound(Attempt attempt) {
       if (!attempt.isVoted() && !attempt.isDecided()) {
         context.loop.countEvent("recovery_rejections");
-        ledger.logRejection(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
+        context.ledger.logRejection(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
       }
       attempt.sendState(responder);
     }
 
     @Override
     public void handleMissing() {
-      handleFound(attemptTable.addAttempt(id, id.creationMicros()));
+      handleFound(context.attempts.addAttempt(id, id.creationMicros()));
     }
 
     @Override
@@ -199,11 +249,11 @@ final class ShardLeader implements LeaderService {
         super.handleFound(attempt);
         return;
       }
-      recovery.waitForDecision(
+      context.recovery.waitForDecision(
           attempt,
           new Attempt.DecisionWaiter() {
             @Override
-            public void handleDecision() {
+            public void handleDecision(ParticipantState.Decision decision) {
               attempt.sendState(responder);
             }
 
@@ -217,7 +267,7 @@ final class ShardLeader implements LeaderService {
                           + " is undecided, because a participant does not answer"));
             }
           });
-      recovery.startResolution(attempt);
+      context.recovery.startResolution(attempt);
     }
   }
 }

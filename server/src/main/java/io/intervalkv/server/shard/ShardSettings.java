@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param prepareRetention how long after its creation an id can still be prepared
  * @param outcomeRetention how long the home shard answers outcome queries
  * @param resolvedOutcomeRetention the same, for outcomes that a resolver set
+ * @param idempotencyRetention how long the row of an idempotency key is kept at least
  * @param maintenanceInterval how often a leader logs the above bounds and reports to the metadata
  *     shard
  * @param maxClockLead how far a version or an id may be ahead of the cluster time
@@ -21,6 +22,7 @@ public record ShardSettings(
     Duration prepareRetention,
     Duration outcomeRetention,
     Duration resolvedOutcomeRetention,
+    Duration idempotencyRetention,
     Duration maintenanceInterval,
     Duration maxClockLead,
     Duration recoveryDelay,
@@ -32,6 +34,7 @@ public record ShardSettings(
           Duration.ofSeconds(60),
           Duration.ofHours(24),
           Duration.ofDays(30),
+          Duration.ofHours(24),
           Duration.ofSeconds(2),
           Duration.ofSeconds(10),
           Duration.ofMillis(500),

@@ -18,6 +18,7 @@ import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ public final class ShardStateMachine implements StateMachine {
   private final ShardInfo shard;
   private final ShardState state;
   private final Map<AttemptId, Accept> undecidedVotes = new LinkedHashMap<>();
+  private final CounterLedger counters;
+  private List<SnapshotPin> pins;
   private long maxVersion;
   private long maxOutcomeCreationMicros;
   private RetentionBounds bounds;
@@ -56,9 +59,14 @@ public final class ShardStateMachine implements StateMachine {
     maxOutcomeCreationMicros = header.maxOutcomeCreationMicros();
     bounds = header.bounds();
     context.observeLoggedTime(bounds.loggedMicros());
+    pins = header.pins();
+    counters = new CounterLedger(state);
     for (byte[] voteBytes : image.votes()) {
-      Accept accept = (Accept) ShardCommand.decode(new BinaryReader(voteBytes));
-      undecidedVotes.put(accept.id(), accept);
+      switch (ShardCommand.decode(new BinaryReader(voteBytes))) {
+        case Accept accept -> undecidedVotes.put(accept.id(), accept);
+        case ShardCommand.CommittedAdds adds -> counters.restoreAdds(adds);
+        default -> throw createViolation("a stored vote has type " + voteBytes[0]);
+      }
     }
   }
 
@@ -72,9 +80,12 @@ public final class ShardStateMachine implements StateMachine {
         case Finish finish -> applyFinish(finish);
         case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
         case SetBounds setBounds -> applyBounds(setBounds.bounds());
+        case ShardCommand.Settle settle -> counters.applySettle(settle);
+        case ShardCommand.SetPins setPins -> pins = setPins.pins();
+        case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
       }
     }
-    state.putHeader(new ShardHeader(maxVersion, maxOutcomeCreationMicros, bounds));
+    state.putHeader(new ShardHeader(maxVersion, maxOutcomeCreationMicros, bounds, pins));
     lastCommandIndex = index;
     if (leader != null) {
       leader.handleApplied(index);
@@ -114,7 +125,11 @@ public final class ShardStateMachine implements StateMachine {
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    state.removeVote(finish.id());
+    if (version == ShardState.ABORTED || accept.adds().isEmpty()) {
+      state.removeVote(finish.id());
+    } else {
+      counters.commitAdds(new ShardCommand.CommittedAdds(finish.id(), version, accept.adds()));
+    }
     recordOutcome(finish.id(), version, finish.isFromResolver());
   }
 
@@ -158,6 +173,14 @@ public final class ShardStateMachine implements StateMachine {
 
   Collection<Accept> getUndecidedVotes() {
     return undecidedVotes.values();
+  }
+
+  Collection<ShardCommand.CommittedAdds> getUnsettledAdds() {
+    return counters.getUnsettledAdds();
+  }
+
+  List<SnapshotPin> getPins() {
+    return pins;
   }
 
   long getMaxVersion() {

@@ -1,6 +1,8 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.Request;
+import java.util.List;
 
 /** Serves requests during one term of leadership. No method is called after {@link #stop}. */
 public interface LeaderService {
@@ -11,6 +13,9 @@ public interface LeaderService {
 
   /** See {@link ReplicaStatus#maxUndecidedMillis}. */
   long getMaxUndecidedMillis();
+
+  /** See {@link ReplicaStatus#contendedKeys}. */
+  List<ContendedKey> getContendedKeys();
 
   /**
    * Ends the term. It is called before any entry of a later term is applied, and never from within

@@ -5,8 +5,10 @@ import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.Reply;
@@ -60,7 +62,9 @@ final class TestClient implements AutoCloseable {
             accessesByShardId
                 .computeIfAbsent(
                     map.findShard(key.getHashPosition()).shardId(), _ -> new ArrayList<>())
-                .add(new KeyAccess(key, KeyAccess.NOT_READ, true, value)));
+                .add(
+                    new KeyAccess(
+                        key, KeyAccess.NOT_READ, true, TaggedValues.encodeByteString(value))));
     int homePosition = values.keySet().iterator().next().getHashPosition();
     Decision decision = null;
     for (int attemptNumber = 1; attemptNumber <= 10; attemptNumber++) {
@@ -88,7 +92,9 @@ final class TestClient implements AutoCloseable {
               id.creationMicros(),
               attemptNumber,
               0,
-              accessesByShardId.get(participants[index]));
+              accessesByShardId.get(participants[index]),
+              List.of(),
+              IntentClaim.NO_OWNER);
       Reply reply = sendRequest(participants[index], prepare, REQUEST_TIMEOUT);
       decision = function.addState(index, ((Reply.StateReply) reply).state());
     }
@@ -108,7 +114,8 @@ final class TestClient implements AutoCloseable {
             getClusterMap().findShard(key.getHashPosition()).shardId(),
             new Request.Read(0, Request.Read.LATEST, List.of(key)),
             timeout);
-    return ((Reply.ReadReply) reply).results().getFirst().value();
+    byte[] value = ((Reply.ReadReply) reply).results().getFirst().value();
+    return value == null ? null : TaggedValues.decodeByteString(value);
   }
 
   NodeStatus getStatus(int nodeId) {

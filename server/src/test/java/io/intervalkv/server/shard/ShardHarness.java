@@ -16,6 +16,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
@@ -227,7 +228,9 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
             id.creationMicros(),
             1,
             0,
-            List.of(accesses)));
+            List.of(accesses),
+            List.of(),
+            IntentClaim.NO_OWNER));
   }
 
   void decide(AttemptId id, Decision decision) {

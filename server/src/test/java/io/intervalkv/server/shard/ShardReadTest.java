@@ -8,6 +8,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
@@ -18,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ShardReadTest {
-  private static final byte[] FIRST = {1};
-  private static final byte[] SECOND = {2};
+  private static final byte[] FIRST = TaggedValues.encodeByteString(new byte[] {1});
+  private static final byte[] SECOND = TaggedValues.encodeByteString(new byte[] {2});
 
   private final ShardHarness shard = new ShardHarness();
   private final Key key = shard.createKey();
@@ -134,7 +135,7 @@ class ShardReadTest {
 
   @Test
   void returnsPrefixOfLargeValues() {
-    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    byte[] value = TaggedValues.encodeByteString(new byte[Limits.MAX_VALUE_BYTES]);
     Key otherKey = shard.createKey();
     shard.commitWrite(key, value);
     shard.commitWrite(otherKey, value);

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Forgotten;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ShardRecoveryTest {
-  private static final byte[] VALUE = {1};
+  private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
 
   private final ShardHarness shard = new ShardHarness();
   private final Key key = shard.createKey();

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
@@ -20,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShardValidationTest {
-  private static final byte[] VALUE = {1};
+  private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
 
   private final ShardHarness shard = new ShardHarness();
   private final Key key = shard.createKey();
@@ -136,7 +137,8 @@ class ShardValidationTest {
   void keepsGcVersionBelowUndecidedVote() {
     long version = shard.commitWrite(key, VALUE);
     AttemptId id = shard.createHomeId();
-    long lower = shard.prepare(id, createWrite(key, new byte[] {2})).getVote().lower();
+    long lower =
+        shard.prepare(id, createWrite(key, TaggedValues.encodeCounter(2))).getVote().lower();
     shard.advanceMillis(45_000);
     shard.decide(id, new Committed(lower));
     assertThat(shard.readAtVersion(key, version).getResult().value()).isEqualTo(VALUE);
@@ -170,11 +172,15 @@ class ShardValidationTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(
             shard
-                .prepare(id, createWrite(key, new byte[Limits.MAX_VALUE_BYTES + 1]))
+                .prepare(
+                    id,
+                    createWrite(
+                        key, TaggedValues.encodeByteString(new byte[Limits.MAX_VALUE_BYTES + 1])))
                 .getErrorCode())
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     Request unknownParticipant =
-        new Request.Prepare(id, DecisionFunction.VERSION, new int[] {1, 9}, 0, 0, 1, 0, List.of());
+        new Request.Prepare(
+            id, DecisionFunction.VERSION, new int[] {1, 9}, 0, 0, 1, 0, List.of(), List.of(), 0);
     assertThat(shard.sendRequest(unknownParticipant).getErrorCode())
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     AttemptId futureId = new AttemptId(Long.MAX_VALUE, 1, 0);

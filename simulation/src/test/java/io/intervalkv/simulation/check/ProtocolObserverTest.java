@@ -9,6 +9,7 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
@@ -34,7 +35,9 @@ class ProtocolObserverTest {
           1,
           1,
           10,
-          List.of(new KeyAccess(KEY, KeyAccess.NOT_READ, true, null)));
+          List.of(new KeyAccess(KEY, KeyAccess.NOT_READ, true, null)),
+          List.of(),
+          IntentClaim.NO_OWNER);
 
   private final Trace trace = new Trace(null);
   private final Machine machine = new Machine("machine", new Scheduler(1, trace));

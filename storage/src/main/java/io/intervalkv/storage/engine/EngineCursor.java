@@ -8,6 +8,12 @@ public interface EngineCursor extends AutoCloseable {
    */
   boolean seek(byte[] startKey, byte[] endKey);
 
+  /**
+   * Moves to the last key below {@code endKey}, and returns whether it is at or above {@code
+   * startKey}. Only a seek may follow. Not supported by a row lookup cursor.
+   */
+  boolean seekLast(byte[] startKey, byte[] endKey);
+
   /** Moves to the next key, and returns whether it is below the last {@code endKey}. */
   boolean next();
 

@@ -128,6 +128,16 @@ public final class MemoryEngine implements StorageEngine {
     }
 
     @Override
+    public boolean seekLast(byte[] startKey, byte[] endKey) {
+      this.endKey = endKey;
+      synchronized (MemoryEngine.this) {
+        Map.Entry<byte[], byte[]> entry = entries.lowerEntry(endKey);
+        boolean isInRange = entry != null && Arrays.compareUnsigned(entry.getKey(), startKey) >= 0;
+        return moveToEntry(isInRange ? entry : null);
+      }
+    }
+
+    @Override
     public boolean next() {
       synchronized (MemoryEngine.this) {
         return moveToEntry(entries.higherEntry(getKey()));

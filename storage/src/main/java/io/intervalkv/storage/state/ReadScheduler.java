@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,17 @@ final class ReadScheduler {
       loop.execute(this::submitReads);
     }
     queuedReads.add(read);
+  }
+
+  /** Runs a read of many rows in a task of its own, so that it does not delay point lookups. */
+  void scheduleRangeRead(Read read) {
+    executor.submit(
+        () -> {
+          try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+            return read.executeRead(cursor);
+          }
+        },
+        Runnable::run);
   }
 
   private void submitReads() {

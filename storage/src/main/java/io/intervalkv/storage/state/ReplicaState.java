@@ -3,12 +3,15 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -222,7 +225,9 @@ public final class ReplicaState implements ShardState {
     List<StoredRow> rows = new ArrayList<>(queries.size());
     int remainingBytes = maxTotalBytes;
     for (RowQuery query : queries) {
-      StoredRow row = RowFormat.readRow(cursor, query, Math.min(maxValueBytes, remainingBytes));
+      int valueLimitBytes =
+          Math.max(Math.min(maxValueBytes, remainingBytes), TaggedValues.COUNTER_BYTES);
+      StoredRow row = RowFormat.readRow(cursor, query, valueLimitBytes);
       if (row.value() != null) {
         remainingBytes -= row.valueLength();
       }
@@ -238,22 +243,73 @@ public final class ReplicaState implements ShardState {
         callback::accept);
   }
 
+  @Override
+  public void scanRows(
+      ScanRange range,
+      long version,
+      boolean isReverse,
+      PageLimits limits,
+      Consumer<RowPage> callback) {
+    scheduleRangeRead(
+        cursor -> {
+          RangeReader reader = new RangeReader(cursor, version, limits);
+          KeyRange rowKeys = RowFormat.createKeyRange(range);
+          return isReverse
+              ? reader.readReverse(rowKeys)
+              : reader.readForward(rowKeys, range.partition().getNamespace());
+        },
+        callback);
+  }
+
+  @Override
+  public void enumerateRows(
+      String namespace,
+      @Nullable Key afterKey,
+      long version,
+      PageLimits limits,
+      Consumer<RowPage> callback) {
+    KeyRange allKeys =
+        RowFormat.createKeyRange(RowFormat.computeNamespaceHash(namespace), keys.hashRange());
+    byte[] startKey =
+        afterKey == null
+            ? allKeys.startKey()
+            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
+    KeyRange rowKeys = new KeyRange(KeySpace.ROWS, startKey, allKeys.endKey());
+    scheduleRangeRead(
+        cursor -> new RangeReader(cursor, version, limits).readForward(rowKeys, namespace),
+        callback);
+  }
+
+  @Override
+  public void findNextVersion(ScanRange range, long version, LongConsumer callback) {
+    this.<Long>scheduleRangeRead(
+        cursor -> RangeReader.findNextVersion(cursor, RowFormat.createKeyRange(range), version),
+        callback::accept);
+  }
+
   private <T> void scheduleRead(Function<EngineCursor, T> lookup, Consumer<T> callback) {
+    store.getReadScheduler().scheduleRead(createRead(lookup, callback));
+  }
+
+  private <T> void scheduleRangeRead(Function<EngineCursor, T> lookup, Consumer<T> callback) {
+    store.getReadScheduler().scheduleRangeRead(createRead(lookup, callback));
+  }
+
+  private <T> ReadScheduler.Read createRead(
+      Function<EngineCursor, T> lookup, Consumer<T> callback) {
     requirePhase(Phase.READY);
     int readGeneration = generation;
     ReadPin pin = new ReadPin(appliedBounds);
     readPins.addLast(pin);
-    ReadScheduler.Read read =
-        cursor -> {
-          T result = lookup.apply(cursor);
-          return () -> {
-            releasePin(pin);
-            if (generation == readGeneration) {
-              callback.accept(result);
-            }
-          };
-        };
-    store.getReadScheduler().scheduleRead(read);
+    return cursor -> {
+      T result = lookup.apply(cursor);
+      return () -> {
+        releasePin(pin);
+        if (generation == readGeneration) {
+          callback.accept(result);
+        }
+      };
+    };
   }
 
   private void releasePin(ReadPin pin) {

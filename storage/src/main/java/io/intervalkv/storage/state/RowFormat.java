@@ -2,7 +2,10 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
@@ -24,6 +27,12 @@ final class RowFormat {
   /** Covers the prefix, two lengths, the sort key's terminator and the version. */
   static final int MIN_KEY_BYTES = StorageEngine.ROW_PREFIX_BYTES + 4 + Long.BYTES;
 
+  private static final int SORT_TERMINATOR = 1;
+
+  /** Is greater than every sort key, since it is longer than the limit. */
+  private static final byte[] END_SORT =
+      "\u00ff".repeat(Limits.MAX_KEY_BYTES).getBytes(StandardCharsets.ISO_8859_1);
+
   private static final byte KIND_TOMBSTONE = 0;
   private static final byte KIND_BYTES = 1;
   private static final int DEFAULT_NAMESPACE_HASH = computeNamespaceHash(Key.DEFAULT_NAMESPACE);
@@ -31,24 +40,58 @@ final class RowFormat {
   private RowFormat() {}
 
   static byte[] encodeUserKey(Key key) {
-    BinaryWriter writer = new BinaryWriter(key.getSizeBytes() + MIN_KEY_BYTES);
-    boolean isDefault = key.getNamespace().equals(Key.DEFAULT_NAMESPACE);
-    writer.writeInt(isDefault ? DEFAULT_NAMESPACE_HASH : computeNamespaceHash(key.getNamespace()));
-    writer.writeInt(key.getHashPosition());
-    writer.writeString(isDefault ? "" : key.getNamespace());
-    writer.writeBytes(key.getPartition());
-    for (byte sortByte : key.getSort()) {
+    return encodeUserKey(key, key.getSort(), SORT_TERMINATOR);
+  }
+
+  private static byte[] encodeUserKey(Key partition, byte[] sort, int terminator) {
+    BinaryWriter writer = new BinaryWriter(partition.getSizeBytes() + MIN_KEY_BYTES);
+    boolean isDefault = partition.getNamespace().equals(Key.DEFAULT_NAMESPACE);
+    writer.writeInt(
+        isDefault ? DEFAULT_NAMESPACE_HASH : computeNamespaceHash(partition.getNamespace()));
+    writer.writeInt(partition.getHashPosition());
+    writer.writeString(isDefault ? "" : partition.getNamespace());
+    writer.writeBytes(partition.getPartition());
+    for (byte sortByte : sort) {
       writer.writeByte(sortByte);
       if (sortByte == 0) {
         writer.writeByte(0xFF);
       }
     }
     writer.writeByte(0);
-    writer.writeByte(1);
+    writer.writeByte(terminator);
     return writer.toByteArray();
   }
 
-  private static int computeNamespaceHash(String namespace) {
+  static Key decodeUserKey(byte[] userKey) {
+    BinaryReader reader = new BinaryReader(userKey);
+    reader.skipBytes(StorageEngine.ROW_PREFIX_BYTES);
+    String namespace = reader.readString();
+    byte[] partition = reader.readBytes();
+    BinaryWriter sort = new BinaryWriter(reader.getRemainingBytes());
+    for (int sortByte = reader.readByte();
+        sortByte != 0 || reader.readByte() != SORT_TERMINATOR;
+        sortByte = reader.readByte()) {
+      sort.writeByte(sortByte);
+    }
+    Key key = Key.of(partition, sort.toByteArray());
+    return namespace.isEmpty() ? key : key.withNamespace(namespace);
+  }
+
+  static byte[] getUserKey(byte[] rowKey) {
+    return Arrays.copyOf(rowKey, rowKey.length - Long.BYTES);
+  }
+
+  /** Returns the row keys of {@code range}. The result is inverted if the bounds are. */
+  static KeyRange createKeyRange(ScanRange range) {
+    byte[] endSort = range.endSort();
+    // A terminator of 0 sorts directly below the rows of that sort key.
+    return new KeyRange(
+        KeySpace.ROWS,
+        encodeUserKey(range.partition(), range.startSort(), 0),
+        encodeUserKey(range.partition(), endSort == null ? END_SORT : endSort, 0));
+  }
+
+  static int computeNamespaceHash(String namespace) {
     CRC32C checksum = new CRC32C();
     checksum.update(namespace.getBytes(StandardCharsets.UTF_8));
     return (int) checksum.getValue();
@@ -100,6 +143,10 @@ final class RowFormat {
     return ByteBuffer.allocate(1 + value.length).put(KIND_BYTES).put(value).array();
   }
 
+  static byte[] decodeValue(byte[] rowValue) {
+    return Arrays.copyOfRange(rowValue, 1, rowValue.length);
+  }
+
   static boolean isTombstone(byte[] rowValue) {
     return switch (rowValue[0]) {
       case KIND_TOMBSTONE -> true;
@@ -122,7 +169,7 @@ final class RowFormat {
     }
     int valueLength = rowValue.length - 1;
     return valueLength <= maxValueBytes
-        ? StoredRow.create(version, Arrays.copyOfRange(rowValue, 1, rowValue.length))
+        ? StoredRow.create(version, decodeValue(rowValue))
         : new StoredRow(version, valueLength, null);
   }
 }

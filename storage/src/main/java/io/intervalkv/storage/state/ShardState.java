@@ -2,6 +2,7 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.List;
 import java.util.function.Consumer;
@@ -73,13 +74,41 @@ public interface ShardState {
 
   /**
    * Looks up rows. The result has one element per query. A value is loaded if it is at most {@code
-   * maxValueBytes} long and fits into what earlier values left of {@code maxTotalBytes}.
+   * maxValueBytes} long and fits into what earlier values left of {@code maxTotalBytes}. A value of
+   * the size of a counter is always loaded.
    */
   void readRows(
       List<RowQuery> queries,
       int maxValueBytes,
       int maxTotalBytes,
       Consumer<List<StoredRow>> callback);
+
+  /**
+   * Reads the first page of {@code range}, or the last if {@code isReverse}, at {@code version}.
+   */
+  void scanRows(
+      ScanRange range,
+      long version,
+      boolean isReverse,
+      PageLimits limits,
+      Consumer<RowPage> callback);
+
+  /**
+   * Reads a page of this shard's part of {@code namespace} at {@code version}, in storage order.
+   *
+   * @param afterKey the previous page's last key, or null for the first page
+   */
+  void enumerateRows(
+      String namespace,
+      @Nullable Key afterKey,
+      long version,
+      PageLimits limits,
+      Consumer<RowPage> callback);
+
+  /**
+   * Finds the lowest version above {@code version} of a row or tombstone in {@code range}, or 0.
+   */
+  void findNextVersion(ScanRange range, long version, LongConsumer callback);
 
   /** Finds the record of {@code id}: a commit version, {@link #ABORTED} or {@link #NO_OUTCOME}. */
   void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback);

@@ -19,22 +19,40 @@ final class RocksDbCursor implements EngineCursor {
   private final Arena arena = Arena.ofConfined();
   private final ByteBuffer boundBuffer = arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
   private final DirectSlice upperBound = new DirectSlice(boundBuffer, 0);
+  private final ByteBuffer lowerBoundBuffer =
+      arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
+  private final DirectSlice lowerBound = new DirectSlice(lowerBoundBuffer, 0);
   private final ReadOptions options;
   private final RocksIterator iterator;
 
   /** Takes ownership of {@code options}. */
   RocksDbCursor(RocksDbEngine engine, KeySpace keySpace, ReadOptions options) {
     this.engine = engine;
-    this.options = options.setIterateUpperBound(upperBound);
+    this.options = options.setIterateUpperBound(upperBound).setIterateLowerBound(lowerBound);
     this.iterator = engine.createIterator(keySpace, options);
   }
 
   @Override
   public boolean seek(byte[] startKey, byte[] endKey) {
-    boundBuffer.put(0, endKey);
-    upperBound.setLength(endKey.length);
+    lowerBound.setLength(0);
+    setUpperBound(endKey);
     iterator.seek(startKey);
     return checkPosition();
+  }
+
+  @Override
+  public boolean seekLast(byte[] startKey, byte[] endKey) {
+    lowerBoundBuffer.put(0, startKey);
+    lowerBound.setLength(startKey.length);
+    setUpperBound(endKey);
+    // A target at the exclusive upper bound selects the last key below it.
+    iterator.seekForPrev(endKey);
+    return checkPosition();
+  }
+
+  private void setUpperBound(byte[] endKey) {
+    boundBuffer.put(0, endKey);
+    upperBound.setLength(endKey.length);
   }
 
   @Override
@@ -71,6 +89,7 @@ final class RocksDbCursor implements EngineCursor {
     iterator.close();
     options.close();
     upperBound.close();
+    lowerBound.close();
     arena.close();
   }
 }

@@ -1,0 +1,112 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.PageLimits;
+import io.intervalkv.storage.state.RowPage;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the expired rows of idempotency keys. It pages through their namespace, and deletes with
+ * ordinary transactions on this shard, so a row that was written again meanwhile is not lost.
+ */
+final class IdempotencyExpiry {
+  private static final PageLimits PAGE_LIMITS = new PageLimits(1000, 256 * 1024);
+
+  /**
+   * A row is deleted after at most this fraction of the retention more, plus the time of a pass.
+   */
+  private static final int PASSES_PER_RETENTION = 8;
+
+  private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LeaderContext context;
+  private final LeaderService leader;
+
+  IdempotencyExpiry(LeaderContext context, LeaderService leader) {
+    this.context = context;
+    this.leader = leader;
+  }
+
+  void start() {
+    context.schedule(context.settings.maintenanceInterval().toNanos(), () -> readPage(null));
+  }
+
+  private void readPage(@Nullable Key afterKey) {
+    context.state.enumerateRows(
+        Key.IDEMPOTENCY_NAMESPACE, afterKey, Long.MAX_VALUE, PAGE_LIMITS, this::expireRows);
+  }
+
+  private void expireRows(RowPage page) {
+    Duration retention = context.settings.idempotencyRetention();
+    long nowMicros = context.loop.getClusterMicros();
+    long expiryVersion = nowMicros - TimeUnit.MICROSECONDS.convert(retention);
+    List<KeyAccess> deletes =
+        page.rows().stream()
+            .filter(row -> row.writeVersion() < expiryVersion)
+            .map(row -> new KeyAccess(row.key(), row.writeVersion(), true, null))
+            .toList();
+    long delayNanos =
+        page.lastKey() == null ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS;
+    context.schedule(delayNanos, () -> readPage(page.lastKey()));
+    if (!deletes.isEmpty()) {
+      context.schedule(0, () -> deleteRows(deletes, nowMicros));
+    }
+  }
+
+  private void deleteRows(List<KeyAccess> deletes, long nowMicros) {
+    AttemptId id =
+        new AttemptId(
+            nowMicros,
+            context.eventLoop.getRandom().nextLong(),
+            deletes.getFirst().key().getHashPosition());
+    int[] participants = {context.shard.shardId()};
+    leader.handleRequest(
+        new Request.Prepare(
+            id,
+            DecisionFunction.VERSION,
+            participants,
+            0,
+            nowMicros,
+            1,
+            0,
+            deletes,
+            List.of(),
+            IntentClaim.NO_OWNER),
+        new Responder() {
+          @Override
+          public void sendReply(Reply reply) {
+            Decision decision =
+                reply instanceof Reply.StateReply vote
+                    ? new DecisionFunction(1).addState(0, vote.state())
+                    : null;
+            if (decision != null) {
+              context.loop.countEvent("idempotency_expiries");
+              leader.handleRequest(
+                  new Request.Decide(id, decision, /* isFromResolver= */ false), this);
+            }
+          }
+
+          @Override
+          public long getConnectionId() {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public long getMapEpoch() {
+            return context.loop.getClusterMap().getEpoch();
+          }
+        });
+  }
+}

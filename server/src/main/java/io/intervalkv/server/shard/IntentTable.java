@@ -1,0 +1,282 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.IntentQueue.Acquisition;
+import io.intervalkv.server.statemachine.Responder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Write intents: advisory, expiring claims that make transactions take turns on a key instead of
+ * reading the same version and aborting. They are not logged, and play no part in safety.
+ *
+ * <p>An intent passes to the oldest waiter when its owner votes, releases it, or lets its lease
+ * expire. An older waiter also takes it after a shorter delay, which ends any deadlock.
+ */
+final class IntentTable {
+  private static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final int LEASE_ROUND_TRIP_COUNT = 15;
+
+  /** A handover takes a read, a repeated read of the other keys, and a commit. */
+  private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
+
+  private static final long MIN_HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MISSED_RENEWAL_COUNT = 2;
+  private static final int MAX_QUEUE_LENGTH = 256;
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LeaderContext context;
+  private final Map<Long, IntentOwner> owners = new LinkedHashMap<>();
+  private boolean isSweepScheduled;
+
+  IntentTable(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Acquires the claimed intents of {@code request}, then serves it. */
+  void startRead(Request.Read request, IntentClaim claim, Responder responder) {
+    IntentOwner owner = getOrCreateOwner(claim, responder);
+    continueAcquisition(
+        new Acquisition(
+            request, responder, owner, TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros())));
+  }
+
+  /** Starts the owner's lease: only now can its transaction proceed. */
+  void finishRead(IntentOwner owner) {
+    owner.activeReadCount--;
+    extendLease(owner);
+  }
+
+  void claimRange(ScanRange range, IntentClaim claim, Responder responder) {
+    IntentOwner owner = getOrCreateOwner(claim, responder);
+    if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
+      owner.ranges.add(range);
+      context
+          .ranges
+          .getOrCreatePartition(range)
+          .intents
+          .add(new RangeTable.RangeIntent(range, owner));
+    }
+    extendLease(owner);
+  }
+
+  void updateIntents(long ownerId, boolean isRelease) {
+    IntentOwner owner = owners.isEmpty() ? null : owners.get(ownerId);
+    if (owner == null) {
+      return;
+    }
+    if (isRelease) {
+      releaseOwner(owner);
+    } else {
+      extendLease(owner);
+    }
+  }
+
+  void handleConnectionClosed(long connectionId) {
+    releaseOwners(owner -> owner.connectionId == connectionId);
+  }
+
+  private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
+    IntentOwner owner = owners.computeIfAbsent(claim.ownerId(), _ -> new IntentOwner(claim));
+    owner.connectionId = responder.getConnectionId();
+    owner.leaseNanos =
+        getBaseLeaseNanos()
+            + (claim.isRenewed() ? MISSED_RENEWAL_COUNT * IntentClaim.RENEWAL_INTERVAL_NANOS : 0);
+    scheduleSweep();
+    return owner;
+  }
+
+  private long getBaseLeaseNanos() {
+    return Math.max(MIN_LEASE_NANOS, LEASE_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos());
+  }
+
+  private void extendLease(IntentOwner owner) {
+    owner.expiryNanos = context.eventLoop.getMonotonicNanos() + owner.leaseNanos;
+  }
+
+  private void continueAcquisition(Acquisition acquisition) {
+    IntentOwner owner = acquisition.owner;
+    Request.Read request = acquisition.request;
+    long nowNanos = context.eventLoop.getMonotonicNanos();
+    for (;
+        acquisition.keyIndex < request.claimedKeyCount() && !owner.isReleased;
+        acquisition.keyIndex++) {
+      KeyState state = context.keys.pinState(request.keys().get(acquisition.keyIndex));
+      IntentOwner holder = state.intentOwner;
+      boolean isAvailable =
+          state.intentQueue == null && (holder == null || holder.isExpired(nowNanos));
+      if (!isAvailable && !owner.equals(holder)) {
+        joinQueue(acquisition, state, nowNanos);
+        return;
+      }
+      grantIntent(owner, state);
+    }
+    owner.activeReadCount++;
+    new PointRead(context, request, acquisition.responder, owner).start();
+  }
+
+  /** Takes over one pin of {@code state}. */
+  private void grantIntent(IntentOwner owner, KeyState state) {
+    if (owner.equals(state.intentOwner)) {
+      context.keys.unpinState(state);
+      return;
+    }
+    if (state.intentOwner != null) {
+      context.loop.countEvent("intent_takeovers");
+    }
+    state.intentOwner = owner;
+    owner.states.add(state);
+    extendLease(owner);
+  }
+
+  /** Takes over one pin of {@code state}. */
+  private void joinQueue(Acquisition acquisition, KeyState state, long nowNanos) {
+    context.contention.recordConflict(state.key);
+    IntentQueue queue = state.intentQueue;
+    if (queue == null) {
+      queue =
+          new IntentQueue(
+              nowNanos,
+              Math.max(
+                  MIN_HANDOVER_NANOS,
+                  HANDOVER_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos()));
+    }
+    int position = queue.findPosition(acquisition.owner.startMicros);
+    long waitNanos = queue.estimateWaitNanos(position);
+    if (waitNanos > acquisition.maxWaitNanos || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
+      refuseAcquisition(acquisition, state, waitNanos);
+      return;
+    }
+    context.loop.countEvent("intent_waits");
+    state.intentQueue = queue;
+    acquisition.queuedAtNanos = nowNanos;
+    acquisition.owner.queuedRequestCount++;
+    queue.waiters.add(position, acquisition);
+    if (position == 0) {
+      scheduleQueue(state, queue, 0);
+    }
+  }
+
+  /** Releases one pin of {@code state}, and the intents that the request has acquired. */
+  private void refuseAcquisition(Acquisition acquisition, KeyState state, long waitNanos) {
+    context.loop.countEvent("keys_overloaded");
+    acquisition.responder.sendReply(
+        new Reply.KeyOverloaded(
+            state.key, Math.clamp(TimeUnit.NANOSECONDS.toMicros(waitNanos), 0, Integer.MAX_VALUE)));
+    context.keys.unpinState(state);
+    releaseKeys(acquisition.owner, acquisition.firstStateIndex);
+  }
+
+  private void scheduleQueue(KeyState state, IntentQueue queue, long delayNanos) {
+    if (queue.timer != null) {
+      queue.timer.cancel();
+    }
+    queue.timer = context.schedule(delayNanos, () -> serveQueue(state, queue));
+  }
+
+  /** Grants the intent to the first waiter if it is due, and sets the time to check again. */
+  private void serveQueue(KeyState state, IntentQueue queue) {
+    long nowNanos = context.eventLoop.getMonotonicNanos();
+    List<Acquisition> removedWaiters = new ArrayList<>();
+    Acquisition first =
+        queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
+    if (first != null && computeDueNanos(state, queue, first, nowNanos) <= nowNanos) {
+      queue.recordGrant(nowNanos);
+      grantIntent(first.owner, context.keys.pinState(state.key));
+    }
+    // Older transactions and slow holders can make a wait longer than its estimate.
+    long graceNanos = getBaseLeaseNanos();
+    queue.waiters.removeIf(
+        waiter ->
+            (waiter.owner.isReleased
+                    || waiter.owner.equals(state.intentOwner)
+                    || nowNanos > waiter.queuedAtNanos + waiter.maxWaitNanos + graceNanos)
+                && removedWaiters.add(waiter));
+    if (queue.waiters.isEmpty()) {
+      state.intentQueue = null;
+    } else {
+      long dueNanos = computeDueNanos(state, queue, queue.waiters.getFirst(), nowNanos);
+      scheduleQueue(state, queue, Math.clamp(dueNanos - nowNanos, 0, graceNanos));
+    }
+    for (Acquisition waiter : removedWaiters) {
+      waiter.owner.queuedRequestCount--;
+      if (waiter.owner.isReleased || waiter.owner.equals(state.intentOwner)) {
+        continueAcquisition(waiter);
+        context.keys.unpinState(state);
+      } else {
+        refuseAcquisition(waiter, state, nowNanos - waiter.queuedAtNanos);
+      }
+    }
+  }
+
+  /** Returns when {@code waiter} may take the intent, unless the holder extends its lease. */
+  private long computeDueNanos(
+      KeyState state, IntentQueue queue, Acquisition waiter, long nowNanos) {
+    IntentOwner holder = state.intentOwner;
+    if (holder == null) {
+      return nowNanos;
+    }
+    long expiryNanos =
+        holder.activeReadCount > 0 ? nowNanos + holder.leaseNanos : holder.expiryNanos;
+    if (waiter.owner.startMicros >= holder.startMicros) {
+      return expiryNanos;
+    }
+    // Not at once: a younger holder that is not in a deadlock usually finishes within this delay.
+    return Math.min(
+        expiryNanos,
+        Math.max(waiter.queuedAtNanos, queue.getGrantNanos()) + getBaseLeaseNanos() / 2);
+  }
+
+  private void releaseOwner(IntentOwner owner) {
+    owners.remove(owner.ownerId);
+    owner.isReleased = true;
+    releaseKeys(owner, 0);
+    for (ScanRange range : owner.ranges) {
+      RangeTable.Partition partition = context.ranges.findPartition(range.partition());
+      if (partition != null && partition.intents.removeIf(intent -> intent.owner().equals(owner))) {
+        context.ranges.handleChange(range.partition());
+      }
+    }
+  }
+
+  private void releaseKeys(IntentOwner owner, int firstStateIndex) {
+    while (owner.states.size() > firstStateIndex) {
+      KeyState state = owner.states.removeLast();
+      if (owner.equals(state.intentOwner)) {
+        state.intentOwner = null;
+        state.wakeWaiters();
+        if (state.intentQueue != null) {
+          scheduleQueue(state, state.intentQueue, 0);
+        }
+      }
+      context.keys.unpinState(state);
+    }
+  }
+
+  private void releaseOwners(Predicate<IntentOwner> isSelected) {
+    owners.values().stream().filter(isSelected).toList().forEach(this::releaseOwner);
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !owners.isEmpty()) {
+      isSweepScheduled = true;
+      context.schedule(SWEEP_INTERVAL_NANOS, this::sweepOwners);
+    }
+  }
+
+  /** Frees the memory of owners that neither voted nor released their intents. */
+  private void sweepOwners() {
+    isSweepScheduled = false;
+    long thresholdNanos = context.eventLoop.getMonotonicNanos() - SWEEP_INTERVAL_NANOS;
+    releaseOwners(owner -> owner.queuedRequestCount == 0 && owner.isExpired(thresholdNanos));
+    scheduleSweep();
+  }
+}

@@ -1,0 +1,160 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.RowQuery;
+import io.intervalkv.storage.state.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single keys, from the key table where possible. */
+final class PointRead extends ReadOperation {
+  /** Applies to the values from memory and to those from the store separately. */
+  private static final int MAX_REPLY_VALUE_BYTES = TaggedValues.MAX_TAGGED_BYTES;
+
+  private final KeyState[] states;
+  private final @Nullable IntentOwner intentOwner;
+
+  PointRead(
+      LeaderContext context,
+      Request.Read request,
+      Responder responder,
+      @Nullable IntentOwner intentOwner) {
+    super(context, responder, request.sessionVersion(), request.atVersion());
+    this.intentOwner = intentOwner;
+    states = new KeyState[request.keys().size()];
+    for (int index = 0; index < states.length; index++) {
+      states[index] = context.keys.pinState(request.keys().get(index));
+    }
+  }
+
+  @Override
+  void promiseVersion() {
+    for (KeyState state : states) {
+      state.raiseReadVersion(getVersion());
+      if (state.writer != null) {
+        waitForWriter(state.writer);
+      }
+      if (state.escrow != null) {
+        state.escrow.getAdders().forEach(this::waitForWriter);
+      }
+    }
+    context.keys.loadStates(states, addStep());
+  }
+
+  /** A committed write is in the latest row, but a committed add may wait for an undecided one. */
+  @Override
+  boolean isSecondRoundNeeded() {
+    for (KeyState state : states) {
+      if (state.escrow != null && state.escrow.getMaxUnsettledVersion() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes the rows of a prefix of the keys from memory, and the missing ones from the store. */
+  @Override
+  void sendResult() {
+    long version = getVersion();
+    List<StoredRow> rows = new ArrayList<>(states.length);
+    StoreLookup lookup = null;
+    long valueBytes = 0;
+    for (KeyState state : states) {
+      StoredRow row = state.getLatestRow();
+      boolean isSelected = isLatest || row.version() <= version;
+      valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
+      if (valueBytes > MAX_REPLY_VALUE_BYTES) {
+        break;
+      }
+      if (!isSelected || (!row.isAbsent() && row.value() == null)) {
+        if (lookup == null) {
+          lookup = new StoreLookup(rows);
+        }
+        lookup.addQuery(state, isSelected ? Math.max(row.version(), version) : version);
+      }
+      rows.add(row);
+    }
+    if (lookup == null) {
+      sendRows(rows);
+    } else {
+      lookup.finishStep();
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    for (KeyState state : states) {
+      context.keys.unpinState(state);
+    }
+    if (intentOwner != null) {
+      context.intents.finishRead(intentOwner);
+    }
+  }
+
+  private void sendRows(List<StoredRow> rows) {
+    if (refuseIfCollected()) {
+      return;
+    }
+    long gcVersion = context.applied.getBounds().gcVersion();
+    List<ReadResult> results = new ArrayList<>(rows.size());
+    for (StoredRow row : rows) {
+      if (row.isAbsent() && row.version() <= gcVersion) {
+        // Equal to the result after the tombstone is deleted.
+        results.add(new ReadResult(null, 0, gcVersion, getVersion()));
+      } else {
+        // A row above the barrier is valid at its own version, whatever follows it.
+        results.add(
+            new ReadResult(
+                row.value(), row.version(), row.version(), Math.max(row.version(), getVersion())));
+      }
+    }
+    responder.sendReply(new Reply.ReadReply(results));
+  }
+
+  /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */
+  private final class StoreLookup {
+    private final List<StoredRow> rows;
+    private final List<RowQuery> queries = new ArrayList<>();
+    private final List<Integer> rowIndexes = new ArrayList<>();
+    private int pendingWriteCount = 1;
+
+    StoreLookup(List<StoredRow> rows) {
+      this.rows = rows;
+    }
+
+    /** Adds a query for the row that is appended to {@code rows} next. */
+    void addQuery(KeyState state, long maxVersion) {
+      queries.add(new RowQuery(state.key, maxVersion));
+      rowIndexes.add(rows.size());
+      pendingWriteCount++;
+      Objects.requireNonNullElse(state.unwrittenBatch, context.inheritedBatch)
+          .runAfterWritten(this::finishStep);
+    }
+
+    void finishStep() {
+      if (--pendingWriteCount == 0) {
+        context.loop.countEvent("reads_from_store");
+        context.state.readRows(
+            queries, MAX_REPLY_VALUE_BYTES, MAX_REPLY_VALUE_BYTES, this::mergeRows);
+      }
+    }
+
+    private void mergeRows(List<StoredRow> storedRows) {
+      for (int index = 0; index < storedRows.size(); index++) {
+        StoredRow row = storedRows.get(index);
+        if (!row.isAbsent() && row.value() == null) {
+          sendRows(rows.subList(0, rowIndexes.get(index)));
+          return;
+        }
+        rows.set(rowIndexes.get(index), row);
+      }
+      sendRows(rows);
+    }
+  }
+}

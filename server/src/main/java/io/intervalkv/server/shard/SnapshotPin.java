@@ -1,0 +1,19 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/** Keeps the garbage collection version at or below {@code version} until a cluster time. */
+record SnapshotPin(long pinId, long version, long expiryMicros) implements Encodable {
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(pinId);
+    writer.writeLong(version);
+    writer.writeLong(expiryMicros);
+  }
+
+  static SnapshotPin decode(BinaryReader reader) {
+    return new SnapshotPin(reader.readLong(), reader.readLong(), reader.readLong());
+  }
+}

@@ -1,0 +1,227 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Request;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic evaluation of a prepare request. It ends in a rejection, in a reason to wait, or in
+ * the interval of versions at which the shard can commit the request.
+ */
+final class ValidationPass {
+  /**
+   * A reason to wait.
+   *
+   * @param key the key that is accessed in {@code mode}, or the partition of {@code range}
+   * @param range the range of a blocked scan; null for a blocked access to one key
+   * @param holder the undecided attempt that blocks; null for an intent or an earlier waiter
+   */
+  record Blocker(
+      WaitQueue queue,
+      Key key,
+      AccessMode mode,
+      @Nullable ScanRange range,
+      @Nullable Attempt holder) {}
+
+  private final LeaderContext context;
+  private final PrepareValidation validation;
+  private final Request.Prepare request;
+
+  /** After the timeout, a read goes below the undecided writers, and anything else is rejected. */
+  private final boolean isTimedOut;
+
+  private long lower;
+  private long upper = Vote.UNBOUNDED;
+  private @Nullable Key upperKey;
+  private @Nullable Aborted rejection;
+  private @Nullable Blocker blocker;
+
+  ValidationPass(LeaderContext context, PrepareValidation validation, boolean isTimedOut) {
+    this.context = context;
+    this.validation = validation;
+    this.request = validation.request;
+    this.isTimedOut = isTimedOut;
+  }
+
+  void checkAccesses() {
+    requireAbove(Math.max(request.sessionVersion(), context.voteFloorVersion));
+    for (int index = 0; index < validation.states.length; index++) {
+      KeyAccess access = request.accesses().get(index);
+      KeyState state = validation.states[index];
+      AccessMode mode = AccessMode.getMode(access);
+      if (access.isRead()) {
+        checkRead(state, access.observedVersion(), mode);
+      }
+      if (mode != AccessMode.READ) {
+        checkModification(state, access, mode);
+      }
+    }
+    for (ScanCheck check : validation.scanChecks) {
+      checkScan(check);
+    }
+    if (lower > upper) {
+      reject(AbortReason.STALE_READ, upperKey);
+    }
+  }
+
+  @Nullable Aborted getRejection() {
+    return rejection;
+  }
+
+  @Nullable Blocker getBlocker() {
+    return blocker;
+  }
+
+  Vote createVote() {
+    return new Vote(lower, upper, context.loop.getClusterMicros());
+  }
+
+  private void checkRead(KeyState state, long observedVersion, AccessMode mode) {
+    requireAbove(observedVersion);
+    long successorVersion = state.findSuccessorVersion(observedVersion, context.voteFloorVersion);
+    if (successorVersion != KeyState.CURRENT) {
+      // Undecided writes and adds are above the latest row, so they cannot lower this bound.
+      requireBelow(successorVersion, state.key);
+    } else if (mode == AccessMode.READ) {
+      Attempt holder = state.findConflictingHolder(mode);
+      if (!isTimedOut) {
+        // Waiting is better than a bound: the writer may abort, or commit far above its lower.
+        waitIfContended(state, mode, holder);
+      } else if (holder != null) {
+        requireBelow(
+            state.escrow != null ? state.escrow.getMinLower() : holder.getLower(), state.key);
+      }
+    }
+  }
+
+  private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {
+    requireAbove(Math.max(state.getWriteVersion(), state.readVersion));
+    requireAbove(Math.max(context.ranges.getReadVersion(state.key), context.shardReadVersion));
+    Attempt holder = state.findConflictingHolder(mode);
+    waitIfContended(state, mode, holder);
+    if (state.intentOwner != null
+        && state.intentOwner.precedes(request, context.eventLoop.getMonotonicNanos())) {
+      if (access.isRead()) {
+        // The owner is about to overwrite what this transaction has read.
+        reject(AbortReason.WRITE_CONFLICT, state.key);
+      } else {
+        waitForKey(state, mode, null);
+      }
+    }
+    // An undecided put or delete may still create or remove the counter.
+    if (access.add() != null && holder == null) {
+      checkAdd(state, access.add());
+    }
+    RangeTable.Partition partition = context.ranges.findPartition(state.key);
+    if (partition != null) {
+      checkRangesOfKey(partition, state.key, mode);
+    }
+  }
+
+  private void checkAdd(KeyState state, CounterAdd add) {
+    switch (state.checkAdd(add)) {
+      case ALWAYS -> {}
+      case SOMETIMES ->
+          waitForKey(state, AccessMode.ADD, state.findConflictingHolder(AccessMode.WRITE));
+      case NEVER -> reject(AbortReason.COUNTER_CHECK_FAILED, state.key);
+    }
+  }
+
+  /** Waits for the undecided scans of {@code key}, like for the readers of a single key. */
+  private void checkRangesOfKey(RangeTable.Partition partition, Key key, AccessMode mode) {
+    for (RangeTable.RangeHold hold : partition.holds) {
+      if (hold.range().contains(key)) {
+        waitFor(new Blocker(partition.queue, key, mode, null, hold.holder()));
+        return;
+      }
+    }
+    long nowNanos = context.eventLoop.getMonotonicNanos();
+    boolean isClaimed =
+        partition.intents.stream()
+            .anyMatch(
+                intent ->
+                    intent.range().contains(key) && intent.owner().precedes(request, nowNanos));
+    if (isClaimed
+        || hasEarlierWaiter(
+            partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {
+      waitFor(new Blocker(partition.queue, key, mode, null, null));
+    }
+  }
+
+  /** Treats the range like one key that every write in it overwrites. */
+  private void checkScan(ScanCheck check) {
+    ScanRange range = check.scan.range();
+    requireAbove(check.scan.validFrom());
+    if (check.getUpper() != Vote.UNBOUNDED) {
+      requireBelow(check.getUpper() + 1, range.partition());
+    }
+    List<Attempt> writers = context.ranges.findWriters(range);
+    if (isTimedOut) {
+      writers.forEach(writer -> requireBelow(writer.getLower(), range.partition()));
+    } else if (!writers.isEmpty()
+        || hasEarlierWaiter(
+            check.getQueue(), waiter -> waiter.range() == null && range.contains(waiter.key()))) {
+      waitFor(
+          new Blocker(
+              check.getQueue(),
+              range.partition(),
+              AccessMode.READ,
+              range,
+              writers.isEmpty() ? null : writers.getFirst()));
+    }
+  }
+
+  private void waitIfContended(KeyState state, AccessMode mode, @Nullable Attempt holder) {
+    if (holder != null
+        || (state.queue != null
+            && hasEarlierWaiter(state.queue, waiter -> waiter.mode().conflictsWith(mode)))) {
+      waitForKey(state, mode, holder);
+    }
+  }
+
+  /** Keeps queues first-in first-out, so that a stream of sharing accesses starves no other. */
+  private boolean hasEarlierWaiter(WaitQueue queue, Predicate<Blocker> isConflicting) {
+    return !isTimedOut
+        && queue.hasEarlierWaiter(validation, waiter -> isConflicting.test(waiter.getBlocker()));
+  }
+
+  private void waitForKey(KeyState state, AccessMode mode, @Nullable Attempt holder) {
+    if (state.queue == null) {
+      state.queue = new WaitQueue(context.eventLoop);
+    }
+    waitFor(new Blocker(state.queue, state.key, mode, null, holder));
+  }
+
+  private void waitFor(Blocker newBlocker) {
+    if (isTimedOut) {
+      reject(AbortReason.WRITE_CONFLICT, newBlocker.key());
+    } else if (blocker == null) {
+      blocker = newBlocker;
+    }
+  }
+
+  private void requireAbove(long version) {
+    lower = Math.max(lower, Math.min(version, Long.MAX_VALUE - 1) + 1);
+  }
+
+  private void requireBelow(long version, Key key) {
+    if (version - 1 < upper) {
+      upper = version - 1;
+      upperKey = key;
+    }
+  }
+
+  private void reject(AbortReason reason, @Nullable Key key) {
+    if (rejection == null) {
+      rejection = new Aborted(reason, key);
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package io.intervalkv.storage.state;
+
+/**
+ * Ends a page after {@code maxRowCount} rows, or with the key at which the visited keys and values
+ * reach {@code targetBytes}. Absent keys count as visited, to bound the work.
+ */
+public record PageLimits(int maxRowCount, int targetBytes) {}
