@@ -1,6 +1,6 @@
 package io.intervalkv.bench.run;
 
-import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
 import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
@@ -22,7 +22,7 @@ public final class JsonReport {
     report.addPerformance(result.performance());
     report.addCost(result);
     report.addVerification(result);
-    return new Gson().toJson(report.fields);
+    return new GsonBuilder().disableHtmlEscaping().create().toJson(report.fields);
   }
 
   private void addSettings(BenchmarkResult result) {

@@ -1,0 +1,57 @@
+package io.intervalkv.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BenchCommandTest {
+  @Test
+  void verifiesScarceCapacityWhileClientsDie() {
+    CommandResult result =
+        runBenchmark(
+            "--shards 4 --keys 1000 --capacity 2 --rate 100 --warmup-seconds 1 --seconds 3"
+                + " --fault client-death --json");
+
+    assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
+    JsonObject report =
+        JsonParser.parseString(result.getStdout().lines().toList().getLast()).getAsJsonObject();
+    assertThat(report.keySet())
+        .contains(
+            "committed_per_second",
+            "abort_ratio",
+            "failed_ratio",
+            "commit_p99_ms",
+            "end_to_end_p99_ms",
+            "worst_10s_commit_p99_ms",
+            "worst_1s_commit_p99_ms",
+            "max_undecided_ms",
+            "server_cpu_us_per_commit",
+            "client_cpu_us_per_commit");
+    assertThat(report.get("violation_count").getAsInt()).isZero();
+    assertThat(report.get("request_count").getAsInt()).isEqualTo(300);
+    assertThat(report.get("committed_count").getAsInt()).isPositive();
+    assertThat(report.get("client_death_count").getAsInt()).isPositive();
+    assertThat(report.get("history_transaction_count").getAsInt()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--rate 0, --rate is 0",
+    "--keys 10, --keys is 10",
+    "--skew NaN, --skew is NaN",
+    "--fault unplug, kill-leader",
+    "--connect node.invalid:7400 --fault kill-all, needs a temporary cluster",
+    "--connect node.invalid:7400 --nodes 3, cannot be used with --connect"
+  })
+  void rejectsInvalidFlags(String flags, String expectedText) {
+    runBenchmark(flags).assertError(ExitCode.USAGE_ERROR, expectedText);
+  }
+
+  private static CommandResult runBenchmark(String flags) {
+    return Commands.runCommand(("bench reservation " + flags).split(" "));
+  }
+}
