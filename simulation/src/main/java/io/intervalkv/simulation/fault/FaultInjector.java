@@ -150,10 +150,10 @@ public final class FaultInjector {
         network.setFrameFaults(drawFrameFaults(0.4));
         scheduleRepair(duration, () -> network.setFrameFaults(backgroundFaults));
       }
-      case SMALL_CLOCK_JUMP -> {
-        if (!machine.equals(machineWithWrongClock)) {
-          machine.setClockOffsetMicros(drawClockOffsetMicros(1000, SMALL_JUMP_MICROS));
-        }
+      case SMALL_CLOCK_JUMP -> injectSmallClockJump(node);
+      case SMALL_CLOCK_JUMPS_OF_ALL -> {
+        nodes.forEach(this::injectSmallClockJump);
+        scheduleRepair(duration, () -> nodes.forEach(this::injectSmallClockJump));
       }
       case LARGE_CLOCK_JUMP ->
           injectLargeClockJump(drawElement(random, getAllMachines()), duration);
@@ -195,6 +195,13 @@ public final class FaultInjector {
     scheduler.getTrace().printLine(partition::toString);
     network.addPartition(partition);
     scheduleRepair(duration, () -> network.removePartition(partition));
+  }
+
+  private void injectSmallClockJump(SimulatedNode node) {
+    if (!node.getMachine().equals(machineWithWrongClock)) {
+      node.getMachine()
+          .setClockOffsetMicros(drawClockOffsetMicros(SMALL_JUMP_MICROS / 50, SMALL_JUMP_MICROS));
+    }
   }
 
   /** The cluster time is a median, so only a minority of the clocks may be far off. */

@@ -30,6 +30,8 @@ enum FaultKind {
   UNRELIABLE_NETWORK,
   /** Any node's clock moves by up to a second. */
   SMALL_CLOCK_JUMP,
+  /** All clocks move by different amounts, so that the leaders' versions drift apart. */
+  SMALL_CLOCK_JUMPS_OF_ALL,
   /** One node's clock, or a client's, moves by up to eight hours. */
   LARGE_CLOCK_JUMP,
   /** A client is killed or goes silent at a step of a commit. */

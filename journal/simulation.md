@@ -1,0 +1,64 @@
+# Simulator and history checker
+
+All figures are measurements on a 32-core machine that other jobs were using.
+
+## Problem
+
+Most of the protocol's rules matter only when a fault meets a particular order of messages. Tests on real processes reach few
+such orders and cannot repeat them.
+
+## Decisions
+
+- **Check the claimed order; do not search for one.** Commit versions state the serial order, so the history checker needs
+  only a sort and binary searches. A transaction that did not commit gets the lowest version that its reads and its session
+  allow. An absent key with write version 0 matches any period of absence, because its tombstone may have been collected.
+- **Run the whole node on encoded bytes.** Simulating only the shard would be faster, but the one bug found so far lay between
+  Raft, the snapshot transfer and log truncation.
+- **Observe frames as well as clients.** A promised read range can be broken without any client acting on it. The frames also
+  give the outcome of attempts whose client died.
+- **A random subset of faults per seed**, and random small limits, rather than one mix of everything.
+- **Scripted tests pin bugs.** Adding one fault kind changed what every seed does, so a pinned seed soon tests nothing.
+
+Two checks are narrower than first planned, because the protocol allows the wider cases. A resolver does not send its own vote,
+so a commit may appear with one vote unseen. A deposed leader may report its committed vote after its successor has reported
+the abort, so "no vote after an abort" is checked only for an abort that is known to be a rejection.
+
+## Bugs found
+
+| Seeds that failed | Cause | Fix and test |
+|---|---|---|
+| 8 of the first 7,500: 1008, 1165, 2594, 2992, 4527, 4840, 5430, 6543 | Under load, the leader truncated the entries after a snapshot while it sent that snapshot. The follower then needed another one, without end. With default settings this needs 256 MiB of log during one transfer. | The leader retains those entries until the follower has caught up or a deadline passes. All 8 seeds then passed. `ScriptedRaceTest.retainsLogDuringSnapshotTransfer` |
+
+## Does it find bugs?
+
+The first 50 seeds passed at the first try, which proves little about a new checker. Each rule below was removed by a temporary
+patch, and seeds 1 to 200 were run.
+
+| Removed rule | Failed seeds | First failure |
+|---|---|---|
+| Reader hold | 172 | `NOT_SERIALIZABLE` |
+| Exclusive `upper` | 188 | `NOT_SERIALIZABLE` |
+| A read waits for undecided writers | 200 | `INCONSISTENT_READS` |
+| A read raises the read version | 188 | `INCONSISTENT_READS` |
+| Read barrier | 19 | commit inside a read range |
+| Read versions are restored after an election | 2 | commit inside a read range |
+| Eviction keeps the read version | 52 | `NOT_SERIALIZABLE` |
+| A forgotten id is not rejected | 29 | two outcomes in frames |
+| Garbage collection stays below undecided votes | 67 | invariant of the node |
+| The watermark stays below undecided votes | 2 | votes stay undecided |
+| No abort on timeout | 168 | `OUTCOME_CHANGED` |
+| The client reads lagging keys again | 199 | `INCONSISTENT_READS` |
+| A follower acknowledges only after its sync | 3 | `STALE_READ` |
+| An empty disk does not vote | 4 | two outcomes in frames |
+| Session tokens | 0 | |
+| Reader hold below an undecided writer | 0 | |
+
+The last two misses showed a wrong guess: that jumps of single clocks make versions diverge from real time. The cluster time is
+a median, so all leaders still agreed, and versions followed real time almost always. A fault that moves all clocks by
+different amounts was added. Ignoring session tokens then failed 25 of 800 seeds. The missing reader hold still failed 0 of 800,
+so `ScriptedRaceTest.holdsKeyForReaderThatVotedBelowAbortedWriter` covers it.
+
+## Cost
+
+Seeds 1 to 3,000 took 45 s on 14 threads and 533 CPU-seconds, or 0.18 per seed, with the parallel collector and transparent huge
+pages. A seed has about 100,000 events and 600 transaction attempts. Nothing was tuned.

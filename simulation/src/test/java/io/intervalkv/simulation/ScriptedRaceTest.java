@@ -1,0 +1,201 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.check.ReplicaComparator;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Races whose order of frames is chosen by the test. The protocol observer checks each of them. */
+class ScriptedRaceTest {
+  private static final byte[] VALUE = {1};
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private final SimulatedClient client = cluster.startClient();
+  private final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+  private final List<Key> keys = List.of(findKey(1), findKey(2));
+
+  private Key findKey(int shardId) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> Key.of("key" + index))
+        .filter(
+            key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Transaction beginWriteOfBothKeys() {
+    Transaction transaction = database.beginTransaction();
+    keys.forEach(key -> transaction.put(key, VALUE));
+    return transaction;
+  }
+
+  private List<Long> readWriteVersionsInNewSession() {
+    Database reader = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    return cluster.waitForResult(reader.beginTransaction().getAllVersionedAsync(keys)).stream()
+        .map(VersionedValue::writeVersion)
+        .toList();
+  }
+
+  @Test
+  void rejectsPrepareThatArrivesAfterRecovery() {
+    FrameRule prepares =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(2));
+    CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
+    cluster.waitUntil(
+        "a rejection by recovery", () -> cluster.getServerEventCount("recovery_rejections") == 1);
+    prepares.releaseFrames();
+
+    assertThat(cluster.waitForResult(result).getStatus()).isEqualTo(CommitResult.Status.ABORTED);
+    assertThat(readWriteVersionsInNewSession()).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void reportsVersionOfRecoveryAfterLostVote() {
+    FrameRule votes =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isReplyTo(Request.Prepare.class) && frame.hasShard(2));
+    CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
+    cluster.waitUntil(
+        "a commit by recovery",
+        () ->
+            cluster.getServerEventCount("resolutions") > 0 && cluster.getUndecidedVoteCount() == 0);
+    assertThat(result).isNotDone();
+    votes.remove();
+
+    long version = ((CommitResult.Committed) cluster.waitForResult(result)).version();
+    assertThat(readWriteVersionsInNewSession()).containsExactly(version, version);
+  }
+
+  @Test
+  void servesAcknowledgedCommitAfterClientAndLeaderLosePower() {
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.source().equals(client.getMachine())
+                    && frame.isRequest(Request.Decide.class));
+    long version =
+        ((CommitResult.Committed) cluster.waitForResult(beginWriteOfBothKeys().commitAsync()))
+            .version();
+    client.cutPower();
+    cluster.findLeader(1).orElseThrow().cutPower();
+
+    assertThat(readWriteVersionsInNewSession()).containsExactly(version, version);
+    assertThat(cluster.getServerEventCount("restored_votes")).isPositive();
+  }
+
+  @Test
+  void holdsKeyForReaderThatVotedBelowAbortedWriter() {
+    Key contendedKey = keys.getFirst();
+    Transaction reader = database.beginTransaction();
+    long readVersion =
+        cluster
+            .waitForResult(reader.getAllVersionedAsync(List.of(contendedKey)))
+            .getFirst()
+            .validThrough();
+    reader.put(findKey(3), VALUE);
+    FrameRule prepares =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && !frame.hasShard(1));
+
+    // The token gives the first writer a lower bound that is far above the second writer's.
+    SessionToken token =
+        new SessionToken(database.getSessionToken().clusterId(), readVersion + 5_000_000);
+    Transaction firstWriter =
+        database.beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
+    keys.forEach(key -> firstWriter.put(key, VALUE));
+    CompletableFuture<CommitResult> firstResult = firstWriter.commitAsync();
+    waitForReply("reply.Prepare.Vote");
+    CompletableFuture<CommitResult> readerResult = reader.commitAsync();
+    waitForReply("reply.Prepare.BoundedVote");
+    assertThat(cluster.waitForResult(database.getOutcomeAsync(firstWriter.getId())).getStatus())
+        .isEqualTo(CommitResult.Status.ABORTED);
+
+    Transaction secondWriter = database.beginTransaction();
+    secondWriter.put(contendedKey, VALUE);
+    assertThat(cluster.waitForResult(secondWriter.commitAsync()))
+        .isEqualTo(new CommitResult.Aborted(AbortReason.WRITE_CONFLICT, contendedKey, ""));
+    prepares.releaseFrames();
+    assertThat(cluster.waitForResult(readerResult).getStatus())
+        .isEqualTo(CommitResult.Status.COMMITTED);
+    assertThat(cluster.waitForResult(firstResult).getStatus())
+        .isEqualTo(CommitResult.Status.ABORTED);
+  }
+
+  private void waitForReply(String counterName) {
+    cluster.waitUntil(
+        counterName, () -> cluster.getScheduler().getTrace().getCount(counterName) > 0);
+  }
+
+  @Test
+  void retainsLogDuringSnapshotTransfer() {
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    SimulatedNode follower =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    follower.wipeDisk();
+    writeBeyondLogRetention();
+    Set<Long> transferIds = new TreeSet<>();
+    FrameRule offers =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.SnapshotOffer offer
+                        && offer.shardId() == 1);
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.message() instanceof PeerFrame.SnapshotOffer offer
+                  && offer.shardId() == 1) {
+                transferIds.add(offer.transferId());
+              }
+            });
+    follower.start();
+    cluster.waitUntil("a snapshot offer", () -> !transferIds.isEmpty());
+    writeBeyondLogRetention();
+    offers.releaseFrames();
+
+    new ReplicaComparator(cluster).waitForConvergence();
+    assertThat(transferIds).hasSize(1);
+  }
+
+  private void writeBeyondLogRetention() {
+    for (int index = 0; index < 10; index++) {
+      cluster.waitForResult(
+          database.runTransactionAsync(
+              transaction -> {
+                transaction.put(keys.getFirst(), new byte[200_000]);
+                return CompletableFuture.completedFuture(true);
+              }));
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+  }
+}

@@ -1,0 +1,94 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 120;
+  private static final int DETERMINISM_SEED_COUNT = 6;
+
+  /** Prints the summary that {@link #givesSameTraceInAnotherJvm} compares. */
+  public static void main(String[] arguments) {
+    System.out.print(summarizeDeterminismSeeds());
+  }
+
+  private static String summarizeDeterminismSeeds() {
+    return SimulationRunner.runSeeds(1, DETERMINISM_SEED_COUNT, _ -> {}).formatSummary();
+  }
+
+  @Test
+  void passesFixedSeedsAndReachesRarePaths() {
+    Collection<String> failures = new ConcurrentLinkedQueue<>();
+    SimulationReport report =
+        SimulationRunner.runSeeds(
+            1,
+            SEED_COUNT,
+            result -> {
+              if (result.failure() != null) {
+                failures.add("seed " + result.seed() + ": " + result.failure());
+              }
+            });
+    assertThat(failures).isEmpty();
+    assertThat(
+            List.of(
+                "check.equal_checksums",
+                "client.commit.COMMITTED",
+                "client.commit.UNKNOWN",
+                "client.commit.ABORTED.DISJOINT_INTERVALS",
+                "client.getOutcome.error.OutcomeExpiredException",
+                "client_death.SENDING_PREPARE.silence",
+                "client_death.SENDING_DECISION.close",
+                "node.power_loss_in_file_operation",
+                "reply.Prepare.BoundedVote",
+                "reply.Read.at_version",
+                "server.forgotten_ids",
+                "server.outcome_lookups",
+                "server.reads_below_gc_version",
+                "server.reads_from_store",
+                "server.recoveries_finished",
+                "server.recovery_rejections",
+                "server.restored_votes",
+                "server.snapshots_installed"))
+        .allSatisfy(
+            counterName ->
+                assertThat(report.getEventCount(counterName)).as(counterName).isPositive());
+  }
+
+  @Test
+  void givesOneTracePerSeed() {
+    List<String> firstLines = new ArrayList<>();
+    List<String> secondLines = new ArrayList<>();
+    SimulationResult result = Simulation.runSeed(1, firstLines::add);
+    assertThat(Simulation.runSeed(1, secondLines::add)).isEqualTo(result);
+    assertThat(secondLines).isNotEmpty().isEqualTo(firstLines);
+    assertThat(Simulation.runSeed(1, null)).isEqualTo(result);
+    assertThat(Simulation.runSeed(2, null).traceHash()).isNotEqualTo(result.traceHash());
+  }
+
+  /** The other JVM has other identity hash codes, and another iteration order of immutable sets. */
+  @Test
+  void givesSameTraceInAnotherJvm() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:hashCode=0",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulationTest.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String expectedSummary = summarizeDeterminismSeeds();
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .endsWith(expectedSummary);
+    assertThat(process.waitFor()).isZero();
+  }
+}
