@@ -136,11 +136,11 @@
 
   <profiles>
     <profile>
-      <!-- Every build except that of bin/intervalkv runs Error Prone and NullAway. -->
+      <!-- Error Prone and NullAway run unless -Ddev is given, as bin/intervalkv does. -->
       <id>static-analysis</id>
       <activation>
         <property>
-          <name>!launcher</name>
+          <name>!dev</name>
         </property>
       </activation>
       <build>
