@@ -12,8 +12,7 @@ such orders and cannot repeat them.
 - **Check the claimed order; do not search for one.** Commit versions state the serial order, so the history checker needs
   only a sort and binary searches. A transaction that did not commit gets the lowest version that its reads and its session
   allow. An absent key with write version 0 matches any period of absence, because its tombstone may have been collected.
-- **Run the whole node on encoded bytes.** Simulating only the shard would be faster, but the one bug found so far lay between
-  Raft, the snapshot transfer and log truncation.
+- **Run the whole node on encoded bytes.** Simulating only the shard would be faster, but both bugs found so far lay outside it.
 - **Observe frames as well as clients.** A promised read range can be broken without any client acting on it. The frames also
   give the outcome of attempts whose client died.
 - **A random subset of faults per seed**, and random small limits, rather than one mix of everything.
@@ -28,6 +27,7 @@ the abort, so "no vote after an abort" is checked only for an abort that is know
 | Seeds that failed | Cause | Fix and test |
 |---|---|---|
 | 8 of the first 7,500: 1008, 1165, 2594, 2992, 4527, 4840, 5430, 6543 | Under load, the leader truncated the entries after a snapshot while it sent that snapshot. The follower then needed another one, without end. With default settings this needs 256 MiB of log during one transfer. | The leader retains those entries until the follower has caught up or a deadline passes. All 8 seeds then passed. `ScriptedRaceTest.retainsLogDuringSnapshotTransfer` |
+| 1 of the next 15,000: 13741 | The founder gave a client the cluster map while only its own disk held the cluster. That disk was wiped, another cluster formed, and the client kept the id of the first. No data was involved. | A node withholds the map until one of its replicas has a term. `ScriptedRaceTest.withholdsClusterMapThatOnlyOneDiskHolds` |
 
 ## Does it find bugs?
 

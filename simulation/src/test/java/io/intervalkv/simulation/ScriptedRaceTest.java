@@ -19,6 +19,8 @@ import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -147,6 +149,33 @@ class ScriptedRaceTest {
         .isEqualTo(CommitResult.Status.COMMITTED);
     assertThat(cluster.waitForResult(firstResult).getStatus())
         .isEqualTo(CommitResult.Status.ABORTED);
+  }
+
+  @Test
+  void withholdsClusterMapThatOnlyOneDiskHolds() {
+    SimulatedCluster forming =
+        new SimulatedCluster(new Scheduler(1, new Trace(null)), ClusterConfiguration.DEFAULT);
+    SimulatedNode founder = forming.getNodes().getFirst();
+    FrameRule reports =
+        forming
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.source().equals(founder.getMachine())
+                        && frame.message().getClass().getSimpleName().equals("FormationReport"));
+    forming.getNodes().forEach(SimulatedNode::start);
+    forming.waitUntil("the founder to create a cluster", () -> !founder.getReplicas().isEmpty());
+    CompletableFuture<Database> session = forming.startClient().connect(DatabaseOptions.DEFAULT);
+    forming.getScheduler().advanceTime(Duration.ofSeconds(1));
+    assertThat(session).isNotDone();
+
+    founder.wipeDisk();
+    reports.remove();
+    founder.start();
+    Transaction transaction = forming.waitForResult(session).beginTransaction();
+    transaction.put(keys.getFirst(), VALUE);
+    assertThat(forming.waitForResult(transaction.commitAsync()).getStatus())
+        .isEqualTo(CommitResult.Status.COMMITTED);
   }
 
   private void waitForReply(String counterName) {

@@ -193,6 +193,13 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   }
 
   @Override
+  public boolean isForming() {
+    // A term needs a pre-vote from a majority, whose members have all stored the cluster.
+    return !replicas.isEmpty()
+        && replicas.stream().allMatch(replica -> replica.getStatus().term() == 0);
+  }
+
+  @Override
   public long getServerMicros() {
     return peerMonitor.isClockVerified() ? getClusterMicros() : 0;
   }

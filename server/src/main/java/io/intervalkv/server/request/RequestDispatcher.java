@@ -26,6 +26,12 @@ public final class RequestDispatcher {
   public interface Host {
     ClusterMap getClusterMap();
 
+    /**
+     * Returns whether the cluster may exist on this node's disk only. If that disk is lost, another
+     * cluster forms, which would refuse every client that has loaded this map.
+     */
+    boolean isForming();
+
     /** See {@link ReplyFrame#serverMicros}. */
     long getServerMicros();
 
@@ -79,6 +85,7 @@ public final class RequestDispatcher {
         host.countEvent(OVERLOADED_COUNTER);
         request.sendReply(OVERLOADED);
       }
+      case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
       case Request.GetStatus _ ->
           host.collectNodeStatus(status -> request.sendReply(new Reply.StatusReply(status)));

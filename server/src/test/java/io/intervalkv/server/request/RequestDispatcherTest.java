@@ -136,6 +136,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public boolean isForming() {
+      return false;
+    }
+
+    @Override
     public List<RequestTarget> getReplicas() {
       return List.of(this);
     }
