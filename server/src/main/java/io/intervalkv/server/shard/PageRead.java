@@ -54,6 +54,11 @@ abstract class PageRead extends ReadOperation {
     }
 
     @Override
+    String describeHeldKeys(Attempt writer) {
+      return "a key of partition " + request.range().partition();
+    }
+
+    @Override
     void sendResult() {
       context.ranges.runAfterWritten(
           request.range(),
@@ -81,6 +86,11 @@ abstract class PageRead extends ReadOperation {
           waitForWriter(attempt);
         }
       }
+    }
+
+    @Override
+    String describeHeldKeys(Attempt writer) {
+      return "a key of the namespace";
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,19 @@ final class PointRead extends ReadOperation {
     } else {
       lookup.finishStep();
     }
+  }
+
+  @Override
+  String describeHeldKeys(Attempt writer) {
+    return "key "
+        + Arrays.stream(states)
+            .filter(
+                state ->
+                    writer.equals(state.writer)
+                        || (state.escrow != null && state.escrow.getAdders().contains(writer)))
+            .findFirst()
+            .orElseThrow()
+            .key;
   }
 
   @Override

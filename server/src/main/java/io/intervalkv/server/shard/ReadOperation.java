@@ -24,7 +24,7 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
   private boolean isFirstRound = true;
   private long maxAwaitedCommitVersion;
   private int pendingStepCount;
-  private @Nullable Attempt blockingAttempt;
+  private @Nullable String blockedMessage;
 
   ReadOperation(LeaderContext context, Responder responder, long sessionVersion, long atVersion) {
     this.context = context;
@@ -43,6 +43,9 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
 
   /** Sends the result. Every write at or below the version is now decided and installed. */
   abstract void sendResult();
+
+  /** Names the keys of this read that the undecided {@code writer} holds, for an error message. */
+  abstract String describeHeldKeys(Attempt writer);
 
   /** Releases what the read holds. Called once, after {@link #sendResult} or a failure. */
   void releaseResources() {}
@@ -86,7 +89,7 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
 
   @Override
   public final void handleTimeout(Attempt writer) {
-    blockingAttempt = writer;
+    blockedMessage = describeHeldKeys(writer) + " is held by the undecided attempt " + writer.id;
     finishStep();
   }
 
@@ -94,12 +97,9 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
     if (--pendingStepCount > 0) {
       return;
     }
-    if (blockingAttempt != null) {
+    if (blockedMessage != null) {
       context.loop.countEvent("reads_blocked_too_long");
-      responder.sendReply(
-          new Reply.Failure(
-              ErrorCode.OVERLOADED,
-              "the read waits for the undecided attempt " + blockingAttempt.id));
+      responder.sendReply(new Reply.Failure(ErrorCode.OVERLOADED, blockedMessage));
     } else if (isLatest
         && isFirstRound
         && maxAwaitedCommitVersion > version

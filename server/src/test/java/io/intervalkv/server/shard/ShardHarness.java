@@ -15,12 +15,14 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
@@ -91,6 +93,10 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
 
     ReadResult getResult() {
       return ((Reply.ReadReply) reply).results().getFirst();
+    }
+
+    Reply.ScanReply getPage() {
+      return (Reply.ScanReply) reply;
     }
 
     ErrorCode getErrorCode() {
@@ -219,18 +225,42 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   }
 
   Call prepare(AttemptId id, long sessionVersion, KeyAccess... accesses) {
+    return prepare(id, sessionVersion, List.of(), null, accesses);
+  }
+
+  /** {@code claim} is null for a transaction that has no intents and starts with its id. */
+  Call prepare(
+      AttemptId id,
+      long sessionVersion,
+      List<ScanAccess> scans,
+      IntentClaim claim,
+      KeyAccess... accesses) {
     return sendRequest(
         new Request.Prepare(
             id,
             DecisionFunction.VERSION,
             new int[] {1, OTHER_SHARD_ID},
             sessionVersion,
-            id.creationMicros(),
+            claim == null ? id.creationMicros() : claim.startMicros(),
             1,
             0,
             List.of(accesses),
-            List.of(),
-            IntentClaim.NO_OWNER));
+            scans,
+            claim == null ? IntentClaim.NO_OWNER : claim.ownerId()));
+  }
+
+  /** Returns the claim of a transaction that starts now, after all earlier ones. */
+  IntentClaim createClaim(boolean isRenewed, int maxWaitMillis) {
+    loop.advanceTime(Duration.ofNanos(1000));
+    return new IntentClaim(++lastNonce, getClusterMicros(), isRenewed, maxWaitMillis * 1000);
+  }
+
+  Call readForUpdate(IntentClaim claim, Key... keys) {
+    return sendRequest(new Request.Read(0, Request.Read.LATEST, List.of(keys), claim, keys.length));
+  }
+
+  List<ContendedKey> getContendedKeys() {
+    return leader.getContendedKeys();
   }
 
   void decide(AttemptId id, Decision decision) {

@@ -1,0 +1,50 @@
+# Rules for scans, counters and intents
+
+## Problem
+
+The model behind the initial design covered point keys and counters, but no scans, intents, pins or restarts. Their rules
+were written down (now in `docs/protocol.md`) and attacked on paper before the simulator ran them. This entry has the
+attacks and the options. `rule-removal.md` shows which check detects the removal of each rule.
+
+## Scans
+
+| Attack | Rule that stops it | Test in `ShardScanTest` |
+|---|---|---|
+| An insert is acknowledged but undecided here, with a version above the scan's barrier. A point read can return such a row as valid at its own version. A range cannot: another key in it may get a version in between. | The scan runs a second round at the commit version. | `waitsForUndecidedInsertAboveItsBarrier` |
+| The range was overwritten at `n`, so `upper < n`. A point read needs no hold then. But another key of the range can still be inserted below `n`. | A range is always held. | `restoresRangeHoldAfterLeaderChange` |
+| A key is inserted and deleted again after the scan, so a second scan looks the same. | Validation looks for the lowest version above the scan, tombstones included, and does not compare results. | `boundsScanBelowPhantomOnlyInsideTheRange` |
+| A write commits after the validation has searched the store, while it waits. | The validation subscribes to writes before it searches. | `seesInsertThatCommitsWhileValidationWaits` |
+| A tombstone in the range was collected, so the page seems valid from an earlier version. | A page is valid from the GC version at the earliest. | Simulator |
+| A pin's barrier is below an acknowledged commit whose `lower` came from a session version ahead of the clock. The design's "highest of the fresh barriers" misses that commit. | Each shard's answer also covers its undecided votes. | `pinCoversAcknowledgedCommitAndLastsUntilItExpires` |
+
+Options for conflict detection, by reasoning only. Whole partitions are simplest, but an outbox's consumer at the head
+would conflict with every producer at the tail. A per-partition history of recent writes needs a bound, and a long
+transaction on a busy partition would outlive it and never commit. The choice: 1,024 shared slots of read and write
+versions, which cost a point write two array stores and need no eviction; and a search of the store only if the slot was
+written after the scan.
+
+## Counters
+
+1. **Delta rows**, as designed: a read sums them, and garbage collection folds them. Every row key needs a unique suffix,
+   a read of a counter with 20,000 adds/s sums up to 800,000 rows of the retention window, and the fold is a
+   read-modify-write on every replica.
+2. **Absolute rows, rewritten** when an add commits below them. Up to one rewrite per undecided add, and a new leader has
+   to load that part of the history before it can apply a decision.
+3. **Absolute rows, written once they are final.** Chosen. A committed add waits in replicated state until it is below the
+   `lower` of every undecided add. Storage does not know that counters exist. Two scenarios that broke earlier drafts
+   cannot occur: a reader bounded by a committed add that an undecided one may precede (no such add is in a row), and a
+   fold that loses deltas (there is no fold). The cost is one more command per settled version.
+
+With option 3, a latest read can find that an awaited add has committed above its barrier, and is unsettled behind a newer
+add. It then runs a second round at that version. Two rounds suffice, because later adds start above it.
+
+## Intents
+
+- **An intent ends at the vote, not at the decision.** The next owner's read barrier then overlaps the previous commit.
+- **Wounding is delayed by half a lease.** Two transactions that start within a fraction of a round trip often arrive in
+  the opposite order without any deadlock. Taking over at once would abort the younger one every time.
+- **Writers must respect an older owner's intent.** If intents only ordered reads, plain and blind writers would keep
+  aborting a long transaction.
+- **A long lease needs renewals.** A lease as long as the transaction would let a silent client stall the key for that long.
+  A slow client that keeps renewing does block the key; that is the price of letting it finish, and it is paid only from
+  its third attempt.

@@ -1,0 +1,125 @@
+package io.intervalkv.server.shard;
+
+import static io.intervalkv.server.shard.ShardHarness.createRead;
+import static io.intervalkv.server.shard.ShardHarness.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.server.shard.ShardHarness.Call;
+import org.junit.jupiter.api.Test;
+
+class ShardCounterTest {
+  private final ShardHarness shard = new ShardHarness();
+  private final Key key = shard.createKey();
+  private final long putVersion = shard.commitWrite(key, TaggedValues.encodeCounter(100));
+
+  private Call prepareAdd(AttemptId id, long delta) {
+    return shard.prepare(id, new KeyAccess(key, new CounterAdd(delta, 0, Long.MAX_VALUE)));
+  }
+
+  private AttemptId voteAdd(long delta) {
+    AttemptId id = shard.createHomeId();
+    assertThat(prepareAdd(id, delta).getState()).isInstanceOf(Vote.class);
+    return id;
+  }
+
+  private static long getCounter(Call read) {
+    return TaggedValues.decodeCounter(read.getResult().value());
+  }
+
+  @Test
+  void keepsAddsThatCommitOutOfOrderOrShareVersion() {
+    AttemptId first = voteAdd(-1);
+    AttemptId second = voteAdd(-10);
+    AttemptId third = voteAdd(-20);
+    shard.decide(first, new Committed(putVersion + 50));
+    shard.changeLeader();
+    shard.decide(second, new Committed(putVersion + 20));
+    shard.decide(third, new Committed(putVersion + 50));
+    assertThat(getCounter(shard.readAtVersion(key, putVersion + 19))).isEqualTo(100);
+    assertThat(getCounter(shard.readAtVersion(key, putVersion + 20))).isEqualTo(90);
+    assertThat(getCounter(shard.readAtVersion(key, putVersion + 50))).isEqualTo(69);
+    shard.advanceMillis(45_000);
+    shard.changeLeader();
+    assertThat(getCounter(shard.readLatest(key))).isEqualTo(69);
+  }
+
+  @Test
+  void waitsWhileBoundDependsOnUndecidedAdds() {
+    AttemptId first = voteAdd(-60);
+    AttemptId second = shard.createHomeId();
+    Call secondAdd = prepareAdd(second, -60);
+    assertThat(secondAdd.reply).isNull();
+    shard.decide(first, Aborted.UNSPECIFIED);
+    Call thirdAdd = prepareAdd(shard.createHomeId(), -60);
+    assertThat(thirdAdd.reply).isNull();
+    shard.decide(second, new Committed(secondAdd.getVote().lower()));
+    assertThat(thirdAdd.getState()).isEqualTo(new Aborted(AbortReason.COUNTER_CHECK_FAILED, key));
+  }
+
+  @Test
+  void protectsBoundOfUndecidedAdd() {
+    voteAdd(-100);
+    Call unboundedAdd =
+        shard.prepare(
+            shard.createHomeId(),
+            new KeyAccess(key, new CounterAdd(-1, Long.MIN_VALUE, Long.MAX_VALUE)));
+    shard.advanceMillis(30);
+    assertThat(unboundedAdd.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
+  }
+
+  @Test
+  void rejectsOverflowAndKeysThatAreNoCounters() {
+    assertThat(prepareAdd(shard.createHomeId(), Long.MAX_VALUE).getAbortReason())
+        .isEqualTo(AbortReason.COUNTER_CHECK_FAILED);
+    shard.commitWrite(key, TaggedValues.encodeByteString(new byte[8]));
+    assertThat(prepareAdd(shard.createHomeId(), 1).getAbortReason())
+        .isEqualTo(AbortReason.COUNTER_CHECK_FAILED);
+    shard.commitWrite(key, null);
+    assertThat(prepareAdd(shard.createHomeId(), 1).getAbortReason())
+        .isEqualTo(AbortReason.COUNTER_CHECK_FAILED);
+  }
+
+  @Test
+  void boundsReaderBelowUndecidedAddThatMayPrecedeCommittedOne() {
+    AttemptId slow = shard.createHomeId();
+    long lower =
+        shard
+            .prepare(slow, putVersion + 10, new KeyAccess(key, new CounterAdd(1, 0, 1000)))
+            .getVote()
+            .lower();
+    shard.decide(voteAdd(-1), new Committed(putVersion + 50));
+    Call read = shard.prepare(shard.createHomeId(), createRead(key, putVersion));
+    shard.advanceMillis(30);
+    assertThat(read.getVote().upper()).isEqualTo(lower - 1);
+  }
+
+  @Test
+  void latestReadIncludesAcknowledgedAddAboveItsBarrier() {
+    AttemptId acknowledged = voteAdd(-1);
+    Call read = shard.readLatest(key);
+    AttemptId later = voteAdd(-10);
+    shard.decide(acknowledged, new Committed(shard.getClusterMicros() + 500));
+    assertThat(read.reply).isNull();
+    shard.decide(later, new Committed(shard.getClusterMicros() + 100));
+    assertThat(getCounter(read)).isEqualTo(89);
+  }
+
+  @Test
+  void streamOfAddsDoesNotStarvePut() {
+    AttemptId first = voteAdd(-1);
+    Call put = shard.prepare(shard.createHomeId(), createWrite(key, TaggedValues.encodeCounter(5)));
+    Call laterAdd = prepareAdd(shard.createHomeId(), -1);
+    shard.decide(first, new Committed(putVersion + 50));
+    assertThat(put.getVote().lower()).isEqualTo(putVersion + 51);
+    assertThat(laterAdd.reply).isNull();
+  }
+}

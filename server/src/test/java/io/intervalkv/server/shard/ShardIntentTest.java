@@ -1,0 +1,121 @@
+package io.intervalkv.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ContendedKey;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardHarness.Call;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardIntentTest {
+  private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
+
+  private final ShardHarness shard = new ShardHarness();
+  private final Key key = shard.createKey();
+  private final KeyAccess update = new KeyAccess(key, 0, true, VALUE);
+
+  private IntentClaim createClaim() {
+    return shard.createClaim(false, 1000);
+  }
+
+  private void releaseIntents(IntentClaim claim) {
+    shard.sendRequest(new Request.UpdateIntents(claim.ownerId(), true));
+  }
+
+  @Test
+  void nextOwnerReadsWhatThePreviousOneCommits() {
+    IntentClaim first = createClaim();
+    shard.readForUpdate(first, key);
+    Call secondRead = shard.readForUpdate(createClaim(), key);
+    assertThat(shard.readLatest(key).reply).as("plain read").isNotNull();
+    AttemptId id = shard.createHomeId();
+    long lower = shard.prepare(id, 0, List.of(), first, update).getVote().lower();
+    assertThat(secondRead.reply).isNull();
+    shard.decide(id, new Committed(lower));
+    assertThat(secondRead.getResult().writeVersion()).isEqualTo(lower);
+    assertThat(shard.getContendedKeys()).containsExactly(new ContendedKey(key, 1));
+  }
+
+  @Test
+  void servesOldestTransactionFirst() {
+    IntentClaim holder = createClaim();
+    IntentClaim older = createClaim();
+    shard.readForUpdate(holder, key);
+    Call youngerRead = shard.readForUpdate(createClaim(), key);
+    Call olderRead = shard.readForUpdate(older, key);
+    releaseIntents(holder);
+    assertThat(olderRead.reply).isNotNull();
+    assertThat(youngerRead.reply).isNull();
+    releaseIntents(older);
+    assertThat(youngerRead.reply).isNotNull();
+  }
+
+  @Test
+  void intentOfSilentClientExpires() {
+    shard.readForUpdate(createClaim(), key);
+    Call read = shard.readForUpdate(createClaim(), key);
+    shard.advanceMillis(29);
+    assertThat(read.reply).isNull();
+    shard.advanceMillis(2);
+    assertThat(read.reply).isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void renewedIntentLastsUntilRenewalsStop() {
+    IntentClaim holder = shard.createClaim(true, 1000);
+    shard.readForUpdate(holder, key);
+    Call read = shard.readForUpdate(createClaim(), key);
+    for (int renewal = 0; renewal < 10; renewal++) {
+      shard.advanceMillis(50);
+      shard.sendRequest(new Request.UpdateIntents(holder.ownerId(), false));
+    }
+    assertThat(read.reply).isNull();
+    shard.advanceMillis(131);
+    assertThat(read.reply).isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void olderTransactionEndsDeadlockAndWins() {
+    Key otherKey = shard.createKey();
+    IntentClaim older = shard.createClaim(true, 1000);
+    IntentClaim younger = shard.createClaim(true, 1000);
+    shard.readForUpdate(older, otherKey);
+    shard.readForUpdate(younger, key);
+    Call youngerRead = shard.readForUpdate(younger, otherKey);
+    Call olderRead = shard.readForUpdate(older, key);
+    shard.advanceMillis(16);
+    assertThat(olderRead.reply).isInstanceOf(Reply.ReadReply.class);
+    assertThat(youngerRead.reply).isNull();
+    assertThat(shard.prepare(shard.createHomeId(), 0, List.of(), younger, update).getState())
+        .isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, key));
+  }
+
+  @Test
+  void refusesAtOnceWhenQueueIsTooLongAndKeepsNoIntent() {
+    Key otherKey = shard.createKey();
+    for (int index = 0; index < 10; index++) {
+      shard.readForUpdate(createClaim(), key);
+    }
+    Call refused = shard.readForUpdate(shard.createClaim(false, 5), otherKey, key);
+    assertThat(((Reply.KeyOverloaded) refused.reply).key()).isEqualTo(key);
+    assertThat(shard.readForUpdate(createClaim(), otherKey).reply)
+        .isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void closedConnectionReleasesIntents() {
+    shard.readForUpdate(createClaim(), key);
+    shard.closeConnection();
+    assertThat(shard.readForUpdate(createClaim(), key).reply).isInstanceOf(Reply.ReadReply.class);
+  }
+}
