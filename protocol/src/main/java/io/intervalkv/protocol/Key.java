@@ -55,7 +55,12 @@ public final class Key implements Encodable, Comparable<Key> {
 
   /** Returns the key with these parts, in the default namespace. */
   public static Key of(byte[] partition, byte[] sort) {
-    return new Key(DEFAULT_NAMESPACE, partition.clone(), sort.clone());
+    return of(DEFAULT_NAMESPACE, partition, sort);
+  }
+
+  /** Returns the key with these parts, in a non-empty namespace. */
+  public static Key of(String namespace, byte[] partition, byte[] sort) {
+    return new Key(namespace, partition.clone(), sort.clone());
   }
 
   /** Returns the key with the same partition key and sort key in another, non-empty namespace. */

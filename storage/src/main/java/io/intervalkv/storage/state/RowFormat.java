@@ -73,8 +73,8 @@ final class RowFormat {
         sortByte = reader.readByte()) {
       sort.writeByte(sortByte);
     }
-    Key key = Key.of(partition, sort.toByteArray());
-    return namespace.isEmpty() ? key : key.withNamespace(namespace);
+    return Key.of(
+        namespace.isEmpty() ? Key.DEFAULT_NAMESPACE : namespace, partition, sort.toByteArray());
   }
 
   static byte[] getUserKey(byte[] rowKey) {
@@ -84,11 +84,18 @@ final class RowFormat {
   /** Returns the row keys of {@code range}. The result is inverted if the bounds are. */
   static KeyRange createKeyRange(ScanRange range) {
     byte[] endSort = range.endSort();
-    // A terminator of 0 sorts directly below the rows of that sort key.
     return new KeyRange(
         KeySpace.ROWS,
-        encodeUserKey(range.partition(), range.startSort(), 0),
-        encodeUserKey(range.partition(), endSort == null ? END_SORT : endSort, 0));
+        encodeBound(range.partition(), range.startSort()),
+        encodeBound(range.partition(), endSort == null ? END_SORT : endSort));
+  }
+
+  private static byte[] encodeBound(Key partition, byte[] sort) {
+    // One byte more than the partition's longest sort key decides every comparison. The rest could
+    // exceed the engine's key size.
+    int maxLength = Limits.MAX_KEY_BYTES - partition.getSizeBytes() + 1;
+    // A terminator of 0 sorts directly below the rows of that sort key.
+    return encodeUserKey(partition, Arrays.copyOf(sort, Math.min(sort.length, maxLength)), 0);
   }
 
   static int computeNamespaceHash(String namespace) {

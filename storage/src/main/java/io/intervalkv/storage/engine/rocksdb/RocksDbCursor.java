@@ -11,8 +11,10 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * An iterator whose upper bound changes with each seek. RocksDB keeps a pointer to the bound, so it
- * is overwritten in place. Without a bound, a seek would skip deleted entries until a live one.
+ * An iterator whose bounds change with each seek. Without a bound, a seek would skip deleted
+ * entries until a live one. RocksDB keeps pointers to the bounds, so they are overwritten in place.
+ * That is valid only directly before a seek, which discards RocksDB's cached comparisons with the
+ * bounds.
  */
 final class RocksDbCursor implements EngineCursor {
   private final RocksDbEngine engine;
