@@ -29,6 +29,12 @@ final class Commands {
     return runProcess(createCommand(arguments));
   }
 
+  static CommandResult runClient(String connectString, String... arguments) {
+    ProcessBuilder builder = createCommand(arguments);
+    builder.command().add("--connect=" + connectString);
+    return runProcess(builder);
+  }
+
   static CommandResult runProcess(ProcessBuilder builder) {
     // The JVM reports these variables on stderr.
     builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));

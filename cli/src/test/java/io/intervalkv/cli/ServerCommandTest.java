@@ -1,0 +1,95 @@
+package io.intervalkv.cli;
+
+import static io.intervalkv.cli.Commands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerCommandTest {
+  private final int port = LocalClusterSettings.createWithFreePorts(2, 1).basePort();
+  private final String address = "127.0.0.1:" + port;
+
+  @TempDir Path directory;
+
+  @Test
+  void runsFromAFileAndProtectsItsPortAndDirectory() throws Exception {
+    Path dataDirectory = directory.resolve("data");
+    String configFlag =
+        "--config="
+            + writeConfig(
+                "data-directory=" + dataDirectory, "listen=" + address, "shards=7", "loops=1");
+    Path logFile = directory.resolve("log");
+    Process server =
+        Commands.createCommand("server", configFlag, "--shards=2")
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    try {
+      Commands.runClient(address, "put", "a", "b", "--timeout=60").assertSuccess();
+      assertThat(Commands.runClient(address, "status").getStdout()).contains("2 data shards");
+      runCommand("server", configFlag, "--listen=127.0.0.1:" + (port + 1))
+          .assertError(ExitCode.FAILURE, "data directory", "in use");
+      runCommand("server", configFlag, "--data-directory=" + directory.resolve("other"))
+          .assertError(ExitCode.FAILURE, address, "in use");
+      assertThat(Commands.runClient(address, "get", "a").assertSuccess()).isEqualTo("b");
+
+      server.destroy();
+      assertThat(server.waitFor(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(server.exitValue()).isEqualTo(ExitCode.SUCCESS);
+      assertThat(logFile)
+          .content()
+          .contains("Listening on " + address)
+          .doesNotContain("WARNING", "ERROR");
+    } finally {
+      server.destroyForcibly();
+    }
+
+    runCommand("server", configFlag)
+        .assertError(ExitCode.FAILURE, "shard count 2", "shard count 7");
+    Path recordFile = dataDirectory.resolve("node.meta");
+    byte[] futureRecord = replaceFormatVersion(Files.readAllBytes(recordFile), 99);
+    Files.write(recordFile, futureRecord);
+    runCommand("server", configFlag, "--shards=2")
+        .assertError(ExitCode.FAILURE, "format version 99");
+    assertThat(recordFile).hasBinaryContent(futureRecord);
+  }
+
+  @Test
+  void refusesInvalidSettingsBeforeItCreatesFiles() throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    String directoryFlag = "--data-directory=" + dataDirectory;
+    String listenFlag = "--listen=" + address;
+    runCommand("server", listenFlag).assertError(ExitCode.USAGE_ERROR, "--data-directory");
+    runCommand("server", directoryFlag, listenFlag, "--config=" + writeConfig("shard=3"))
+        .assertError(ExitCode.USAGE_ERROR, "unknown key \"shard\"");
+    runCommand("server", directoryFlag, listenFlag, "--config=" + writeConfig("shards=many"))
+        .assertError(ExitCode.USAGE_ERROR, "node.properties", "many");
+    runCommand("server", directoryFlag, listenFlag, "--advertise=0.0.0.0:" + port)
+        .assertError(ExitCode.USAGE_ERROR, "wildcard");
+    runCommand("server", directoryFlag, listenFlag, "--memory-mib=2000000000")
+        .assertError(ExitCode.USAGE_ERROR, "maximum heap size");
+    assertThat(dataDirectory).doesNotExist();
+  }
+
+  private Path writeConfig(String... lines) throws IOException {
+    return Files.write(directory.resolve("node.properties"), List.of(lines));
+  }
+
+  /** Returns an intact file: magic number, {@code version}, the same body, and a new checksum. */
+  private static byte[] replaceFormatVersion(byte[] content, int version) {
+    ByteBuffer buffer = ByteBuffer.wrap(content).putInt(Integer.BYTES, version);
+    int checksumOffset = content.length - Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, checksumOffset);
+    return buffer.putInt(checksumOffset, (int) checksum.getValue()).array();
+  }
+}
