@@ -57,7 +57,12 @@ final class ServerCommand implements Callable<Integer> {
     List<String> flags = new ArrayList<>(ConfigFile.readFlags(file, parser.getCommandSpec()));
     for (OptionSpec flag : command.commandLine().getParseResult().matchedOptions()) {
       if (parser.getCommandSpec().optionsMap().containsKey(flag.longestName())) {
-        flags.add(flag.longestName() + "=" + flag.originalStringValues().getFirst());
+        flags.add(
+            flag.longestName()
+                + "="
+                + (flag.originalStringValues().isEmpty()
+                    ? "true"
+                    : flag.originalStringValues().getFirst()));
       }
     }
     try {

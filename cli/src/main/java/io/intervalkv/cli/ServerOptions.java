@@ -41,6 +41,12 @@ final class ServerOptions {
   String zone = "default";
 
   @Option(
+      names = "--avoid-leadership",
+      description =
+          "Prefer other nodes as shard leaders, for a remote or weak zone. Fixed when the cluster forms.")
+  boolean avoidsLeadership;
+
+  @Option(
       names = "--initial-nodes",
       paramLabel = "ADDRESSES",
       description = "Advertised addresses of all nodes, separated by commas. Default: this node.")
@@ -102,6 +108,6 @@ final class ServerOptions {
           "--memory-mib is %d, but the maximum heap size is %d MiB; set -Xmx in INTERVALKV_JAVA_OPTIONS"
               .formatted(memoryMebibytes, heapMebibytes));
     }
-    return config;
+    return config.withAvoidsLeadership(avoidsLeadership);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * One attempt of a serializable transaction. Writes are buffered until the commit. Reads see the
@@ -50,6 +51,12 @@ public interface Transaction {
 
   /** Returns the id for {@link Database#getOutcome}. May be called on the event loop. */
   TransactionId getId();
+
+  /**
+   * Sets a listener for metrics, which receives this attempt's commit result or the abort of one of
+   * its reads. It runs on the event loop before any retry, and must neither block nor throw.
+   */
+  void setResultListener(Consumer<CommitResult> listener);
 
   /** Commits. Reads that have not completed fail, and are not part of the transaction. */
   CommitResult commit();

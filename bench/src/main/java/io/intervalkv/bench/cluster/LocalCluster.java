@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,13 +27,17 @@ public final class LocalCluster implements AutoCloseable {
   private final boolean isTemporary;
   private final Thread shutdownHook = new Thread(this::deleteCluster, "local-cluster-cleanup");
 
-  private LocalCluster(Path directory, LocalClusterSettings settings, boolean isTemporary) {
+  private LocalCluster(
+      Path directory,
+      LocalClusterSettings settings,
+      boolean isTemporary,
+      Set<ClusterFeature> features) {
     this.directory = directory;
     this.settings = settings;
     this.isTemporary = isTemporary;
     this.nodes =
         IntStream.rangeClosed(1, settings.nodeCount())
-            .mapToObj(number -> new NodeProcess(directory, settings, number, isTemporary))
+            .mapToObj(number -> new NodeProcess(directory, settings, number, isTemporary, features))
             .toList();
   }
 
@@ -48,10 +53,17 @@ public final class LocalCluster implements AutoCloseable {
    * {@link #close} and the shutdown of this JVM kill its nodes and delete the directory.
    */
   public static LocalCluster startTemporary(LocalClusterSettings settings) {
+    return startTemporary(settings, Set.of());
+  }
+
+  /** Like {@link #startTemporary(LocalClusterSettings)}, with support for more faults. */
+  public static LocalCluster startTemporary(
+      LocalClusterSettings settings, Set<ClusterFeature> features) {
     LocalCluster cluster;
     try {
       cluster =
-          new LocalCluster(Files.createTempDirectory("intervalkv-").toRealPath(), settings, true);
+          new LocalCluster(
+              Files.createTempDirectory("intervalkv-").toRealPath(), settings, true, features);
     } catch (IOException exception) {
       throw new LocalClusterException("cannot create a directory: " + exception, exception);
     }
@@ -69,7 +81,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster open(Path directory, LocalClusterSettings settings) {
     try {
       Files.createDirectories(directory);
-      return new LocalCluster(directory.toRealPath(), settings, false);
+      return new LocalCluster(directory.toRealPath(), settings, false, Set.of());
     } catch (IOException exception) {
       throw new LocalClusterException(
           "cannot create the directory " + directory + ": " + exception, exception);

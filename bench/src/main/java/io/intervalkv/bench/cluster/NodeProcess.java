@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, whether or not its process runs. Thread-safe. */
@@ -25,6 +26,7 @@ public final class NodeProcess {
   private final LocalClusterSettings settings;
   private final Path directory;
   private final boolean isTemporary;
+  private final Set<ClusterFeature> features;
 
   /** The last process that this object started. Otherwise the pid file identifies the process. */
   private @Nullable Process child;
@@ -33,7 +35,12 @@ public final class NodeProcess {
   private boolean isRetired;
 
   NodeProcess(
-      Path clusterDirectory, LocalClusterSettings settings, int number, boolean isTemporary) {
+      Path clusterDirectory,
+      LocalClusterSettings settings,
+      int number,
+      boolean isTemporary,
+      Set<ClusterFeature> features) {
+    this.features = features;
     this.number = number;
     this.settings = settings;
     this.directory = clusterDirectory.resolve("node" + number);
@@ -92,6 +99,9 @@ public final class NodeProcess {
     }
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
     arguments.addAll(settings.createServerFlags(number));
+    if (features.contains(ClusterFeature.FOLLOWER_NODE) && number == settings.nodeCount()) {
+      arguments.add("--avoid-leadership");
+    }
     if (isTemporary) {
       arguments.add("--parent-pid=" + ProcessHandle.current().pid());
     }

@@ -5,6 +5,7 @@ import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.store.ReservationClient;
 import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.HotSet;
@@ -97,7 +98,8 @@ public final class DyingSessions {
     private CompletableFuture<Boolean> runUntilDeath(Database database) {
       // Closing the session ends its pending request, which would otherwise wait for its timeout.
       connector.setDeathHandler(database::close);
-      return runBookings(new ReservationClient(database, keys, logOptions), MAX_BOOKING_COUNT)
+      return runBookings(
+              new ReservationClient(database, parameters, keys, logOptions), MAX_BOOKING_COUNT)
           // A separate task, because a death during Decide follows the request's result.
           .handleAsync(
               (_, error) -> {
@@ -121,7 +123,7 @@ public final class DyingSessions {
               HotSet.computeHotSet(
                   parameters.seed(), parameters.resourceCount(), System.currentTimeMillis()));
       return executor
-          .executeRequest(new ReservationRequest(booking, false), _ -> {})
+          .executeRequest(new ReservationRequest(booking, false), AttemptObserver.NONE)
           .thenCompose(
               result -> {
                 if (result.status() == RequestResult.Status.SOLD_OUT && remainingCount > 1) {
@@ -129,7 +131,8 @@ public final class DyingSessions {
                 }
                 if (result.status() == RequestResult.Status.COMMITTED && isReleaseFatal) {
                   connector.planDeath(death);
-                  return executor.executeRequest(new ReservationRequest(booking, true), _ -> {});
+                  return executor.executeRequest(
+                      new ReservationRequest(booking, true), AttemptObserver.NONE);
                 }
                 return CompletableFuture.completedFuture(result);
               });

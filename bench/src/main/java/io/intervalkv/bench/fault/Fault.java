@@ -1,7 +1,9 @@
 package io.intervalkv.bench.fault;
 
+import io.intervalkv.bench.cluster.ClusterFeature;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 
 /** A fault that the benchmark injects during the measured period. */
 public enum Fault {
@@ -30,6 +32,11 @@ public enum Fault {
   /** Returns whether the fault signals node processes, which the benchmark must then own. */
   public boolean isNodeFault() {
     return this != NONE && this != CLIENT_DEATH;
+  }
+
+  /** Returns what a temporary cluster must offer for this fault. */
+  public Set<ClusterFeature> getRequiredFeatures() {
+    return this == PAUSE_FOLLOWER ? Set.of(ClusterFeature.FOLLOWER_NODE) : Set.of();
   }
 
   /** Returns the value of the {@code --fault} flag. */

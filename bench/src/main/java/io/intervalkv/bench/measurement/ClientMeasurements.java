@@ -10,9 +10,11 @@ import java.util.Map;
  * @param cpuMicros the CPU time of the whole process in that period
  * @param packetCount its socket writes in that period
  * @param failureCounts the number of failed requests for each cause
+ * @param abortCounts the number of aborted attempts for each reason
  */
 public record ClientMeasurements(
     List<WindowStatistics> seconds,
     long cpuMicros,
     long packetCount,
-    Map<String, Long> failureCounts) {}
+    Map<String, Long> failureCounts,
+    Map<String, Long> abortCounts) {}

@@ -13,12 +13,14 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures the servers by polling their status, on a session of its own. Thread-safe. */
 public final class ClusterMonitor implements AutoCloseable {
@@ -35,6 +37,9 @@ public final class ClusterMonitor implements AutoCloseable {
   private final Database database;
   private final CounterAccumulator counters = new CounterAccumulator();
   private long maxUndecidedMillis;
+  private final List<Long> electionCountBySecond = new ArrayList<>();
+  private final AtomicLong nextSampleNumber = new AtomicLong();
+  private long lastSampleNumber;
 
   public ClusterMonitor(String connectString) {
     database =
@@ -44,11 +49,19 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Samples the counters from the start to the end of the measured period. */
   public void measureServers(Timeline timeline) throws InterruptedException {
     long startMillis = timeline.getMeasurementStartMillis();
+    long previousElectionCount = 0;
     for (long sampleMillis = startMillis;
         sampleMillis <= timeline.getEndMillis();
         sampleMillis += POLL_INTERVAL_MILLIS) {
       Timeline.sleepUntil(sampleMillis);
       ClusterStatus status = sampleCounters();
+      synchronized (this) {
+        long electionCount = counters.getTotal(CounterNames.ELECTIONS_WON);
+        if (sampleMillis > startMillis) {
+          electionCountBySecond.add(electionCount - previousElectionCount);
+        }
+        previousElectionCount = electionCount;
+      }
       // Earlier samples would report votes of the load and the warm-up.
       if (sampleMillis >= startMillis + UNDECIDED_WINDOW_MILLIS) {
         recordUndecidedTime(status);
@@ -105,7 +118,8 @@ public final class ClusterMonitor implements AutoCloseable {
         counters.getTotal(CounterNames.PACKETS_SENT),
         counters.getTotal(CounterNames.LOG_SYNCS),
         counters.getTotal(CounterNames.ELECTIONS_WON),
-        maxUndecidedMillis);
+        maxUndecidedMillis,
+        List.copyOf(electionCountBySecond));
   }
 
   @Override
@@ -113,16 +127,26 @@ public final class ClusterMonitor implements AutoCloseable {
     database.close();
   }
 
-  /** The lock covers the call: samples that arrive out of order would look like a restart. */
-  private synchronized ClusterStatus sampleCounters() {
+  /** Holds no lock during the call, which a paused node prolongs to {@link #STATUS_TIMEOUT}. */
+  private ClusterStatus sampleCounters() {
+    long sampleNumber = nextSampleNumber.incrementAndGet();
     ClusterStatus status = database.getClusterStatus();
+    addSample(sampleNumber, status);
+    return status;
+  }
+
+  private synchronized void addSample(long sampleNumber, ClusterStatus status) {
+    // A sample that arrives out of order would look like a restart.
+    if (sampleNumber < lastSampleNumber) {
+      return;
+    }
+    lastSampleNumber = sampleNumber;
     for (NodeReport report : status.nodes()) {
       NodeStatus node = report.status();
       if (node != null) {
         counters.addSample(node.nodeId(), node.counters());
       }
     }
-    return status;
   }
 
   private synchronized void recordUndecidedTime(ClusterStatus status) {
@@ -131,6 +155,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  /** Omits a resumed or isolated node that has not learned of its successor yet. */
   private static List<ReplicaStatus> findLeaders(ClusterStatus status) {
     List<ReplicaStatus> leaders = new ArrayList<>();
     for (NodeReport report : status.nodes()) {
@@ -139,7 +164,12 @@ public final class ClusterMonitor implements AutoCloseable {
         leaders.addAll(node.replicas());
       }
     }
-    leaders.removeIf(replica -> replica.role() != ReplicaStatus.Role.LEADER);
+    Map<Integer, Long> maxTerms = new HashMap<>();
+    leaders.forEach(replica -> maxTerms.merge(replica.shardId(), replica.term(), Math::max));
+    leaders.removeIf(
+        replica ->
+            replica.role() != ReplicaStatus.Role.LEADER
+                || replica.term() < maxTerms.getOrDefault(replica.shardId(), 0L));
     return leaders;
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -58,6 +59,12 @@ public final class PerformanceSummary {
       double serverPackets,
       double clientPackets,
       double syncs) {}
+
+  /**
+   * The commits that were acknowledged in one second, and the requests that were scheduled in it.
+   */
+  public record SecondSummary(
+      long committedCount, long abortCount, long failureCount, Latency commit, Latency endToEnd) {}
 
   private final List<ClientMeasurements> clients;
   private final List<WindowStatistics> seconds = new ArrayList<>();
@@ -111,9 +118,31 @@ public final class PerformanceSummary {
   }
 
   public Map<String, Long> getFailureCounts() {
+    return sumCounts(ClientMeasurements::failureCounts);
+  }
+
+  public Map<String, Long> getAbortCounts() {
+    return sumCounts(ClientMeasurements::abortCounts);
+  }
+
+  /** Returns one row for each second of the measured period. */
+  public List<SecondSummary> summarizeSeconds() {
+    return seconds.stream()
+        .map(
+            second ->
+                new SecondSummary(
+                    second.acknowledgedCount,
+                    second.abortedAttemptCount,
+                    second.getFailureCount(),
+                    Latency.summarizeHistogram(second.commitMicros),
+                    Latency.summarizeHistogram(second.endToEndMicros)))
+        .toList();
+  }
+
+  private Map<String, Long> sumCounts(Function<ClientMeasurements, Map<String, Long>> getter) {
     Map<String, Long> counts = new TreeMap<>();
     for (ClientMeasurements client : clients) {
-      client.failureCounts().forEach((cause, count) -> counts.merge(cause, count, Long::sum));
+      getter.apply(client).forEach((cause, count) -> counts.merge(cause, count, Long::sum));
     }
     return counts;
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.measurement;
 
+import io.intervalkv.bench.workload.AttemptObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,10 +16,32 @@ public final class Recorder {
   private final long warmupNanos;
   private final List<WindowStatistics> seconds;
   private final Map<String, Long> failureCounts = new TreeMap<>();
+  private final Map<String, Long> abortCounts = new TreeMap<>();
 
   public Recorder(int warmupSeconds, int measuredSeconds) {
     warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
     seconds = IntStream.range(0, measuredSeconds).mapToObj(_ -> new WindowStatistics()).toList();
+  }
+
+  /** Returns the observer of the request that is scheduled at {@code arrivalNanos}. */
+  public AttemptObserver createObserver(long arrivalNanos) {
+    return new AttemptObserver() {
+      @Override
+      public void recordCommitCall(long durationNanos) {
+        Recorder.this.recordCommitCall(arrivalNanos, durationNanos);
+      }
+
+      @Override
+      public void recordAbort(String reason) {
+        Recorder.this.recordAbort(arrivalNanos, reason);
+      }
+    };
+  }
+
+  private synchronized void recordAbort(long arrivalNanos, String reason) {
+    if (findWindow(arrivalNanos) != null) {
+      abortCounts.merge(reason, 1L, Long::sum);
+    }
   }
 
   /** Records the duration of one commit call, whatever its result. */
@@ -68,7 +91,7 @@ public final class Recorder {
 
   /** Must be called after the last request has ended. */
   public synchronized ClientMeasurements createMeasurements(long cpuMicros, long packetCount) {
-    return new ClientMeasurements(seconds, cpuMicros, packetCount, failureCounts);
+    return new ClientMeasurements(seconds, cpuMicros, packetCount, failureCounts, abortCounts);
   }
 
   private @Nullable WindowStatistics findWindow(long timeNanos) {

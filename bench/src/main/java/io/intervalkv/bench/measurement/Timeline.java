@@ -13,6 +13,12 @@ public record Timeline(long startMillis, int warmupSeconds, int seconds) {
     return startMillis + TimeUnit.SECONDS.toMillis(warmupSeconds);
   }
 
+  /** Returns the value of {@link System#nanoTime} at the start of the measured period. */
+  public long computeMeasurementStartNanos() {
+    return System.nanoTime()
+        + TimeUnit.MILLISECONDS.toNanos(getMeasurementStartMillis() - System.currentTimeMillis());
+  }
+
   public long getEndMillis() {
     return getMeasurementMillis(1);
   }

@@ -2,21 +2,28 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
+import io.intervalkv.bench.measurement.ShardStalls;
+import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.verification.VerificationResult;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Everything that one run found.
  *
  * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
+ * @param stallBySecond the longest stall that began in each measured second
  */
 public record BenchmarkResult(
     BenchmarkSettings settings,
     int nodeCount,
     int shardCount,
     double loadSeconds,
+    Timeline timeline,
     PerformanceSummary performance,
+    List<ShardStalls.Stall> stallBySecond,
     ServerMeasurements servers,
     FaultResult faults,
     VerificationResult verification) {
@@ -28,6 +35,11 @@ public record BenchmarkResult(
    * @param sessionDeathCount sessions that died in the middle of a commit
    */
   public record FaultResult(List<String> events, int ledShardCount, int sessionDeathCount) {}
+
+  public ShardStalls.Stall findLongestStall() {
+    return Collections.max(
+        stallBySecond, Comparator.comparingInt(ShardStalls.Stall::durationMillis));
+  }
 
   /** Describes each limit that the whole run exceeded. */
   public List<String> findExceededLimits() {

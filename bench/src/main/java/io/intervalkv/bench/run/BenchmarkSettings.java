@@ -2,6 +2,7 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.workload.BookingGenerator;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,9 @@ public record BenchmarkSettings(
     int seconds,
     int clientProcessCount,
     Fault fault,
-    boolean isHistoryChecked) {
+    boolean isHistoryChecked,
+    int keysPerTransaction,
+    boolean isDataReused) {
   public static final int DEFAULT_CAPACITY = 1_000_000;
   public static final double DEFAULT_SKEW = 0.45;
 
@@ -46,6 +49,13 @@ public record BenchmarkSettings(
     checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
     checkRange("--seconds", seconds, 1, MAX_SECONDS);
     checkRange("--client-processes", clientProcessCount, 1, Math.min(rate, 256));
+    if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
+      checkRange(
+          "--keys-per-transaction",
+          keysPerTransaction,
+          BookingGenerator.MIN_RESOURCE_COUNT + 1,
+          BookingGenerator.MAX_RESOURCE_COUNT + 1);
+    }
     if (!(skew >= 0 && skew <= MAX_SKEW)) {
       throw new IllegalArgumentException(
           "--skew is %s, but must be from 0 to %d".formatted(skew, MAX_SKEW));

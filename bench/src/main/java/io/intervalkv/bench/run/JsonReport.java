@@ -31,6 +31,8 @@ public final class JsonReport {
     fields.put("nodes", result.nodeCount());
     fields.put("shards", result.shardCount());
     fields.put("keys", settings.keyCount());
+    fields.put("keys_per_transaction", settings.keysPerTransaction());
+    fields.put("measurement_start_unix_ms", result.timeline().getMeasurementStartMillis());
     fields.put("capacity", settings.capacity());
     fields.put("skew", settings.skew());
     fields.put("seed", settings.seed());
@@ -59,6 +61,7 @@ public final class JsonReport {
     fields.put("unknown_count", counts.unknown());
     fields.put("shed_count", counts.shed());
     fields.put("failure_causes", performance.getFailureCounts());
+    fields.put("abort_reasons", performance.getAbortCounts());
     addLatency("commit", performance.getCommitLatency());
     addLatency("end_to_end", performance.getEndToEndLatency());
     addLatency("generator_delay", performance.getGeneratorDelay());
@@ -76,6 +79,8 @@ public final class JsonReport {
     addDecimal("client_packets_per_commit", cost.clientPackets());
     addDecimal("packets_per_commit", cost.serverPackets() + cost.clientPackets());
     addDecimal("syncs_per_commit", cost.syncs());
+    fields.put("failover_ms", result.findLongestStall().durationMillis());
+    fields.put("failover_shard_id", result.findLongestStall().shardId());
     fields.put("election_count", result.servers().electionCount());
     fields.put("max_undecided_ms", result.servers().maxUndecidedMillis());
   }

@@ -8,9 +8,12 @@ import io.intervalkv.bench.fault.NodeFaultInjector;
 import io.intervalkv.bench.measurement.ClientMeasurements;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.BulkAccess;
+import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.ReservationVerifier;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -65,7 +69,9 @@ public final class ReservationBenchmark {
             settings.seed(),
             settings.keyCount(),
             settings.capacity(),
-            settings.skew());
+            settings.skew(),
+            settings.keysPerTransaction(),
+            settings.isDataReused());
   }
 
   /**
@@ -84,7 +90,8 @@ public final class ReservationBenchmark {
     progress.accept(
         "Starting a temporary cluster with %d nodes and %d shards"
             .formatted(settings.nodeCount(), settings.shardCount()));
-    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSettings)) {
+    try (LocalCluster cluster =
+        LocalCluster.startTemporary(clusterSettings, settings.fault().getRequiredFeatures())) {
       return new ReservationBenchmark(settings, cluster, cluster.getConnectString(), progress)
           .runPhases();
     }
@@ -94,12 +101,17 @@ public final class ReservationBenchmark {
     try (Database database = Database.connect(connectString);
         ClusterMonitor monitor = new ClusterMonitor(connectString)) {
       BulkAccess store = new BulkAccess(database, parameters.runId());
-      progress.accept("Loading %,d resources".formatted(settings.keyCount()));
+
       long loadStartNanos = System.nanoTime();
-      long loadVersion = store.loadResources(settings.keyCount(), settings.capacity());
+      long loadVersion = prepareResources(store);
       double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
 
       Timeline timeline = startWorkers();
+      ShardStalls stalls =
+          new ShardStalls(
+              new ReservationKeys(parameters.runId(), database.getClusterMap()),
+              timeline.computeMeasurementStartNanos(),
+              timeline.seconds());
       int ledShardCount = runMeasuredPeriod(timeline, monitor);
       List<ClientMeasurements> clients = new ArrayList<>();
       for (WorkerProcess worker : findWorkers(Role.MEASURED)) {
@@ -111,13 +123,15 @@ public final class ReservationBenchmark {
         reportFault(timeline, sessionDeathCount + " sessions have died in the middle of a commit");
       }
 
-      VerificationResult verification = verifyRun(store, monitor, loadVersion);
+      VerificationResult verification = verifyRun(store, monitor, loadVersion, stalls);
       return new BenchmarkResult(
           settings,
           database.getClusterMap().getNodes().size(),
           database.getClusterMap().getDataShards().size(),
           loadSeconds,
+          timeline,
           new PerformanceSummary(clients),
+          stalls.findLongestStallBySecond(),
           monitor.getMeasurements(),
           new FaultResult(faultEvents, ledShardCount, sessionDeathCount),
           verification);
@@ -126,6 +140,16 @@ public final class ReservationBenchmark {
         worker.close();
       }
     }
+  }
+
+  /** Returns a version at or above those of all resources. */
+  private long prepareResources(BulkAccess store) {
+    OptionalLong version =
+        settings.isDataReused() ? store.reuseResources(settings.keyCount()) : OptionalLong.empty();
+    progress.accept(
+        "%s %,d resources"
+            .formatted(version.isPresent() ? "Reusing" : "Loading", settings.keyCount()));
+    return version.orElseGet(() -> store.loadResources(settings.keyCount(), settings.capacity()));
   }
 
   private Timeline startWorkers() throws IOException, InterruptedException {
@@ -140,9 +164,10 @@ public final class ReservationBenchmark {
     for (WorkerProcess worker : workers) {
       worker.waitUntilConnected();
     }
+    // Starts at a full second, so that each row of the timeline is one second of Unix time.
     Timeline timeline =
         new Timeline(
-            System.currentTimeMillis() + START_DELAY_MILLIS,
+            Math.ceilDiv(System.currentTimeMillis() + START_DELAY_MILLIS, 1000) * 1000,
             settings.warmupSeconds(),
             settings.seconds());
     for (WorkerProcess worker : workers) {
@@ -151,6 +176,8 @@ public final class ReservationBenchmark {
     progress.accept(
         "Running %,d requests/s for %d s, after a warm-up of %d s"
             .formatted(settings.rate(), settings.seconds(), settings.warmupSeconds()));
+    progress.accept(
+        "The measured period starts at Unix time " + timeline.getMeasurementStartMillis() / 1000);
     return timeline;
   }
 
@@ -194,7 +221,8 @@ public final class ReservationBenchmark {
     return 0;
   }
 
-  private VerificationResult verifyRun(BulkAccess store, ClusterMonitor monitor, long loadVersion)
+  private VerificationResult verifyRun(
+      BulkAccess store, ClusterMonitor monitor, long loadVersion, ShardStalls stalls)
       throws IOException, InterruptedException {
     progress.accept("Verifying");
     try {
@@ -213,7 +241,9 @@ public final class ReservationBenchmark {
       ReservationVerifier verifier =
           new ReservationVerifier(parameters, settings.isHistoryChecked(), violations);
       for (WorkerProcess worker : workers) {
-        worker.readLog(verifier::addEntry);
+        Consumer<LoggedRequest> consumer = verifier::addEntry;
+        worker.readLog(
+            worker.getRole() == Role.MEASURED ? consumer.andThen(stalls::addRequest) : consumer);
       }
       return verifier.verifyStore(store, loadVersion);
     } catch (DatabaseException | LocalClusterException exception) {

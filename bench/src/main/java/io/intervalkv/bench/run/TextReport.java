@@ -64,6 +64,7 @@ public final class TextReport {
         counts.total(),
         100 * performance.getHotWriteRatio());
     addLine("Aborted", "%.2f%% of the attempts", 100 * run.abortRatio());
+    performance.getAbortCounts().forEach((reason, count) -> addLine("", "%,d %s", count, reason));
     addLine(
         "Failed",
         "%.3f%% of the requests (%,d refused or timed out, %,d unknown, %,d shed)",
@@ -98,6 +99,10 @@ public final class TextReport {
         "%d elections; votes were undecided for at most %,d ms",
         result.servers().electionCount(),
         result.servers().maxUndecidedMillis());
+    addLine(
+        "Failover",
+        "a shard with outstanding requests committed none for at most %,d ms",
+        result.findLongestStall().durationMillis());
   }
 
   private void addVerification(VerificationResult verification) {

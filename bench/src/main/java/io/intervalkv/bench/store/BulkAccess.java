@@ -8,6 +8,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +59,35 @@ public final class BulkAccess implements StoreReader {
           return writeValues(batch.keys(), values)
               .thenAccept(version -> maxVersion.accumulateAndGet(version, Math::max));
         });
-    return maxVersion.get();
+    return Math.max(maxVersion.get(), writeLoadMarker(resourceCount));
+  }
+
+  /**
+   * Returns a version above those of earlier runs, or empty if they have loaded fewer than {@code
+   * resourceCount} resources.
+   */
+  public OptionalLong reuseResources(int resourceCount) {
+    int loadedCount =
+        database
+            .runTransaction(OPTIONS, transaction -> transaction.get(keys.createLoadMarkerKey()))
+            .map(value -> ByteBuffer.wrap(value).getInt())
+            .orElse(0);
+    return loadedCount < resourceCount
+        ? OptionalLong.empty()
+        : OptionalLong.of(writeLoadMarker(loadedCount));
+  }
+
+  private long writeLoadMarker(int resourceCount) {
+    byte[] value = ByteBuffer.allocate(Integer.BYTES).putInt(resourceCount).array();
+    return database
+        .runTransactionForResult(
+            OPTIONS,
+            transaction -> {
+              transaction.put(keys.createLoadMarkerKey(), value);
+              return true;
+            })
+        .commitVersion()
+        .orElseThrow();
   }
 
   @Override

@@ -6,10 +6,13 @@ import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
 import io.intervalkv.bench.verification.LoggedRequest.Outcome;
 import io.intervalkv.bench.verification.RequestLog;
+import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.RequestExecutor;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ReservationRequest;
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeUnknownException;
@@ -22,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongConsumer;
 
 /** Runs bookings and releases in one IntervalKV session, with the client library's retries. */
 public final class ReservationClient implements RequestExecutor {
@@ -42,19 +44,25 @@ public final class ReservationClient implements RequestExecutor {
   }
 
   private final Database database;
+  private final ReservationParameters parameters;
   private final ReservationKeys keys;
   private final LogOptions logOptions;
 
-  public ReservationClient(Database database, ReservationKeys keys, LogOptions logOptions) {
+  public ReservationClient(
+      Database database,
+      ReservationParameters parameters,
+      ReservationKeys keys,
+      LogOptions logOptions) {
     this.database = database;
+    this.parameters = parameters;
     this.keys = keys;
     this.logOptions = logOptions;
   }
 
   @Override
   public CompletableFuture<RequestResult> executeRequest(
-      ReservationRequest request, LongConsumer commitNanosConsumer) {
-    Execution execution = new Execution(request, commitNanosConsumer);
+      ReservationRequest request, AttemptObserver observer) {
+    Execution execution = new Execution(request, observer);
     return database
         .runTransactionForResultAsync(TransactionOptions.DEFAULT, execution::runAttempt)
         .handle(
@@ -65,7 +73,7 @@ public final class ReservationClient implements RequestExecutor {
   /** The state of one request. The session's event loop owns it after the constructor. */
   private final class Execution {
     private final ReservationRequest request;
-    private final LongConsumer commitNanosConsumer;
+    private final AttemptObserver observer;
     private final long startNanos = System.nanoTime();
     private final Key shipmentKey;
     private final List<Key> readKeys;
@@ -75,9 +83,9 @@ public final class ReservationClient implements RequestExecutor {
     private boolean isCommitting;
     private long commitStartNanos;
 
-    Execution(ReservationRequest request, LongConsumer commitNanosConsumer) {
+    Execution(ReservationRequest request, AttemptObserver observer) {
       this.request = request;
-      this.commitNanosConsumer = commitNanosConsumer;
+      this.observer = observer;
       int[] resourceIndexes = request.booking().resourceIndexes();
       shipmentKey = keys.createShipmentKey(request.booking().shipmentId());
       readKeys = new ArrayList<>(resourceIndexes.length + 1);
@@ -90,8 +98,7 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     CompletableFuture<Verdict> runAttempt(Transaction transaction) {
-      // An abort is visible only as the next attempt, so its commit time includes the backoff.
-      endCommitCall();
+      transaction.setResultListener(this::observeResult);
       attemptCount++;
       reads = List.of();
       transactionId = "";
@@ -118,7 +125,7 @@ public final class ReservationClient implements RequestExecutor {
           transaction.put(
               readKeys.get(position),
               ReservationRecords.addCapacity(
-                  values.get(position).value().orElseThrow(), request.isRelease() ? 1 : -1));
+                  getResource(values.get(position)), request.isRelease() ? 1 : -1));
         }
       }
       if (request.isRelease()) {
@@ -154,7 +161,6 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     RequestResult handleResult(TransactionResult<Verdict> result) {
-      endCommitCall();
       return switch (result.value()) {
         case WRITTEN -> {
           logRequest(Outcome.COMMITTED, result.commitVersion().orElseThrow());
@@ -172,7 +178,6 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     RequestResult handleError(Throwable error) {
-      endCommitCall();
       String cause = error.getClass().getSimpleName();
       if (error instanceof OutcomeUnknownException unknown) {
         transactionId = unknown.getTransactionId().toString();
@@ -186,10 +191,13 @@ public final class ReservationClient implements RequestExecutor {
       throw new CompletionException(error);
     }
 
-    private void endCommitCall() {
+    private void observeResult(CommitResult result) {
+      if (result instanceof CommitResult.Aborted aborted) {
+        observer.recordAbort(aborted.reason().name());
+      }
       if (isCommitting) {
         isCommitting = false;
-        commitNanosConsumer.accept(System.nanoTime() - commitStartNanos);
+        observer.recordCommitCall(System.nanoTime() - commitStartNanos);
       }
     }
 
@@ -207,8 +215,12 @@ public final class ReservationClient implements RequestExecutor {
                   reads));
     }
 
-    private static int getCapacity(VersionedValue resource) {
-      return ReservationRecords.getRemainingCapacity(resource.value().orElseThrow());
+    private int getCapacity(VersionedValue resource) {
+      return ReservationRecords.getRemainingCapacity(getResource(resource));
+    }
+
+    private byte[] getResource(VersionedValue resource) {
+      return ReservationRecords.adoptResource(resource.value().orElseThrow(), parameters);
     }
   }
 }

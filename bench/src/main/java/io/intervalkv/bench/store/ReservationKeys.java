@@ -25,6 +25,11 @@ public final class ReservationKeys implements ShardLayout {
     return createResourcePartition(resourceIndex).withNamespace(NAMESPACE);
   }
 
+  /** Returns the key whose value is the number of resources that a complete load has written. */
+  Key createLoadMarkerKey() {
+    return Key.of(new byte[] {'l'}).withNamespace(NAMESPACE);
+  }
+
   Key createShipmentKey(ShipmentId shipmentId) {
     return createShipmentPartition(shipmentId).withNamespace(NAMESPACE);
   }

@@ -183,11 +183,12 @@ public final class ReservationVerifier {
     }
   }
 
-  private void checkResource(int resourceIndex, byte @Nullable [] value) {
-    if (value == null) {
+  private void checkResource(int resourceIndex, byte @Nullable [] storedValue) {
+    if (storedValue == null) {
       violations.addViolation("lost resource: resource " + resourceIndex + " is absent");
       return;
     }
+    byte[] value = ReservationRecords.adoptResource(storedValue, parameters);
     if (!ReservationRecords.isIntactResource(value, parameters.runId(), resourceIndex)) {
       violations.addViolation(
           "corrupt resource: resource %d was not written by this run; did two benchmarks overlap?"

@@ -89,7 +89,7 @@ final class OpenLoopDriver {
             timeline.startMillis() + TimeUnit.NANOSECONDS.toMillis(arrivalNanos));
     ReservationRequest request = mix.generateRequest(arrivalNanos, hotSet);
     executor
-        .executeRequest(request, nanos -> recorder.recordCommitCall(arrivalNanos, nanos))
+        .executeRequest(request, recorder.createObserver(arrivalNanos))
         .thenAccept(
             result -> {
               recorder.recordResult(arrivalNanos, submitNanos, getElapsedNanos(), result);

@@ -61,7 +61,10 @@ public final class WorkerMain {
       } else {
         result =
             generateLoad(
-                database, timeline, keys, new ReservationClient(database, keys, logOptions));
+                database,
+                timeline,
+                keys,
+                new ReservationClient(database, settings.parameters(), keys, logOptions));
       }
     }
     log.flush();

@@ -10,7 +10,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 public final class BookingGenerator {
   public static final int MAX_RESOURCE_COUNT = 11;
 
-  private static final int MIN_RESOURCE_COUNT = 2;
+  public static final int MIN_RESOURCE_COUNT = 2;
   private static final int MIN_TAKEN_COUNT = 2;
 
   /**
@@ -31,6 +31,7 @@ public final class BookingGenerator {
   private final ShardLayout layout;
   private final int resourceCount;
   private final int clientIndex;
+  private final int keysPerTransaction;
   private final DiscreteSampler rankSampler;
   private final BitSet usedShards = new BitSet();
   private int nextSequence;
@@ -44,6 +45,7 @@ public final class BookingGenerator {
     this.layout = layout;
     this.resourceCount = parameters.resourceCount();
     this.clientIndex = clientIndex;
+    this.keysPerTransaction = parameters.keysPerTransaction();
     this.rankSampler =
         RejectionInversionZipfSampler.of(
             random::nextLong, HotSet.computeSize(resourceCount), parameters.skew());
@@ -51,7 +53,11 @@ public final class BookingGenerator {
 
   public Booking generateBooking(HotSet hotSet) {
     ShipmentId shipmentId = new ShipmentId(clientIndex, nextSequence++);
-    int[] resourceIndexes = new int[random.nextInt(MIN_RESOURCE_COUNT, MAX_RESOURCE_COUNT + 1)];
+    int[] resourceIndexes =
+        new int
+            [keysPerTransaction == ReservationParameters.RANDOM_KEY_COUNT
+                ? random.nextInt(MIN_RESOURCE_COUNT, MAX_RESOURCE_COUNT + 1)
+                : keysPerTransaction - 1];
     usedShards.clear();
     usedShards.set(layout.findShipmentShard(shipmentId));
     for (int position = 0; position < resourceIndexes.length; position++) {

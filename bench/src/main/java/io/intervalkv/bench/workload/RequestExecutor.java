@@ -2,16 +2,13 @@ package io.intervalkv.bench.workload;
 
 import io.intervalkv.bench.measurement.RequestResult;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 
 /** Runs requests against one store, and logs them for the verification. */
 public interface RequestExecutor {
   /**
    * Starts {@code request} without blocking. A refusal or a timeout is a result. The future fails
    * only after an error that leaves the state of the request undefined.
-   *
-   * @param commitNanosConsumer receives the duration of each commit call
    */
   CompletableFuture<RequestResult> executeRequest(
-      ReservationRequest request, LongConsumer commitNanosConsumer);
+      ReservationRequest request, AttemptObserver observer);
 }

@@ -29,6 +29,24 @@ public final class ReservationRecords {
         && Arrays.equals(value, encodeResource(runId, resourceIndex, getRemainingCapacity(value)));
   }
 
+  /**
+   * Returns the record that a stored value stands for in this run. With reused data, the record of
+   * an earlier run stands for a full resource, so that a run needs neither a load nor a baseline to
+   * be verified.
+   */
+  public static byte[] adoptResource(byte[] storedValue, ReservationParameters parameters) {
+    if (!parameters.isDataReused()
+        || storedValue.length != RESOURCE_BYTES
+        || ByteBuffer.wrap(storedValue).getLong() == parameters.runId()) {
+      return storedValue;
+    }
+    byte[] value = storedValue.clone();
+    ByteBuffer.wrap(value)
+        .putLong(parameters.runId())
+        .putInt(CAPACITY_OFFSET, parameters.capacity());
+    return value;
+  }
+
   public static int getRemainingCapacity(byte[] resourceValue) {
     return ByteBuffer.wrap(resourceValue).getInt(CAPACITY_OFFSET);
   }

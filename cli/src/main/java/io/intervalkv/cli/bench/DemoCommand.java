@@ -8,6 +8,7 @@ import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.cli.ExitCode;
 import java.io.IOException;
 import java.util.Locale;
@@ -43,7 +44,9 @@ public final class DemoCommand implements Callable<Integer> {
             SECONDS,
             BenchmarkSettings.computeDefaultClientProcessCount(rate),
             Fault.KILL_LEADER,
-            true);
+            true,
+            ReservationParameters.RANDOM_KEY_COUNT,
+            false);
     System.out.println(
         """
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.

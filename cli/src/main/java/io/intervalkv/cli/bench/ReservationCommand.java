@@ -7,9 +7,14 @@ import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.cli.ExitCode;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -50,6 +55,17 @@ final class ReservationCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Resources. Default: 400 for each request per second.")
   @Nullable Integer keyCount;
+
+  @Option(
+      names = "--keys-per-transaction",
+      paramLabel = "N",
+      description = "Keys of each transaction, its shipment included. Default: 3 to 12.")
+  int keysPerTransaction = ReservationParameters.RANDOM_KEY_COUNT;
+
+  @Option(
+      names = "--reuse-data",
+      description = "Skip the load if an earlier run has loaded at least --keys resources.")
+  boolean isDataReused;
 
   @Option(
       names = "--rate",
@@ -104,13 +120,25 @@ final class ReservationCommand implements Callable<Integer> {
       description = "Check serializability and session order. Default: if the run fits in memory.")
   @Nullable Boolean isHistoryChecked;
 
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write a CSV file with one row per second.")
+  @Nullable Path timelineFile;
+
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean isJson;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BenchmarkResult result =
-        ReservationBenchmark.runBenchmark(createSettings(), System.err::println);
+    BenchmarkSettings settings = createSettings();
+    BenchmarkResult result;
+    // Opened first, so that an invalid path does not discard a complete run.
+    try (Writer timeline =
+        timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timelineFile)) {
+      result = ReservationBenchmark.runBenchmark(settings, System.err::println);
+      timeline.write(TimelineReport.formatResult(result));
+    }
     System.out.print(
         isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
     return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
@@ -137,6 +165,8 @@ final class ReservationCommand implements Callable<Integer> {
         Fault.parseFault(fault),
         Objects.requireNonNullElse(
             isHistoryChecked,
-            BenchmarkSettings.canHoldHistory(rate, (long) warmupSeconds + seconds)));
+            BenchmarkSettings.canHoldHistory(rate, (long) warmupSeconds + seconds)),
+        keysPerTransaction,
+        isDataReused);
   }
 }

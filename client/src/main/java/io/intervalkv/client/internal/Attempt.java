@@ -32,6 +32,7 @@ final class Attempt implements Transaction {
   private final AccessSet accesses = new AccessSet();
   private final ConsistentReader reader;
   private volatile @Nullable TransactionId id;
+  private volatile Consumer<CommitResult> resultListener = result -> {};
 
   Attempt(Session session, AttemptContext context, int attemptNumber) {
     this.session = session;
@@ -80,6 +81,17 @@ final class Attempt implements Transaction {
   }
 
   @Override
+  public void setResultListener(Consumer<CommitResult> listener) {
+    resultListener = Objects.requireNonNull(listener, "listener");
+  }
+
+  /** Passes {@code result} to the listener, and returns it. */
+  CommitResult reportResult(CommitResult result) {
+    resultListener.accept(result);
+    return result;
+  }
+
+  @Override
   public CommitResult commit() {
     session.checkBlockingAllowed();
     return Futures.awaitResult(commitAsync());
@@ -92,7 +104,7 @@ final class Attempt implements Transaction {
       throw AccessSet.createSealedException();
     }
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
-    session.submit(result, () -> startCommit(result::complete));
+    session.submit(result, () -> startCommit(outcome -> result.complete(reportResult(outcome))));
     return result;
   }
 

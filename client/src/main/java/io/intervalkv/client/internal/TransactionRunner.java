@@ -104,6 +104,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     boolean isReadFailure = cause.equals(attempt.getReadFailure());
     attempt.endAccesses();
     if (isReadFailure && cause instanceof TransactionAbortedException abort) {
+      attempt.reportResult(abort.getResult());
       handleAbort(abort.getResult(), retry);
     } else {
       result.completeExceptionally(cause);
@@ -111,7 +112,8 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void commitAttempt(Attempt attempt, T value, Runnable retry) {
-    attempt.startCommit(commitResult -> handleResult(commitResult, value, retry));
+    attempt.startCommit(
+        commitResult -> handleResult(attempt.reportResult(commitResult), value, retry));
   }
 
   private void handleResult(CommitResult commitResult, T value, Runnable retry) {

@@ -122,8 +122,12 @@ public final class ClusterFormation {
   }
 
   private static String describeNode(NodeInfo node) {
-    return "address %s, zone \"%s\", loop count %d"
-        .formatted(node.address(), node.zone(), node.loopCount());
+    return "address %s, zone \"%s\", loop count %d%s"
+        .formatted(
+            node.address(),
+            node.zone(),
+            node.loopCount(),
+            node.avoidsLeadership() ? ", --avoid-leadership" : "");
   }
 
   /** Serves the polls of a {@link Handshake.Purpose#BOOTSTRAP} connection. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,9 +39,16 @@ public final class Placement {
               .formatted(shardCount, replicationFactor, nodes.size()));
     }
     List<List<Integer>> columns = assignReplicas(nodes, shardCount, replicationFactor);
+    Set<Integer> followerNodeIds =
+        nodes.stream()
+            .filter(NodeInfo::avoidsLeadership)
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
+    List<Integer> metadataColumn = new ArrayList<>(columns.getLast());
+    moveFollowersToEnd(metadataColumn, followerNodeIds);
     ShardInfo metadataShard =
-        new ShardInfo(ClusterMap.METADATA_SHARD_ID, HashRange.EMPTY, columns.getLast());
-    assignLeaders(columns);
+        new ShardInfo(ClusterMap.METADATA_SHARD_ID, HashRange.EMPTY, metadataColumn);
+    assignLeaders(columns, followerNodeIds);
     List<ShardInfo> shards = new ArrayList<>();
     for (int column = 0; column < shardCount; column++) {
       HashRange range =
@@ -104,8 +112,13 @@ public final class Placement {
     return cellCounts;
   }
 
+  private static void moveFollowersToEnd(List<Integer> column, Set<Integer> followerNodeIds) {
+    column.sort(
+        Comparator.comparing(endpoint -> followerNodeIds.contains(Endpoints.getNodeId(endpoint))));
+  }
+
   /** Moves each column's preferred leader to its front. */
-  private static void assignLeaders(List<List<Integer>> columns) {
+  private static void assignLeaders(List<List<Integer>> columns, Set<Integer> followerNodeIds) {
     // Columns with equal endpoints take consecutive turns. In column order, a loop count that is a
     // multiple of the replication factor would give some loops all leaders and others none.
     Map<List<Integer>, List<List<Integer>>> columnsByEndpoints = new LinkedHashMap<>();
@@ -117,6 +130,7 @@ public final class Placement {
     for (List<List<Integer>> equalColumns : columnsByEndpoints.values()) {
       for (List<Integer> column : equalColumns) {
         Collections.rotate(column, -row++);
+        moveFollowersToEnd(column, followerNodeIds);
         leaderCountsByNode.merge(Endpoints.getNodeId(column.getFirst()), 1, Integer::sum);
       }
     }
@@ -128,8 +142,9 @@ public final class Placement {
         for (int index = 1; index < column.size(); index++) {
           int sourceNodeId = Endpoints.getNodeId(column.getFirst());
           int targetNodeId = Endpoints.getNodeId(column.get(index));
-          if (leaderCountsByNode.getOrDefault(sourceNodeId, 0)
-              > leaderCountsByNode.getOrDefault(targetNodeId, 0) + 1) {
+          if (!followerNodeIds.contains(targetNodeId)
+              && leaderCountsByNode.getOrDefault(sourceNodeId, 0)
+                  > leaderCountsByNode.getOrDefault(targetNodeId, 0) + 1) {
             Collections.swap(column, 0, index);
             leaderCountsByNode.merge(sourceNodeId, -1, Integer::sum);
             leaderCountsByNode.merge(targetNodeId, 1, Integer::sum);

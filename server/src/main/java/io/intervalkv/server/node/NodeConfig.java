@@ -14,6 +14,7 @@ import io.intervalkv.server.formation.ClusterSettings;
  * @param memoryBudgetBytes for caches: the leaders' rows, on the heap, and the storage engine,
  *     outside it
  * @param rowCacheBytes the share of the budget for the leaders' rows; at most half
+ * @param avoidsLeadership see {@link NodeInfo#avoidsLeadership}
  */
 public record NodeConfig(
     NodeAddress advertisedAddress,
@@ -22,7 +23,8 @@ public record NodeConfig(
     int loopCount,
     long memoryBudgetBytes,
     long rowCacheBytes,
-    NodeTuning tuning) {
+    NodeTuning tuning,
+    boolean avoidsLeadership) {
   /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
   public static final int AUTOMATIC_LOOP_COUNT = 0;
 
@@ -66,13 +68,30 @@ public record NodeConfig(
         loopCount,
         memoryBudgetBytes,
         memoryBudgetBytes / 2,
-        tuning);
+        tuning,
+        false);
+  }
+
+  public NodeConfig withAvoidsLeadership(boolean newValue) {
+    return new NodeConfig(
+        advertisedAddress,
+        zone,
+        cluster,
+        loopCount,
+        memoryBudgetBytes,
+        rowCacheBytes,
+        tuning,
+        newValue);
   }
 
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
   public NodeInfo describeNode(int actualLoopCount) {
     return new NodeInfo(
-        cluster.findNodeId(advertisedAddress), advertisedAddress, zone, actualLoopCount);
+        cluster.findNodeId(advertisedAddress),
+        advertisedAddress,
+        zone,
+        actualLoopCount,
+        avoidsLeadership);
   }
 
   public long getRowCacheBytes() {

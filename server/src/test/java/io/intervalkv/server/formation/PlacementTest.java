@@ -34,6 +34,19 @@ class PlacementTest {
   }
 
   @Test
+  void assignsNoLeaderToNodeThatAvoidsLeadership() {
+    List<NodeInfo> nodes = createNodes(2, 1, 1, 1);
+    NodeInfo first = nodes.getFirst();
+    nodes.set(0, new NodeInfo(1, first.address(), first.zone(), 2, true));
+
+    ClusterMap map = Placement.createMap(1, nodes, 12, 3);
+
+    assertThat(nodes).map(node -> countLeaders(map, node)).containsExactly(0L, 6L, 6L);
+    assertThat(findShards(map, first)).hasSize(12);
+    assertThat(Endpoints.getNodeId(map.getMetadataShard().replicas().getFirst())).isNotEqualTo(1);
+  }
+
+  @Test
   void formsThirtyTriplesFromNinetyNodes() {
     ClusterMap map = Placement.createMap(1, createNodes(2, 30, 30, 30), 300, 3);
 

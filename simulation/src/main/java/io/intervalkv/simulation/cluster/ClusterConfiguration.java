@@ -161,6 +161,7 @@ public record ClusterConfiguration(
         loopCounts.get(nodeId - 1),
         NodeConfig.MIN_MEMORY_BUDGET_BYTES,
         rowCacheBytes,
-        tuning);
+        tuning,
+        false);
   }
 }

@@ -1,0 +1,7 @@
+package io.intervalkv.bench.cluster;
+
+/** An optional property of a temporary cluster, which some faults require. */
+public enum ClusterFeature {
+  /** The last node runs with {@code --avoid-leadership}, so it only follows. */
+  FOLLOWER_NODE
+}
