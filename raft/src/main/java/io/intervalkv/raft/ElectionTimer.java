@@ -9,6 +9,9 @@ final class ElectionTimer {
   /** The share of the timeout that separates the campaigns of two consecutive ranks. */
   private static final double RANK_STEP = 0.25;
 
+  /** Separates the campaigns of two consecutive ranks if the leader is suspected. */
+  private static final int RANK_STEP_HEARTBEAT_COUNT = 3;
+
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
   private final ReplicaContext context;
@@ -17,6 +20,9 @@ final class ElectionTimer {
   private int leaderId;
   private int leaderlessTermCount;
   private double jitter;
+
+  /** The end of the deferral in the present timeout, or 0 if there was none. */
+  private long deferralEndNanos;
 
   ElectionTimer(ReplicaContext context, RandomGenerator random) {
     this.context = context;
@@ -28,6 +34,17 @@ final class ElectionTimer {
     this.leaderId = leaderId;
     startNanos = context.clockNanos;
     leaderlessTermCount = 0;
+    deferralEndNanos = 0;
+  }
+
+  /**
+   * Lets {@code candidateId}, which has received this member's pre-vote, finish first. This happens
+   * once per timeout, because a candidate that receives no responses asks forever.
+   */
+  void deferCampaign(int candidateId) {
+    if (deferralEndNanos == 0) {
+      deferralEndNanos = context.clockNanos + context.host.getElectionTimeoutNanos(candidateId) / 2;
+    }
   }
 
   /** Lengthens the timeout, so that an election also completes on disks that are slower than it. */
@@ -38,6 +55,7 @@ final class ElectionTimer {
 
   /** Starts a timeout during which no leader is known. */
   void restartTimeout() {
+    deferralEndNanos = 0;
     leaderId = 0;
     startNanos = context.clockNanos;
     jitter = random.nextDouble();
@@ -49,27 +67,38 @@ final class ElectionTimer {
    */
   boolean isLeaderAlive() {
     return leaderId != 0
+        && !context.host.isSuspected(leaderId)
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;
   }
 
   boolean isExpired() {
+    if (context.clockNanos < deferralEndNanos) {
+      return false;
+    }
     long elapsedNanos = context.clockNanos - startNanos;
     if (leaderId == 0) {
       int exponent = Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_EXPONENT);
       return elapsedNanos >= (getQuorumTimeoutNanos() << exponent) * (1 + jitter);
     }
     // All followers lose their leader at once. Ranks keep them from splitting the vote.
+    if (context.host.isSuspected(leaderId)) {
+      return elapsedNanos
+          >= context.settings.heartbeatIntervalNanos() * RANK_STEP_HEARTBEAT_COUNT * getRank();
+    }
     long timeoutNanos = context.host.getElectionTimeoutNanos(leaderId);
     return elapsedNanos >= timeoutNanos
-        && elapsedNanos >= timeoutNanos * (1 + RANK_STEP * (getRank() + jitter / 4));
+        && elapsedNanos >= timeoutNanos * (1 + RANK_STEP * getRank());
   }
 
-  /** Returns the count of voters between the leader and this member in cyclic order. */
+  /** Returns this member's index among the voters after the leader, in rotated cyclic order. */
   private int getRank() {
     List<Integer> voters = context.log.getMembership().voters();
+    int distance =
+        Math.floorMod(
+            voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
+            Math.max(1, voters.size()));
     return Math.floorMod(
-        voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
-        Math.max(1, voters.size()));
+        distance + context.host.getSuccessionOffset(), Math.max(1, voters.size() - 1));
   }
 
   /** Returns the largest timeout within the nearest quorum; 0 for a single voter. */

@@ -20,6 +20,21 @@ public interface RaftHost {
   long getElectionTimeoutNanos(int memberId);
 
   /**
+   * Returns whether there is evidence that {@code leaderId} has failed, so no timeout is needed.
+   */
+  default boolean isSuspected(int leaderId) {
+    return false;
+  }
+
+  /**
+   * Returns by how much the order in which followers campaign is rotated. It must be equal on all
+   * members. Different values spread the groups of a failed node over the survivors.
+   */
+  default int getSuccessionOffset() {
+    return 0;
+  }
+
+  /**
    * Runs {@code task} after the current batch of events, never during this call. The replica sends
    * one append per follower, and one acknowledgement, for all events that precede the task.
    */

@@ -20,7 +20,7 @@ public record RaftSettings(
     int maxRetainedBytes,
     int maxBacklogBytes) {
   public static final RaftSettings DEFAULT =
-      new RaftSettings(15_000_000, 500_000_000, 256 << 10, 4 << 20, 1 << 20, 32 << 20);
+      new RaftSettings(10_000_000, 500_000_000, 256 << 10, 4 << 20, 1 << 20, 32 << 20);
 
   public RaftSettings {
     requirePositive("heartbeatIntervalNanos", heartbeatIntervalNanos);

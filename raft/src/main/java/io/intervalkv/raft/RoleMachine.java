@@ -194,8 +194,24 @@ final class RoleMachine {
     if (context.isRecovering() || !isLogCurrent || !isAvailable) {
       context.host.sendMessage(
           candidateId, new VoteResponse(context.getTerm(), request.isPreVote(), false));
+      // Both have lost the leader and only this log can win, so waiting for the rank gains nothing.
+      if (request.isPreVote()
+          && isAvailable
+          && getLeaderId() != 0
+          && canCampaign()
+          && context.termState.isDurable()) {
+        startPreVote();
+      }
     } else if (request.isPreVote()) {
       context.host.sendMessage(candidateId, new VoteResponse(request.term(), true, true));
+      // Of two simultaneous pre-candidates only one may continue, or they would split the vote.
+      boolean isLogEqual =
+          request.lastTerm() == entries.getLastTerm()
+              && request.lastIndex() == entries.getLastIndex();
+      if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
+        abandonRole();
+      }
+      electionTimer.deferCampaign(candidateId);
     } else {
       abandonRole();
       electionTimer.restartTimeout();

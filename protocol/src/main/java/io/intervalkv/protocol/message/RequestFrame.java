@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -9,15 +10,23 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param requestId repeated in the reply; 0 for a request that has no reply
  * @param mapEpoch the epoch of the cluster map that the sender routed with
+ * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach. A
+ *     follower of that endpoint relays the request.
  */
-public record RequestFrame(long requestId, int shardId, long mapEpoch, Request request)
+public record RequestFrame(
+    long requestId, int shardId, long mapEpoch, Request request, int unreachableEndpoint)
     implements Encodable {
+  public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
+    this(requestId, shardId, mapEpoch, request, Endpoints.NONE);
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(requestId);
     writer.writeVarLong(shardId);
     writer.writeVarLong(mapEpoch);
     request.encode(writer);
+    writer.writeVarLong(unreachableEndpoint);
   }
 
   public static RequestFrame decode(BinaryReader reader) {
@@ -26,7 +35,8 @@ public record RequestFrame(long requestId, int shardId, long mapEpoch, Request r
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readVarLong(),
-            Request.decode(reader));
+            Request.decode(reader),
+            reader.readVarInt());
     reader.requireEnd();
     return frame;
   }

@@ -89,7 +89,17 @@ class FrameCodecTest {
     RequestFrame frame =
         new RequestFrame(300, 2, 3, new Request.Read(5, 0, List.of(Key.of("a", "b"))));
     assertThat(HexFormat.of().formatHex(frame.encodeToBytes()))
-        .isEqualTo("ac02" + "02" + "03" + "02" + "0000000000000005" + "00" + "01" + "0001610162");
+        .isEqualTo(
+            "ac02"
+                + "02"
+                + "03"
+                + "02"
+                + "0000000000000005"
+                + "00"
+                + "01"
+                + "0001610162"
+                + "0000"
+                + "00");
   }
 
   private static List<Encodable> generateFrames(int seedCount) {

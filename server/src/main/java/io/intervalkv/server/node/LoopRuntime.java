@@ -94,6 +94,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     // Ticks at multiples of the interval put each ping and its heartbeats into one packet.
     long intervalNanos = tuning.failureDetection().tickInterval().toNanos();
     loop.schedule(intervalNanos - nowNanos % intervalNanos, this::tick);
+    peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
     peerMonitor.tick(nowNanos);
     int servingCount = 0;
     for (ReplicaDriver replica : replicas) {
@@ -104,6 +105,21 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     snapshotScheduler.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
+  }
+
+  /** Runs {@code callback} once each leadership is transferred or has no eligible successor. */
+  void drainLeaderships(Runnable callback) {
+    peerMonitor.getHealth().startDraining();
+    // The delay covers a tick, which starts the transfers, and the redirects of the last requests.
+    loop.schedule(
+        tuning.failureDetection().minElectionTimeout().toNanos(),
+        () -> {
+          if (replicas.stream().anyMatch(ReplicaDriver::isChangingLeader)) {
+            drainLeaderships(callback);
+          } else {
+            callback.run();
+          }
+        });
   }
 
   private void routeFrame(Peer sender, PeerFrame.ShardFrame frame) {

@@ -6,6 +6,7 @@ import io.intervalkv.raft.LogPosition;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.LinkedHashMap;
@@ -24,8 +25,13 @@ final class LoopStorage {
   /** Approximates the replay cost of an entry, apart from its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** The executors whose delays slow down a leader. */
+  private record Timers(
+      TimedExecutor logWrites, TimedExecutor stateWrites, TimedExecutor stateReads) {}
+
   private final WriteAheadLog log;
   private final StateStore stateStore;
+  private final Timers timers;
   private final long maxReplayBytes;
   private final Map<Integer, RecoveredReplica> recoveredReplicas;
   private final Map<Integer, ReplicaState> states = new LinkedHashMap<>();
@@ -36,10 +42,12 @@ final class LoopStorage {
   private LoopStorage(
       WriteAheadLog log,
       StateStore stateStore,
+      Timers timers,
       long maxReplayBytes,
       Map<Integer, RecoveredReplica> recoveredReplicas) {
     this.log = log;
     this.stateStore = stateStore;
+    this.timers = timers;
     this.maxReplayBytes = maxReplayBytes;
     this.recoveredReplicas = recoveredReplicas;
   }
@@ -50,11 +58,18 @@ final class LoopStorage {
       NodeTuning tuning,
       List<ShardInfo> shards,
       long saltSeed) {
+    StateExecutors executors = resources.stateExecutors();
+    Timers timers =
+        new Timers(
+            new TimedExecutor(resources.eventLoop(), resources.logWriteExecutor()),
+            new TimedExecutor(resources.eventLoop(), executors.writeExecutor()),
+            new TimedExecutor(resources.eventLoop(), executors.readExecutor()));
     StateStore stateStore =
         StateStore.open(
             resources.eventLoop(),
             resources.engine(),
-            resources.stateExecutors(),
+            new StateExecutors(
+                timers.stateWrites, timers.stateReads, executors.backgroundExecutor()),
             tuning.stateStore());
     Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
     Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
@@ -72,9 +87,19 @@ final class LoopStorage {
             appliedPositions,
             saltSeed,
             resources.eventLoop(),
-            resources.logWriteExecutor(),
-            resources.stateExecutors().backgroundExecutor());
-    return new LoopStorage(log, stateStore, tuning.maxReplayBytes(), replicas);
+            timers.logWrites,
+            executors.backgroundExecutor());
+    return new LoopStorage(log, stateStore, timers, tuning.maxReplayBytes(), replicas);
+  }
+
+  /** Returns the delay that the disk causes for a leader, since the previous call. */
+  long sampleDelayNanos() {
+    // Two followers commit without the leader's log, so its delay counts half. State writes delay
+    // requests only through backpressure.
+    long writeNanos = timers.stateWrites.sampleDelayNanos();
+    return Math.max(
+        Math.max(timers.logWrites.sampleDelayNanos() / 2, timers.stateReads.sampleDelayNanos()),
+        stateStore.isBackpressureActive() ? writeNanos : 0);
   }
 
   WriteAheadLog getLog() {

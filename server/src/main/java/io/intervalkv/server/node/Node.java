@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,22 @@ public final class Node {
   public void start() {
     environment.listen(List.copyOf(loops));
     loops.getFirst().getEventLoop().execute(formation::start);
+  }
+
+  /**
+   * Transfers all leaderships before a shutdown. May be called on any thread.
+   *
+   * @return completes once no transfer is in progress; never, if a loop has stopped
+   */
+  public CompletableFuture<Void> drainLeaderships() {
+    CompletableFuture<?>[] results = new CompletableFuture<?>[loops.size()];
+    for (int loopIndex = 0; loopIndex < results.length; loopIndex++) {
+      NodeLoop loop = loops.get(loopIndex);
+      CompletableFuture<Boolean> result = new CompletableFuture<>();
+      results[loopIndex] = result;
+      loop.getEventLoop().execute(() -> loop.drainLeaderships(() -> result.complete(true)));
+    }
+    return CompletableFuture.allOf(results);
   }
 
   /** Closes the log files. Call it after the loops and the executors have stopped. */

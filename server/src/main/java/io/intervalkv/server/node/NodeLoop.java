@@ -133,6 +133,14 @@ final class NodeLoop implements Acceptor {
     }
   }
 
+  void drainLeaderships(Runnable callback) {
+    if (runtime == null) {
+      callback.run();
+    } else {
+      runtime.drainLeaderships(callback);
+    }
+  }
+
   void closeLog() {
     WriteAheadLog openLog = log;
     if (openLog != null) {

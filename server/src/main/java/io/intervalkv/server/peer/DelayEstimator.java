@@ -1,61 +1,79 @@
 package io.intervalkv.server.peer;
 
-/** Derives the election timeout for one peer from its round trips and its recent delay spikes. */
+/**
+ * Derives the election timeout for one peer from its round trips and the cluster's usual stalls.
+ */
 final class DelayEstimator {
   private static final int SMOOTHING_DIVISOR = 8;
-  private static final int ROUND_TRIP_MULTIPLIER = 4;
-  private static final int SPIKE_MULTIPLIER = 3;
+  private static final int ROUND_TRIP_MULTIPLIER = 2;
+  private static final double STALL_MULTIPLIER = 1.5;
 
+  /** A round trip is sustained once it has lasted this many ticks. */
+  private static final int SUSTAINED_TICK_COUNT = 5;
+
+  private final long tickNanos;
   private final long minTimeoutNanos;
   private final long maxTimeoutNanos;
-  private final long startupSpikeNanos;
   private final double decayPerTick;
+  private final long[] recentRoundTripsNanos = new long[SUSTAINED_TICK_COUNT];
+  private int recentIndex;
+  private long lastRoundTripNanos;
   private long roundTripNanos;
-  private long spikeNanos;
+  private long sustainedRoundTripNanos;
+  private long startupAllowanceNanos;
+  private long timeoutNanos;
 
   DelayEstimator(FailureDetectionSettings settings) {
+    tickNanos = settings.tickInterval().toNanos();
     minTimeoutNanos = settings.minElectionTimeout().toNanos();
     maxTimeoutNanos = settings.maxElectionTimeout().toNanos();
-    startupSpikeNanos = settings.startupElectionTimeout().toNanos() / SPIKE_MULTIPLIER;
-    decayPerTick =
-        StrictMath.pow(
-            0.5, (double) settings.tickInterval().toNanos() / settings.delayHalfLife().toNanos());
+    decayPerTick = settings.getDecayPerTick();
     recordStartup();
+    tick(0);
   }
 
+  /** Doubles the minimum timeout for a while, because the peer's code is not compiled yet. */
   void recordStartup() {
-    spikeNanos = Math.max(spikeNanos, startupSpikeNanos);
+    startupAllowanceNanos = minTimeoutNanos;
   }
 
   void recordRoundTrip(long sampleNanos) {
-    long boundedNanos = Math.min(sampleNanos, getElectionTimeoutNanos());
-    roundTripNanos +=
-        roundTripNanos == 0 ? boundedNanos : (boundedNanos - roundTripNanos) / SMOOTHING_DIVISOR;
+    lastRoundTripNanos = sampleNanos;
   }
 
   /**
-   * Records how much later than expected a ping arrived. The sample is limited to the present
-   * timeout: one long outage must not slow the next failover by its whole length, whereas repeated
-   * stalls raise the timeout exponentially.
+   * @param commonStallNanos see {@link PeerMonitor#getCommonStallNanos}
    */
-  void recordSpike(long delayNanos) {
-    spikeNanos = Math.max(spikeNanos, Math.min(delayNanos, getElectionTimeoutNanos()));
+  void tick(long commonStallNanos) {
+    recentIndex = (recentIndex + 1) % SUSTAINED_TICK_COUNT;
+    recentRoundTripsNanos[recentIndex] = lastRoundTripNanos;
+    sustainedRoundTripNanos = Long.MAX_VALUE;
+    for (long sampleNanos : recentRoundTripsNanos) {
+      sustainedRoundTripNanos = Math.min(sustainedRoundTripNanos, sampleNanos);
+    }
+    roundTripNanos +=
+        (Math.min(lastRoundTripNanos, timeoutNanos) - roundTripNanos) / SMOOTHING_DIVISOR;
+    startupAllowanceNanos = (long) (startupAllowanceNanos * decayPerTick);
+    long expectedGapNanos =
+        tickNanos
+            + ROUND_TRIP_MULTIPLIER * roundTripNanos
+            + (long) (STALL_MULTIPLIER * commonStallNanos);
+    timeoutNanos =
+        Math.min(
+            Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);
   }
 
-  /** Called once per tick. */
-  void decaySpike() {
-    spikeNanos = (long) (spikeNanos * decayPerTick);
-  }
-
-  /** Returns 0 before the first sample. */
+  /** Returns the smoothed round trip, or 0 before the first sample. */
   long getRoundTripNanos() {
     return roundTripNanos;
   }
 
+  /** Returns the lowest round trip of the last few ticks, which a single stall does not raise. */
+  long getSustainedRoundTripNanos() {
+    return sustainedRoundTripNanos;
+  }
+
   long getElectionTimeoutNanos() {
-    return Math.clamp(
-        ROUND_TRIP_MULTIPLIER * roundTripNanos + SPIKE_MULTIPLIER * spikeNanos,
-        minTimeoutNanos,
-        maxTimeoutNanos);
+    return timeoutNanos;
   }
 }

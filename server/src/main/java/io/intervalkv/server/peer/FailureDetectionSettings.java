@@ -8,8 +8,8 @@ import java.time.Duration;
  * @param tickInterval how often replicas check their timers, and peers exchange pings
  * @param minElectionTimeout the election timeout for a peer with short and steady delays
  * @param maxElectionTimeout the limit to which measured delays raise the election timeout
- * @param startupElectionTimeout the election timeout for a peer that has just started, whose code
- *     is not compiled yet. It decays like a measured delay.
+ * @param startupElectionTimeout how long a replica that has just started waits for its shard's
+ *     preferred leader to campaign
  * @param delayHalfLife how fast a past delay loses its effect on the election timeout
  * @param connectionTimeout how long a peer may send nothing before its connections are replaced
  * @param leaderReturnDelay how long a preferred leader must be healthy and caught up before
@@ -25,8 +25,8 @@ public record FailureDetectionSettings(
     Duration leaderReturnDelay) {
   public static final FailureDetectionSettings DEFAULT =
       new FailureDetectionSettings(
-          Duration.ofMillis(15),
-          Duration.ofMillis(100),
+          Duration.ofMillis(10),
+          Duration.ofMillis(65),
           Duration.ofSeconds(3),
           Duration.ofMillis(800),
           Duration.ofSeconds(5),
@@ -43,5 +43,9 @@ public record FailureDetectionSettings(
                   + " maxElectionTimeout=%s")
               .formatted(delayHalfLife, tickInterval, minElectionTimeout, maxElectionTimeout));
     }
+  }
+
+  double getDecayPerTick() {
+    return StrictMath.pow(0.5, (double) tickInterval.toNanos() / delayHalfLife.toNanos());
   }
 }

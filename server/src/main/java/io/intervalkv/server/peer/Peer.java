@@ -23,17 +23,33 @@ public final class Peer {
   /** A replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
+  /** A peer is late once it has missed this many pings. */
+  private static final int LATE_TICK_COUNT = 2;
+
+  /** Bounds the time for which a leader is ignored, in case the other followers do not agree. */
+  private static final int MAX_EXCLUSION_TIMEOUT_COUNT = 3;
+
+  /** Exclusions are limited to about one part in this many of the time. */
+  private static final int EXCLUSION_RATE_DIVISOR = 20;
+
   private final PeerMonitor monitor;
   private final EventLoop loop;
   private final FailureDetectionSettings settings;
   private final int endpoint;
   private final DelayEstimator delays;
+  private final StallEstimator stalls;
   private final PeerChannel control;
   private final PeerChannel replication;
   private long incarnation;
   private long lastPingSentNanos;
   private long lastPingArrivalNanos;
   private long nextKeepaliveNanos;
+  private long lastPingRunningNanos;
+  private long peakDelayNanos;
+  private long exclusionDebtNanos;
+  private long nextTransferNanos;
+  private boolean isMissingLocalPings;
+  private boolean isExcluded;
   private boolean isReachable;
   private String lastRefusal = "";
 
@@ -43,6 +59,7 @@ public final class Peer {
     this.settings = settings;
     this.endpoint = endpoint;
     this.delays = new DelayEstimator(settings);
+    this.stalls = new StallEstimator(settings);
     this.control = createChannel(Handshake.Purpose.CONTROL);
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
   }
@@ -92,19 +109,85 @@ public final class Peer {
   public boolean isResponsive() {
     return isReachable
         && replication.isEstablished()
-        && loop.getMonotonicNanos() - lastPingArrivalNanos <= getElectionTimeoutNanos();
+        && getSilenceNanos() <= getElectionTimeoutNanos();
   }
 
   /** Returns how long this peer may be silent before it is suspected. */
   public long getElectionTimeoutNanos() {
-    // Past delays do not explain the silence of a peer whose connection has closed.
-    boolean isDisconnected = !isReachable && lastPingArrivalNanos != 0;
-    return isDisconnected ? getShortTimeoutNanos() : delays.getElectionTimeoutNanos();
+    return delays.getElectionTimeoutNanos();
   }
 
   /** Returns a timeout that covers an exchange of messages, with no allowance for stalls. */
   public long getShortTimeoutNanos() {
     return settings.minElectionTimeout().toNanos() / 2 + 4 * delays.getRoundTripNanos();
+  }
+
+  /** Returns whether the peer has missed pings, so that an election may be imminent. */
+  public boolean isLate() {
+    return isSuspected() || getSilenceNanos() > LATE_TICK_COUNT * settings.tickInterval().toNanos();
+  }
+
+  /** Returns whether followers should replace this peer without waiting for a timeout. */
+  public boolean isSuspected() {
+    return isExcluded() || (!isReachable && lastPingArrivalNanos != 0);
+  }
+
+  /**
+   * Returns whether followers ignore this peer in order to depose it: its heartbeats arrive, but
+   * its link has just become slow or works in one direction only.
+   */
+  public boolean isExcluded() {
+    return isExcluded;
+  }
+
+  /** Returns the peer's {@link LoopHealth#getPeakDelayNanos}. */
+  public long getPeakDelayNanos() {
+    return peakDelayNanos;
+  }
+
+  /** Returns true at most once per election timeout, which spaces out planned transfers. */
+  public boolean tryReserveTransfer(long nowNanos) {
+    if (nowNanos < nextTransferNanos) {
+      return false;
+    }
+    nextTransferNanos = nowNanos + getElectionTimeoutNanos();
+    return true;
+  }
+
+  /**
+   * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
+   */
+  void updateExclusion(long bestRoundTripNanos) {
+    // A peer that reports itself as slow transfers its leaderships, which an exclusion would block.
+    boolean isImpaired =
+        isMissingLocalPings
+            || (LoopHealth.isLinkMuchSlower(getSustainedRoundTripNanos(), bestRoundTripNanos)
+                && !LoopHealth.isSlow(peakDelayNanos));
+    long tickNanos = settings.tickInterval().toNanos();
+    // After a local stall, the queued pings describe that stall and not the peer.
+    isExcluded =
+        isImpaired
+            && !monitor.getHealth().isLoopSlow()
+            && exclusionDebtNanos
+                < MAX_EXCLUSION_TIMEOUT_COUNT * settings.minElectionTimeout().toNanos();
+    if (isExcluded) {
+      exclusionDebtNanos += tickNanos;
+    } else if (!isImpaired) {
+      exclusionDebtNanos = Math.max(0, exclusionDebtNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
+    }
+  }
+
+  /** Returns the time since the last ping, without the stalls of this loop. */
+  private long getSilenceNanos() {
+    return monitor.getRunningNanos() - lastPingRunningNanos;
+  }
+
+  long getRecurringStallNanos() {
+    return stalls.getRecurringStallNanos();
+  }
+
+  long getSustainedRoundTripNanos() {
+    return delays.getSustainedRoundTripNanos();
   }
 
   long getRoundTripNanos() {
@@ -119,7 +202,8 @@ public final class Peer {
 
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos) {
-    delays.decaySpike();
+    delays.tick(monitor.getCommonStallNanos());
+    stalls.tick();
     long tickNanos = settings.tickInterval().toNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
     control.tick(nowNanos, tickNanos, timeoutNanos);
@@ -132,7 +216,9 @@ public final class Peer {
             monitor.getIncarnation(),
             nowNanos,
             isReachable ? echoNanos : 0,
-            loop.getWallClockMicros());
+            loop.getWallClockMicros(),
+            monitor.getHealth().getPeakDelayNanos(),
+            getSilenceNanos() > getElectionTimeoutNanos());
     control.sendFrame(ping);
     if (nowNanos >= nextKeepaliveNanos || !replication.isEstablished()) {
       nextKeepaliveNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
@@ -148,10 +234,14 @@ public final class Peer {
     } else if (ping.sentNanos() <= lastPingSentNanos) {
       return;
     } else {
-      delays.recordSpike(nowNanos - lastPingArrivalNanos - settings.tickInterval().toNanos());
+      stalls.recordStall(
+          getSilenceNanos() - settings.tickInterval().toNanos(), getElectionTimeoutNanos());
     }
     lastPingSentNanos = ping.sentNanos();
     lastPingArrivalNanos = nowNanos;
+    lastPingRunningNanos = monitor.getRunningNanos();
+    peakDelayNanos = ping.peakDelayNanos();
+    isMissingLocalPings = ping.isReceiverSilent();
     if (!isReachable) {
       isReachable = true;
       lastRefusal = "";
@@ -166,7 +256,6 @@ public final class Peer {
       monitor.recordClockSample(endpoint, ping.wallClockMicros() + roundTripNanos / 2000);
     }
     delays.recordRoundTrip(roundTripNanos);
-    delays.recordSpike(roundTripNanos - delays.getRoundTripNanos());
   }
 
   private void handleControlClose(String reason, boolean isRefused) {

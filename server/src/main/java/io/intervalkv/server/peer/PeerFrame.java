@@ -25,8 +25,16 @@ public sealed interface PeerFrame extends Encodable {
    * @param sentNanos the sender's monotonic clock
    * @param echoNanos the {@code sentNanos} of the receiver's latest ping, plus the time since it
    *     arrived; 0 if there was none. The receiver's clock minus this is one round trip.
+   * @param peakDelayNanos the sender's {@link LoopHealth#getPeakDelayNanos}
+   * @param isReceiverSilent whether the receiver's pings have stopped arriving at the sender
    */
-  record Ping(long incarnation, long sentNanos, long echoNanos, long wallClockMicros)
+  record Ping(
+      long incarnation,
+      long sentNanos,
+      long echoNanos,
+      long wallClockMicros,
+      long peakDelayNanos,
+      boolean isReceiverSilent)
       implements PeerFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -35,6 +43,8 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeLong(sentNanos);
       writer.writeLong(echoNanos);
       writer.writeLong(wallClockMicros);
+      writer.writeVarLong(peakDelayNanos);
+      writer.writeBoolean(isReceiverSilent);
     }
   }
 
@@ -131,7 +141,13 @@ public sealed interface PeerFrame extends Encodable {
     PeerFrame frame =
         switch (type) {
           case 0 ->
-              new Ping(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+              new Ping(
+                  reader.readLong(),
+                  reader.readLong(),
+                  reader.readLong(),
+                  reader.readLong(),
+                  reader.readVarLong(),
+                  reader.readBoolean());
           case 1 -> new RaftFrame(reader.readVarInt(), RaftMessageCodec.decodeMessage(reader));
           case 2 -> new ForwardedDecision(RequestFrame.decode(reader));
           case 3 ->

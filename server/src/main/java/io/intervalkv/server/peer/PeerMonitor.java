@@ -9,6 +9,7 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -26,6 +27,12 @@ public final class PeerMonitor {
   private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private final LoopHealth health = new LoopHealth();
+  private final StallEstimator localStalls;
+  private final long tickNanos;
+  private long lastTickNanos;
+  private long runningNanosAtTick;
+  private long commonStallNanos;
   private long roundTripNanos;
 
   public PeerMonitor(
@@ -42,12 +49,19 @@ public final class PeerMonitor {
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
     this.clock = new ClusterClock(loop);
+    this.localStalls = new StallEstimator(settings);
+    this.tickNanos = settings.tickInterval().toNanos();
+    this.lastTickNanos = loop.getMonotonicNanos();
     this.incarnation = loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   /** Returns the peer at {@code endpoint}, and monitors it from now on. */
   public Peer addPeer(int endpoint) {
     return peers.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  }
+
+  public LoopHealth getHealth() {
+    return health;
   }
 
   public ClusterClock getClock() {
@@ -78,8 +92,9 @@ public final class PeerMonitor {
     return peer.acceptConnection(handshake.purpose(), connection);
   }
 
-  /** Pings the peers, and updates the round trip and the cluster clock. */
+  /** Pings the peers, and updates the delay estimates and the cluster clock. */
   public void tick(long nowNanos) {
+    updateDelays(nowNanos);
     roundTripNanos = 0;
     for (Peer peer : peers.values()) {
       peer.tick(nowNanos);
@@ -88,6 +103,49 @@ public final class PeerMonitor {
       }
     }
     clock.updateMedian();
+  }
+
+  private void updateDelays(long nowNanos) {
+    long elapsedNanos = nowNanos - lastTickNanos;
+    runningNanosAtTick += Math.min(elapsedNanos, tickNanos);
+    lastTickNanos = nowNanos;
+    localStalls.tick();
+    localStalls.recordStall(
+        elapsedNanos - tickNanos,
+        Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
+
+    long[] stallsNanos = new long[peers.size() + 1];
+    int count = 0;
+    stallsNanos[count++] = localStalls.getRecurringStallNanos();
+    long bestRoundTripNanos = Long.MAX_VALUE;
+    for (Peer peer : peers.values()) {
+      stallsNanos[count++] = peer.getRecurringStallNanos();
+      if (peer.isResponsive() && peer.getSustainedRoundTripNanos() > 0) {
+        bestRoundTripNanos = Math.min(bestRoundTripNanos, peer.getSustainedRoundTripNanos());
+      }
+    }
+    Arrays.sort(stallsNanos);
+    commonStallNanos = stallsNanos[(count - 1) / 2];
+    health.recordTick(
+        elapsedNanos,
+        Math.max(0, elapsedNanos - tickNanos),
+        bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
+    for (Peer peer : peers.values()) {
+      peer.updateExclusion(bestRoundTripNanos);
+    }
+  }
+
+  /**
+   * Returns the median of the recurring stalls of this loop and its peers. An election helps
+   * against the stalls of one node, but not against stalls that its successor would have too.
+   */
+  long getCommonStallNanos() {
+    return commonStallNanos;
+  }
+
+  /** Returns a clock that stops while this loop is stalled. */
+  long getRunningNanos() {
+    return runningNanosAtTick + Math.min(loop.getMonotonicNanos() - lastTickNanos, tickNanos);
   }
 
   /** Returns how to connect to {@code endpoint}, or null if that endpoint connects to this one. */

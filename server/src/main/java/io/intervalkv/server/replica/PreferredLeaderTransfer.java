@@ -2,6 +2,8 @@ package io.intervalkv.server.replica;
 
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.Peer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -15,6 +17,7 @@ final class PreferredLeaderTransfer {
 
   private final RaftReplica raft;
   private final MemberPeers peers;
+  private final LoopHealth health;
   private final int preferredId;
   private final long minHealthyNanos;
   private long nextCheckNanos;
@@ -24,9 +27,14 @@ final class PreferredLeaderTransfer {
   private int backoffExponent;
 
   PreferredLeaderTransfer(
-      RaftReplica raft, MemberPeers peers, int preferredId, Duration minHealthyDuration) {
+      RaftReplica raft,
+      MemberPeers peers,
+      LoopHealth health,
+      int preferredId,
+      Duration minHealthyDuration) {
     this.raft = raft;
     this.peers = peers;
+    this.health = health;
     this.preferredId = preferredId;
     this.minHealthyNanos = minHealthyDuration.toNanos();
   }
@@ -39,13 +47,21 @@ final class PreferredLeaderTransfer {
 
   /** Called on each tick of a serving leader. Returns whether it has started a transfer. */
   boolean startTransferIfDue(long nowNanos) {
-    if (preferredId == raft.getMemberId() || nowNanos < nextCheckNanos) {
+    if (preferredId == raft.getMemberId()) {
+      return false;
+    }
+    Peer preferred = peers.getPeer(preferredId);
+    if (!preferred.isResponsive()
+        || preferred.isSuspected()
+        || !health.isComparable(preferred.getPeakDelayNanos())) {
+      healthyNanos = 0;
+      return false;
+    }
+    if (nowNanos < nextCheckNanos) {
       return false;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-    boolean isHealthy =
-        peers.getPeer(preferredId).isResponsive()
-            && raft.getFollowerStatuses().stream().anyMatch(this::isPreferredAndCaughtUp);
+    boolean isHealthy = raft.getFollowerStatuses().stream().anyMatch(this::isPreferredAndCaughtUp);
     checkedCommitIndex = raft.getCommitIndex();
     healthyNanos = isHealthy ? healthyNanos + CHECK_INTERVAL_NANOS : 0;
     if (nowNanos - lastTransferNanos > BACKOFF_RESET_NANOS) {
@@ -53,6 +69,7 @@ final class PreferredLeaderTransfer {
     }
     if (!isHealthy
         || healthyNanos < minHealthyNanos << backoffExponent
+        || !preferred.tryReserveTransfer(nowNanos)
         || !raft.transferLeadership(preferredId)) {
       return false;
     }

@@ -18,6 +18,7 @@ import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.raft.RecoveredLog;
 import io.intervalkv.raft.StartupState;
 import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.request.InboundRequest;
@@ -54,9 +55,13 @@ public final class ReplicaDriver implements RequestTarget {
   private final MemberPeers peers;
   private final RaftReplica raft;
   private final RequestGate gate;
+  private final ExcludedLeaderFilter leaderFilter;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final PreferredLeaderTransfer preferredLeaderTransfer;
+  private final SlowLeaderTransfer slowLeaderTransfer;
+  private final int successionOffset;
+  private final long startupTimeoutNanos;
   private StateMachine stateMachine;
   private Membership appliedMembership;
   private boolean hasKnownLeader;
@@ -99,22 +104,43 @@ public final class ReplicaDriver implements RequestTarget {
             new StartupState(
                 applied, storage.log(), isRecovering, recovered.isInstallInterrupted()));
     int shardId = shard.shardId();
+    leaderFilter = new ExcludedLeaderFilter(raft);
     gate = new RequestGate(environment, raft, peers);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
+    startupTimeoutNanos = settings.failureDetection().startupElectionTimeout().toNanos();
+    successionOffset =
+        (int)
+            environment.getClusterMap().getDataShards().stream()
+                .filter(
+                    other -> other.shardId() < shardId && other.replicas().equals(shard.replicas()))
+                .count();
+    LoopHealth health = environment.getPeerMonitor().getHealth();
+    slowLeaderTransfer = new SlowLeaderTransfer(raft, peers, health, successionOffset);
     preferredLeaderTransfer =
         new PreferredLeaderTransfer(
             raft,
             peers,
+            health,
             shard.replicas().getFirst(),
             settings.failureDetection().leaderReturnDelay());
   }
 
   public void tick(long nowNanos) {
+    leaderFilter.tick();
     raft.tick(nowNanos);
     startServiceIfReady();
-    if (gate.isServing() && preferredLeaderTransfer.startTransferIfDue(nowNanos)) {
+    int successorId =
+        gate.isServing() ? slowLeaderTransfer.startTransferIfSlow(nowNanos) : Endpoints.NONE;
+    if (successorId != Endpoints.NONE) {
+      environment.countEvent("slow_leader_transfers");
+      LOGGER.info(
+          "Shard {} moves its leadership to {}, because this node is slow or stopping",
+          shard.shardId(),
+          peers.getPeer(successorId));
+      gate.stopService(successorId);
+    } else if (gate.isServing() && preferredLeaderTransfer.startTransferIfDue(nowNanos)) {
       environment.countEvent("leadership_transfers");
       gate.stopService(shard.replicas().getFirst());
     }
@@ -130,8 +156,7 @@ public final class ReplicaDriver implements RequestTarget {
 
   public void handleFrame(Peer sender, PeerFrame.ShardFrame frame) {
     switch (frame) {
-      case PeerFrame.RaftFrame raftFrame ->
-          raft.handleMessage(sender.getEndpoint(), raftFrame.message());
+      case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
       case PeerFrame.ForwardedDecision forwarded ->
           gate.handleRequest(InboundRequest.createForwarded(forwarded.request()));
       case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
@@ -148,6 +173,11 @@ public final class ReplicaDriver implements RequestTarget {
   @Override
   public void handleConnectionClosed(long connectionId) {
     gate.handleConnectionClosed(connectionId);
+  }
+
+  /** Returns whether this replica leads without serving, as it does during a transfer. */
+  public boolean isChangingLeader() {
+    return raft.getRole() == RaftRole.LEADER && !gate.isServing();
   }
 
   public boolean isServing() {
@@ -219,14 +249,24 @@ public final class ReplicaDriver implements RequestTarget {
     @Override
     public long getElectionTimeoutNanos(int memberId) {
       Peer peer = peers.getPeer(memberId);
+      if (hasKnownLeader || raft.getRole() == RaftRole.CANDIDATE) {
+        return peer.getElectionTimeoutNanos();
+      }
       // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
       // cannot disturb an existing leader.
-      boolean campaignsFirst =
-          !hasKnownLeader
-              && raft.getRole() != RaftRole.CANDIDATE
-              && shard.replicas().getFirst() == raft.getMemberId()
-              && peer.isResponsive();
-      return campaignsFirst ? peer.getShortTimeoutNanos() : peer.getElectionTimeoutNanos();
+      return shard.replicas().getFirst() == raft.getMemberId() && peer.isResponsive()
+          ? peer.getShortTimeoutNanos()
+          : Math.max(startupTimeoutNanos, peer.getElectionTimeoutNanos());
+    }
+
+    @Override
+    public boolean isSuspected(int leaderId) {
+      return peers.getPeer(leaderId).isSuspected();
+    }
+
+    @Override
+    public int getSuccessionOffset() {
+      return successionOffset;
     }
 
     @Override

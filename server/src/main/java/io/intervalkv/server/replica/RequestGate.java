@@ -14,18 +14,20 @@ import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a replica's requests to its {@link LeaderService}, and redirects them when there is none.
- * A candidate, and a leader that is not serving, hold requests briefly: the result of the election
- * or the transfer is known sooner than a client's retry would arrive.
+ * During an election or a transfer, and while the leader is late, requests are held briefly: the
+ * result is known sooner than a client's retry would arrive.
  */
 final class RequestGate {
   private static final int MAX_HELD_COUNT = 4096;
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Reply BACKLOGGED =
       new Reply.Failure(ErrorCode.OVERLOADED, "the shard's log is ahead of its disk or its quorum");
 
@@ -66,10 +68,9 @@ final class RequestGate {
     if (service != null) {
       serveRequest(service, request);
     } else if (isLeadershipPending() && heldRequests.getSize() < MAX_HELD_COUNT) {
-      if (heldRequests.getSize() == 0) {
-        holdDeadlineNanos = context.getEventLoop().getMonotonicNanos() + MAX_HOLD_NANOS;
-      }
-      heldRequests.add(request);
+      holdRequest(request);
+    } else if (isRelayRequired(request)) {
+      relayRequest(request);
     } else {
       redirectRequest(request);
     }
@@ -111,7 +112,14 @@ final class RequestGate {
     serviceGeneration++;
     successorId = transferTargetId;
     stoppedService.stop();
-    redirectRequests(unansweredRequests);
+    // Until the successor is a candidate, it would send the clients back here.
+    for (InboundRequest request; (request = unansweredRequests.pollFirst()) != null; ) {
+      if (transferTargetId != Endpoints.NONE && heldRequests.getSize() < MAX_HELD_COUNT) {
+        holdRequest(request.detachResponder());
+      } else {
+        redirectRequest(request);
+      }
+    }
   }
 
   void handleRoleChange() {
@@ -124,13 +132,24 @@ final class RequestGate {
   }
 
   void expireHeldRequests(long nowNanos) {
-    if (nowNanos >= holdDeadlineNanos) {
+    if (heldRequests.getSize() > 0 && (nowNanos >= holdDeadlineNanos || !isLeadershipPending())) {
       redirectRequests(heldRequests);
     }
   }
 
   private boolean isLeadershipPending() {
-    return raft.getRole() == RaftRole.LEADER || raft.getRole() == RaftRole.CANDIDATE;
+    if (raft.getRole() != RaftRole.FOLLOWER) {
+      return true;
+    }
+    int leaderId = raft.getLeaderId();
+    return leaderId == 0 ? successorId == Endpoints.NONE : peers.getPeer(leaderId).isLate();
+  }
+
+  private void holdRequest(InboundRequest request) {
+    if (heldRequests.getSize() == 0) {
+      holdDeadlineNanos = context.getEventLoop().getMonotonicNanos() + MAX_HOLD_NANOS;
+    }
+    heldRequests.add(request);
   }
 
   private void serveRequest(LeaderService runningService, InboundRequest request) {
@@ -144,6 +163,36 @@ final class RequestGate {
       unansweredRequests.add(request);
     }
     runningService.handleRequest(body, request);
+  }
+
+  private boolean isRelayRequired(InboundRequest request) {
+    int leaderId = raft.getLeaderId();
+    return request.hasReply()
+        && leaderId != 0
+        && leaderId != raft.getMemberId()
+        && leaderId == request.getFrame().unreachableEndpoint();
+  }
+
+  /** Serves a client that cannot reach the leader, although this follower can. */
+  private void relayRequest(InboundRequest request) {
+    context.countEvent("relayed_requests");
+    context
+        .getRequester()
+        .sendRequest(
+            request.getFrame().shardId(),
+            request.getFrame().request(),
+            context.getEventLoop().getMonotonicNanos() + RELAY_TIMEOUT_NANOS,
+            new ShardRequester.ReplyHandler() {
+              @Override
+              public void handleReply(Reply reply) {
+                request.sendReply(reply);
+              }
+
+              @Override
+              public void handleTimeout(String lastError) {
+                redirectRequest(request);
+              }
+            });
   }
 
   private void redirectRequests(RequestList requests) {

@@ -29,6 +29,12 @@ public final class InboundRequest implements Responder {
     return new InboundRequest(frame, 0, null);
   }
 
+  /** Moves the duty to reply to a new object, so that a stopped leader's reply is ignored. */
+  public InboundRequest detachResponder() {
+    isAnswered = true;
+    return new InboundRequest(frame, frameBytes, connection);
+  }
+
   public RequestFrame getFrame() {
     return frame;
   }

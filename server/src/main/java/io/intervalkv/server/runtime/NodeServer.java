@@ -16,17 +16,23 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Node} on real sockets, threads and files, until it is closed or fails. */
 public final class NodeServer implements AutoCloseable {
   private static final int CORES_PER_LOOP = 4;
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
 
+  private static final long MAX_DRAIN_MILLIS = 1000;
+
   private final StopSignal stopSignal = new StopSignal();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
 
   /** Closed from first to last. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private @Nullable Node startedNode;
 
   private NodeServer() {}
 
@@ -91,6 +97,7 @@ public final class NodeServer implements AutoCloseable {
       resources.push(environment::stopThreads);
     }
     node.start();
+    startedNode = node;
   }
 
   /**
@@ -102,9 +109,18 @@ public final class NodeServer implements AutoCloseable {
     return termination.join();
   }
 
-  /** Stops the node and waits for that. Everything that it has acknowledged is already durable. */
+  /**
+   * Transfers the leaderships, stops the node and waits for that. Everything that it has
+   * acknowledged is already durable.
+   */
   @Override
   public void close() {
+    if (startedNode != null && !stopSignal.isStopping()) {
+      startedNode
+          .drainLeaderships()
+          .completeOnTimeout(null, MAX_DRAIN_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    }
     stopSignal.requestStop();
     awaitTermination();
   }

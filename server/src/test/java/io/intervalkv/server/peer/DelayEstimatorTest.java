@@ -14,34 +14,39 @@ class DelayEstimatorTest {
 
   @Test
   void decaysFromStartupTimeoutToFloor() {
-    assertThat(estimator.getElectionTimeoutNanos()).isGreaterThan(5 * MIN_TIMEOUT_NANOS);
-    runSteadyTicks(Duration.ofMillis(2));
+    assertThat(estimator.getElectionTimeoutNanos())
+        .isBetween(3 * MIN_TIMEOUT_NANOS / 2, 2 * MIN_TIMEOUT_NANOS);
+    runSteadyTicks(Duration.ofMillis(2), Duration.ZERO);
     assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
   }
 
   @Test
-  void growsWithRoundTrip() {
-    runSteadyTicks(Duration.ofMillis(80));
-    assertThat(estimator.getElectionTimeoutNanos() / 1_000_000).isEqualTo(320);
+  void growsWithRoundTripAndCommonStalls() {
+    runSteadyTicks(Duration.ofMillis(80), Duration.ofMillis(100));
+    assertThat(Math.round(estimator.getElectionTimeoutNanos() / 1e6)).isEqualTo(10 + 160 + 150);
   }
 
   @Test
-  void limitsEffectOfOneOutageButBacksOffOnRepeatedStalls() {
-    runSteadyTicks(Duration.ZERO);
-    estimator.recordSpike(TimeUnit.MINUTES.toNanos(1));
-    assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(3 * MIN_TIMEOUT_NANOS);
-
-    for (int stall = 0; stall < 3; stall++) {
-      estimator.recordSpike(TimeUnit.SECONDS.toNanos(2));
-    }
-    assertThat(estimator.getElectionTimeoutNanos())
-        .isEqualTo(SETTINGS.maxElectionTimeout().toNanos());
+  void excludesOneOutlierFromSustainedRoundTrip() {
+    runSteadyTicks(Duration.ofMillis(2), Duration.ZERO);
+    estimator.recordRoundTrip(TimeUnit.SECONDS.toNanos(1));
+    estimator.tick(0);
+    assertThat(estimator.getSustainedRoundTripNanos()).isEqualTo(2_000_000);
   }
 
-  private void runSteadyTicks(Duration roundTrip) {
-    for (int tick = 0; tick < 5000; tick++) {
+  @Test
+  void countsOnlyRecurringStalls() {
+    StallEstimator stalls = new StallEstimator(SETTINGS);
+    stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
+    assertThat(stalls.getRecurringStallNanos()).isZero();
+    stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
+    assertThat(stalls.getRecurringStallNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
+  }
+
+  private void runSteadyTicks(Duration roundTrip, Duration commonStall) {
+    for (int tick = 0; tick < 20_000; tick++) {
       estimator.recordRoundTrip(roundTrip.toNanos());
-      estimator.decaySpike();
+      estimator.tick(commonStall.toNanos());
     }
   }
 }

@@ -42,6 +42,9 @@ final class RequestChannel {
   /** The time of the first request that no frame has followed, or 0. */
   private long silenceStartNanos;
 
+  /** Like {@link #silenceStartNanos}, but it outlasts connections. */
+  private long unansweredSinceNanos;
+
   private @Nullable String lastError;
 
   RequestChannel(
@@ -75,6 +78,11 @@ final class RequestChannel {
     return lastError;
   }
 
+  /** Returns for how long requests have been sent without any frame in return. */
+  long getUnansweredNanos(long nowNanos) {
+    return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
+  }
+
   boolean isBackingOff(long nowNanos) {
     return connection == null && nowNanos < reconnectNanos;
   }
@@ -99,6 +107,9 @@ final class RequestChannel {
     if (hasReply && silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
+    if (hasReply && unansweredSinceNanos == 0) {
+      unansweredSinceNanos = nowNanos;
+    }
     return true;
   }
 
@@ -121,6 +132,7 @@ final class RequestChannel {
     public void handleFrame(BinaryReader frame) {
       ReplyFrame reply = ReplyFrame.decode(frame);
       silenceStartNanos = 0;
+      unansweredSinceNanos = 0;
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);

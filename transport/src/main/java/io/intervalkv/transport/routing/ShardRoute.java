@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -28,9 +29,14 @@ final class ShardRoute {
   private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A leader may have received one-way requests this long before its last reply, and lost them. */
+  private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final int shardId;
   private final LatencyEstimator latency;
   private final Set<PendingRequest> requests = new LinkedHashSet<>();
+  private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
+  private final LeaderBypass bypass;
   private List<RequestChannel> replicas;
   private long mapEpoch;
   private long pendingBytes;
@@ -39,6 +45,7 @@ final class ShardRoute {
   private RequestChannel lastLeader;
   private long leaderChangeNanos;
   private long lastReplyNanos;
+  private long lastLeaderReplyNanos;
 
   /** Since when requests have been waiting without a reply from a leader, or 0. */
   private long silenceStartNanos;
@@ -53,7 +60,13 @@ final class ShardRoute {
 
   private Reply.@Nullable Failure lastFailure;
 
-  ShardRoute(int shardId, List<RequestChannel> replicas, long mapEpoch, LatencyEstimator latency) {
+  ShardRoute(
+      int shardId,
+      List<RequestChannel> replicas,
+      long mapEpoch,
+      LatencyEstimator latency,
+      boolean mayRelay) {
+    this.bypass = new LeaderBypass(mayRelay);
     this.shardId = shardId;
     this.replicas = replicas;
     this.mapEpoch = mapEpoch;
@@ -105,6 +118,11 @@ final class ShardRoute {
   }
 
   void sendOneWay(Request request, long nowNanos) {
+    oneWayRequests.addRequest(request, nowNanos);
+    transmitOneWay(request, nowNanos);
+  }
+
+  private void transmitOneWay(Request request, long nowNanos) {
     lastLeader.trySend(new RequestFrame(0, shardId, mapEpoch, request), nowNanos);
   }
 
@@ -119,6 +137,9 @@ final class ShardRoute {
       return;
     }
     latency.addSample(nowNanos - copy.firstSendNanos);
+    if (source == leader) {
+      lastLeaderReplyNanos = nowNanos;
+    }
     // A late reply of a former leader must not move the requests back to it.
     if (source != leader && (leader == null || copy.firstSendNanos >= leaderChangeNanos)) {
       changeLeader(source, nowNanos);
@@ -144,9 +165,16 @@ final class ShardRoute {
     if (canFollowHint
         && hinted != null
         && hinted != source
+        && bypass.startIfUnreachable(hinted, getExpectedDelayNanos(), nowNanos)) {
+      canFollowHint = false;
+      changeLeader(source, nowNanos);
+    } else if (canFollowHint
+        && hinted != null
+        && hinted != source
         && hinted != leader
         && !hinted.isBackingOff(nowNanos)) {
       canFollowHint = false;
+      bypass.stop();
       changeLeader(hinted, nowNanos);
     } else if (leader == null) {
       searchIfDue(nowNanos);
@@ -248,7 +276,13 @@ final class ShardRoute {
 
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
-    lastLeader = newLeader;
+    if (newLeader != lastLeader) {
+      lastLeader = newLeader;
+      // A lost decision would block its keys until the new leader's recovery resolves the vote.
+      oneWayRequests.visitRequestsSince(
+          lastLeaderReplyNanos - REPLICATION_DELAY_NANOS,
+          request -> transmitOneWay(request, nowNanos));
+    }
     leaderChangeNanos = nowNanos;
     for (PendingRequest request : requests) {
       sendToLeader(request, newLeader, nowNanos);
@@ -305,7 +339,13 @@ final class ShardRoute {
     }
     int closeCount = target.getCloseCount();
     if (!target.trySend(
-        new RequestFrame(request.requestId, shardId, mapEpoch, request.request), nowNanos)) {
+        new RequestFrame(
+            request.requestId,
+            shardId,
+            mapEpoch,
+            request.request,
+            target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE),
+        nowNanos)) {
       return nowNanos;
     }
     if (closeCount != target.getCloseCount()) {

@@ -158,7 +158,7 @@ public final class ShardRouter implements ShardRequester {
     ShardRoute route = routesByNodeId.get(nodeId);
     if (route == null) {
       RequestChannel channel = getChannel(Endpoints.createEndpoint(nodeId, 0));
-      route = new ShardRoute(0, List.of(channel), map.getEpoch(), new LatencyEstimator());
+      route = new ShardRoute(0, List.of(channel), map.getEpoch(), new LatencyEstimator(), false);
       routesByNodeId.put(nodeId, route);
       routes.add(route);
     }
@@ -273,7 +273,13 @@ public final class ShardRouter implements ShardRequester {
   private ShardRoute getRoute(int shardId) {
     ShardRoute route = shardId < routesByShardId.length ? routesByShardId[shardId] : null;
     if (route == null) {
-      route = new ShardRoute(shardId, getReplicaChannels(shardId), map.getEpoch(), latency);
+      route =
+          new ShardRoute(
+              shardId,
+              getReplicaChannels(shardId),
+              map.getEpoch(),
+              latency,
+              sourceEndpoint == Endpoints.NONE);
       if (shardId >= routesByShardId.length) {
         routesByShardId = Arrays.copyOf(routesByShardId, shardId * 2 + 1);
       }

@@ -1,0 +1,93 @@
+package io.intervalkv.server.peer;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The delay that one loop adds to the requests that it leads: the largest of the mean waits for its
+ * disk, its thread and its best link. A loop compares its present delay with the recent peaks of
+ * its peers, so that leadership neither moves between equally slow loops nor returns at once.
+ */
+public final class LoopHealth {
+  /** One stall of about 90 ms reaches this mean, as do continuous waits of about 20 ms. */
+  private static final long SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+  private static final int SLOW_RATIO = 4;
+
+  /** A round trip counts with this fraction, so that the distance between zones is not slow. */
+  private static final int ROUND_TRIP_DIVISOR = 3;
+
+  /** Bounds the time for which an outage affects the estimates. */
+  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long DRAINING_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final double MEAN_TIME_CONSTANT_NANOS = 320e6;
+  private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
+
+  private long storageDelayNanos;
+  private double meanStorageNanos;
+  private double meanLatenessNanos;
+  private long delayNanos;
+  private long peakDelayNanos;
+  private boolean isDraining;
+
+  /** Sets the sample for the next tick. */
+  public void setStorageDelayNanos(long sampleNanos) {
+    storageDelayNanos = sampleNanos;
+  }
+
+  /** Makes the loop appear slower than any running one, so that it leads no shard. */
+  public void startDraining() {
+    isDraining = true;
+  }
+
+  void recordTick(long elapsedNanos, long latenessNanos, long bestRoundTripNanos) {
+    double weight = -StrictMath.expm1(-elapsedNanos / MEAN_TIME_CONSTANT_NANOS);
+    // A stall of the loop also delays the completion of disk tasks.
+    long storageNanos = Math.clamp(storageDelayNanos - latenessNanos, 0, MAX_SAMPLE_NANOS);
+    meanStorageNanos += weight * (storageNanos - meanStorageNanos);
+    // A request that arrives during a stall waits for half of it on average.
+    meanLatenessNanos +=
+        weight * (Math.min(latenessNanos / 2, MAX_SAMPLE_NANOS) - meanLatenessNanos);
+    long linkNanos = Math.min(bestRoundTripNanos / ROUND_TRIP_DIVISOR, MAX_SAMPLE_NANOS);
+    delayNanos =
+        isDraining
+            ? DRAINING_DELAY_NANOS
+            : Math.max(linkNanos, (long) Math.max(meanStorageNanos, meanLatenessNanos));
+    peakDelayNanos =
+        Math.max(
+            delayNanos,
+            (long) (peakDelayNanos * StrictMath.exp(-elapsedNanos / PEAK_TIME_CONSTANT_NANOS)));
+  }
+
+  /** Returns the highest delay of the last seconds. */
+  public long getPeakDelayNanos() {
+    return peakDelayNanos;
+  }
+
+  /** Returns whether a leader should move to a peer with the given peak delay. */
+  public boolean isMuchSlower(long peerPeakDelayNanos) {
+    return isMuchSlower(delayNanos, peerPeakDelayNanos);
+  }
+
+  /** Returns whether a peer with the given peak delay is far from handing leadership back. */
+  public boolean isComparable(long peerPeakDelayNanos) {
+    return !isDraining && !isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
+  }
+
+  static boolean isSlow(long delayNanos) {
+    return delayNanos > SLOW_DELAY_NANOS;
+  }
+
+  boolean isLoopSlow() {
+    return meanLatenessNanos > SLOW_DELAY_NANOS;
+  }
+
+  static boolean isLinkMuchSlower(long roundTripNanos, long otherRoundTripNanos) {
+    return isMuchSlower(
+        roundTripNanos / ROUND_TRIP_DIVISOR, otherRoundTripNanos / ROUND_TRIP_DIVISOR);
+  }
+
+  private static boolean isMuchSlower(long delayNanos, long otherDelayNanos) {
+    return isSlow(delayNanos) && delayNanos / SLOW_RATIO > otherDelayNanos;
+  }
+}

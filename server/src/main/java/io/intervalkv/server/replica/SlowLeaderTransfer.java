@@ -1,0 +1,68 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.raft.FollowerStatus;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.Peer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Hands leadership to a much faster follower. This needs no write to the leader's own disk. */
+final class SlowLeaderTransfer {
+  /** Doubles with each transfer, which bounds churn and the time that failing transfers block. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_BACKOFF_EXPONENT = 6;
+  private static final long BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final LoopHealth health;
+  private final int successionOffset;
+  private long nextTransferNanos;
+  private long lastTickCommitIndex;
+  private int recentTransferCount;
+
+  SlowLeaderTransfer(RaftReplica raft, MemberPeers peers, LoopHealth health, int successionOffset) {
+    this.raft = raft;
+    this.peers = peers;
+    this.health = health;
+    this.successionOffset = successionOffset;
+  }
+
+  /**
+   * Called on each tick of a serving leader.
+   *
+   * @return the target of the transfer that has started, or {@link Endpoints#NONE}
+   */
+  int startTransferIfSlow(long nowNanos) {
+    // The shard is blocked until the target has caught up, so the target must not lag.
+    long minMatchIndex = lastTickCommitIndex;
+    lastTickCommitIndex = raft.getCommitIndex();
+    if (!health.isMuchSlower(0) || nowNanos < nextTransferNanos) {
+      return Endpoints.NONE;
+    }
+    if (nowNanos - nextTransferNanos > BACKOFF_RESET_NANOS) {
+      recentTransferCount = 0;
+    }
+    List<FollowerStatus> followers = raft.getFollowerStatuses();
+    for (int rank = 0; rank < followers.size(); rank++) {
+      FollowerStatus follower =
+          followers.get((rank + successionOffset + recentTransferCount) % followers.size());
+      int memberId = follower.memberId();
+      Peer peer = peers.getPeer(memberId);
+      if (follower.matchIndex() >= minMatchIndex
+          && peer.isResponsive()
+          && !peer.isLate()
+          && health.isMuchSlower(peer.getPeakDelayNanos())
+          && raft.transferLeadership(memberId)) {
+        nextTransferNanos =
+            nowNanos
+                + (MIN_INTERVAL_NANOS << Math.min(recentTransferCount++, MAX_BACKOFF_EXPONENT));
+        return memberId;
+      }
+    }
+    return Endpoints.NONE;
+  }
+}
