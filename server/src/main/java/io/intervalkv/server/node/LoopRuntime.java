@@ -13,6 +13,7 @@ import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.server.shard.ShardStateMachine;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
@@ -41,7 +42,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   private final List<ReplicaDriver> replicas = new ArrayList<>();
   private final Map<String, long[]> counters = new HashMap<>();
   private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
-  private int leaderCount;
+  private final RowCache rowCache;
 
   LoopRuntime(
       Node node,
@@ -56,6 +57,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     this.endpoint = endpoint;
     this.loop = resources.eventLoop();
     this.storage = storage;
+    this.rowCache = new RowCache(node.getRowCacheBytesPerLoop());
     this.peerMonitor =
         new PeerMonitor(
             loop,
@@ -96,12 +98,11 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     loop.schedule(intervalNanos - nowNanos % intervalNanos, this::tick);
     peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
     peerMonitor.tick(nowNanos);
-    int servingCount = 0;
+
     for (ReplicaDriver replica : replicas) {
       replica.tick(nowNanos);
-      servingCount += replica.isServing() ? 1 : 0;
     }
-    leaderCount = servingCount;
+
     snapshotScheduler.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
@@ -166,8 +167,8 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   }
 
   @Override
-  public long getRowCacheBytesPerLeader() {
-    return node.getRowCacheBytesPerLoop() / Math.max(1, leaderCount);
+  public RowCache getRowCache() {
+    return rowCache;
   }
 
   @Override

@@ -6,8 +6,11 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the record of an id. Undecided and recently decided attempts are in memory. A new id is
- * usually younger than every id that is only in the store, so it needs no lookup.
+ * Finds the record of an id. An attempt is in memory until the store has its outcome. A new id is
+ * usually younger than the stored ids that share its slot, so it needs no lookup.
  */
 final class AttemptTable {
   private static final List<OutcomeClass> HOME_CLASSES =
@@ -36,18 +39,27 @@ final class AttemptTable {
 
   private final LeaderContext context;
   private final Map<AttemptId, Attempt> undecidedAttempts = new LinkedHashMap<>();
-  private final LinkedHashMap<AttemptId, Attempt> decidedAttempts = new LinkedHashMap<>();
+  private final Map<AttemptId, Attempt> unwrittenAttempts = new HashMap<>();
+
+  /** The values of {@code unwrittenAttempts}, in log order. */
+  private final Deque<Attempt> unwrittenQueue = new ArrayDeque<>();
 
   /**
    * All requests for an id wait for its lookup, so no record can appear and be evicted during it.
    */
   private final Map<AttemptId, List<LookupHandler>> pendingLookups = new HashMap<>();
 
-  private long maxStoredOnlyCreationMicros;
+  /** For each slot, the highest creation time of an id that is only in the store. */
+  private final long[] storedCreationMicros;
 
   AttemptTable(LeaderContext context) {
     this.context = context;
-    this.maxStoredOnlyCreationMicros = context.applied.getMaxOutcomeCreationMicros();
+    this.storedCreationMicros = new long[Math.max(1, context.settings.outcomeSlotCount())];
+    Arrays.fill(storedCreationMicros, context.applied.getMaxOutcomeCreationMicros());
+  }
+
+  private int getSlot(AttemptId id) {
+    return Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length);
   }
 
   /** Returns the attempts that are validating or voted. */
@@ -69,21 +81,19 @@ final class AttemptTable {
   void markDecided(Attempt attempt, Decision decision, CommandLog.Batch batch) {
     attempt.setDecided(decision, batch);
     undecidedAttempts.remove(attempt.id);
-    while (decidedAttempts.size() > context.settings.recentOutcomeCount()) {
-      Attempt oldest = decidedAttempts.firstEntry().getValue();
-      if (!oldest.getBatch().isWritten()) {
-        break;
-      }
-      decidedAttempts.remove(oldest.id);
-      maxStoredOnlyCreationMicros =
-          Math.max(maxStoredOnlyCreationMicros, oldest.id.creationMicros());
+    while (!unwrittenQueue.isEmpty() && unwrittenQueue.getFirst().getBatch().isWritten()) {
+      AttemptId writtenId = unwrittenQueue.removeFirst().id;
+      unwrittenAttempts.remove(writtenId);
+      int slot = getSlot(writtenId);
+      storedCreationMicros[slot] = Math.max(storedCreationMicros[slot], writtenId.creationMicros());
     }
-    decidedAttempts.put(attempt.id, attempt);
+    unwrittenAttempts.put(attempt.id, attempt);
+    unwrittenQueue.add(attempt);
   }
 
   /** Calls {@code handler}, at once unless the store has to be read. */
   void findAttempt(AttemptId id, LookupHandler handler) {
-    if (id.creationMicros() > maxStoredOnlyCreationMicros || getFromMemory(id) != null) {
+    if (id.creationMicros() > storedCreationMicros[getSlot(id)] || getFromMemory(id) != null) {
       reportResult(id, ShardState.NO_OUTCOME, handler);
       return;
     }
@@ -105,7 +115,7 @@ final class AttemptTable {
 
   private @Nullable Attempt getFromMemory(AttemptId id) {
     Attempt attempt = undecidedAttempts.get(id);
-    return attempt != null ? attempt : decidedAttempts.get(id);
+    return attempt != null ? attempt : unwrittenAttempts.get(id);
   }
 
   private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {

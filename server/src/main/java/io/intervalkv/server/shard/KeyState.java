@@ -8,6 +8,7 @@ import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one key: its recent versions, its read version and its holders. */
@@ -18,19 +19,24 @@ final class KeyState {
   /** A result of {@link #findSuccessorVersion}: no acceptable version has the observed value. */
   static final long STALE = 0;
 
-  private static final int MAX_OLDER_VERSION_COUNT = 8;
-  private static final int OVERHEAD_BYTES = 320;
-  private static final long[] NO_VERSIONS = new long[0];
+  static final int OLDER_VERSION_COUNT = 6;
+
+  private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
+  private static final long[] NO_VERSIONS =
+      LongStream.generate(() -> UNKNOWN_VERSION).limit(OLDER_VERSION_COUNT).toArray();
 
   final Key key;
 
   /** The latest value stays current through this version. Overestimating it is safe. */
   long readVersion;
 
-  /** The count of operations and holds that use this state. It is evicted only at 0. */
+  /** The count of operations and holds that use this state. It is dropped at 0. */
   int pinCount;
 
-  /** The entry that installed the latest row, until the store has that row. */
+  /** Whether the row cache has the latest row, and will keep it for some time. */
+  boolean isCached;
+
+  /** The entry that installed the latest row; null if the row was loaded. */
   CommandLog.@Nullable Batch unwrittenBatch;
 
   @Nullable Attempt writer;
@@ -76,12 +82,23 @@ final class KeyState {
         throw new InvariantViolationError(
             "version=" + row.version() + " of " + key + " is not above " + latestRow.version());
       }
-      long[] versions = new long[Math.min(olderVersions.length + 1, MAX_OLDER_VERSION_COUNT)];
+      long[] versions = new long[OLDER_VERSION_COUNT];
       versions[0] = latestRow.isAbsent() ? ~latestRow.version() : latestRow.version();
       System.arraycopy(olderVersions, 0, versions, 1, versions.length - 1);
       olderVersions = versions;
     }
     latestRow = row;
+    isCached = false;
+  }
+
+  /** Returns the argument for {@link #restoreRows}, which nobody may modify. */
+  long[] getOlderVersions() {
+    return olderVersions;
+  }
+
+  void restoreRows(StoredRow row, long[] versions) {
+    latestRow = row;
+    olderVersions = versions;
   }
 
   /**
@@ -99,7 +116,7 @@ final class KeyState {
     long version = getLatestRow().version();
     boolean isAbsent = getLatestRow().isAbsent();
     for (int index = 0; version > maxVersion; index++) {
-      if (index == olderVersions.length) {
+      if (index == olderVersions.length || olderVersions[index] == UNKNOWN_VERSION) {
         return STALE;
       }
       successorVersion = version;
@@ -180,11 +197,5 @@ final class KeyState {
       return escrow.getAdders().iterator().next();
     }
     return mode != AccessMode.READ && readers != null ? readers.getFirst() : null;
-  }
-
-  /** Estimates the heap memory of this state and its table entry. */
-  long getSizeBytes() {
-    byte[] value = latestRow == null ? null : latestRow.value();
-    return (long) OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
   }
 }

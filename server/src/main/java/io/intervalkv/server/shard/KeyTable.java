@@ -5,50 +5,69 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.StoredRow;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's key states, in bounded memory. A key that is not in the table has no holder, its
- * latest row is in the store, and its read version is at most {@code defaultReadVersion}.
+ * The states of the keys that a leader is working on. Any other key has no holder, its latest row
+ * is in the store and perhaps in the {@link RowCache}, and its slot covers its read version.
  */
 final class KeyTable {
-  private static final int MAX_EVICTION_STEP_COUNT = 4;
+  private static final int READ_VERSION_SLOT_COUNT = 4096;
+
+  /** Keeps {@code state} pinned, because the store does not have the row of {@code batch} yet. */
+  private record UnwrittenRow(KeyState state, CommandLog.Batch batch) {}
 
   private final LeaderContext context;
-
-  /** In access order. */
-  private final LinkedHashMap<Key, KeyState> states = new LinkedHashMap<>(16, 0.75f, true);
-
-  private long defaultReadVersion;
-  private long usedBytes;
+  private final RowCache cache;
+  private final long cacheOwnerId;
+  private final Map<Key, KeyState> states = new HashMap<>();
+  private final Deque<UnwrittenRow> unwrittenRows = new ArrayDeque<>();
+  private final long[] readVersions = new long[READ_VERSION_SLOT_COUNT];
 
   KeyTable(LeaderContext context) {
     this.context = context;
+    this.cache = context.loop.getRowCache();
+    this.cacheOwnerId = cache.createOwnerId();
     // Earlier leaders promised reads through their barriers, and ordered readers at commit
     // versions.
-    this.defaultReadVersion = context.applied.getMaxVersion();
+    Arrays.fill(readVersions, context.applied.getMaxVersion());
+  }
+
+  private static int getSlot(Key key) {
+    return key.hashCode() & (READ_VERSION_SLOT_COUNT - 1);
   }
 
   /** Returns the state of {@code key}, possibly not loaded. It stays until {@link #unpinState}. */
   KeyState pinState(Key key) {
+    while (!unwrittenRows.isEmpty() && unwrittenRows.getFirst().batch().isWritten()) {
+      unpinState(unwrittenRows.removeFirst().state());
+    }
     KeyState state = states.get(key);
     if (state == null) {
-      state = new KeyState(key, defaultReadVersion);
+      state = new KeyState(key, readVersions[getSlot(key)]);
+      cache.loadState(cacheOwnerId, state);
       states.put(key, state);
-      usedBytes += state.getSizeBytes();
     }
     state.pinCount++;
     return state;
   }
 
   void unpinState(KeyState state) {
-    state.pinCount--;
-    long maxBytes = context.loop.getRowCacheBytesPerLeader();
-    for (int step = 0; step < MAX_EVICTION_STEP_COUNT && usedBytes > maxBytes; step++) {
-      evictOldestState();
+    if (--state.pinCount > 0) {
+      return;
+    }
+    states.remove(state.key);
+    int slot = getSlot(state.key);
+    readVersions[slot] = Math.max(readVersions[slot], state.readVersion);
+    if (state.isLoaded() && !state.isCached) {
+      cache.storeState(cacheOwnerId, state);
     }
   }
 
@@ -73,8 +92,10 @@ final class KeyTable {
                     > Math.max(context.settings.maxCachedValueBytes(), TaggedValues.COUNTER_BYTES)
             ? new StoredRow(version, value.length, null)
             : StoredRow.create(version, value);
-    addLatestRow(state, row);
+    state.addLatestRow(row);
     state.unwrittenBatch = batch;
+    state.pinCount++;
+    unwrittenRows.add(new UnwrittenRow(state, batch));
   }
 
   private void readLatestRows(KeyState[] keyStates, Runnable callback) {
@@ -94,27 +115,10 @@ final class KeyTable {
           for (int index = 0; index < rows.size(); index++) {
             // A write that was installed during the lookup is newer than its result.
             if (!missingStates.get(index).isLoaded()) {
-              addLatestRow(missingStates.get(index), rows.get(index));
+              missingStates.get(index).addLatestRow(rows.get(index));
             }
           }
           callback.run();
         });
-  }
-
-  private void addLatestRow(KeyState state, StoredRow row) {
-    usedBytes -= state.getSizeBytes();
-    state.addLatestRow(row);
-    usedBytes += state.getSizeBytes();
-  }
-
-  private void evictOldestState() {
-    KeyState state = states.firstEntry().getValue();
-    if (state.pinCount > 0 || (state.unwrittenBatch != null && !state.unwrittenBatch.isWritten())) {
-      states.putLast(state.key, state);
-      return;
-    }
-    states.remove(state.key);
-    usedBytes -= state.getSizeBytes();
-    defaultReadVersion = Math.max(defaultReadVersion, state.readVersion);
   }
 }

@@ -14,7 +14,7 @@ import java.time.Duration;
  *     shard
  * @param maxClockLead how far a version or an id may be ahead of the cluster time
  * @param recoveryDelay how long a vote stays undecided before its leader resolves it
- * @param recentOutcomeCount how many outcomes a leader keeps in memory, to avoid disk lookups
+ * @param outcomeSlotCount the size of the filter with which a leader avoids lookups of new ids
  * @param maxCachedValueBytes the size of the largest value that a leader caches
  */
 public record ShardSettings(
@@ -26,7 +26,7 @@ public record ShardSettings(
     Duration maintenanceInterval,
     Duration maxClockLead,
     Duration recoveryDelay,
-    int recentOutcomeCount,
+    int outcomeSlotCount,
     int maxCachedValueBytes) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
@@ -38,6 +38,6 @@ public record ShardSettings(
           Duration.ofSeconds(2),
           Duration.ofSeconds(10),
           Duration.ofMillis(500),
-          8192,
+          16_384,
           16 * 1024);
 }

@@ -2,6 +2,7 @@ package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.transport.routing.ShardRequester;
 
 /** What an event loop provides to the state machines of its replicas. */
@@ -27,8 +28,7 @@ public interface LoopContext {
   /** Returns the smoothed network round trip to the slowest responsive peer. */
   long getRoundTripNanos();
 
-  /** Returns the memory that each leader on this loop may use to cache rows at present. */
-  long getRowCacheBytesPerLeader();
+  RowCache getRowCache();
 
   /** Counts an event, for the node's status and the simulator's coverage report. */
   void countEvent(String counterName);

@@ -106,7 +106,9 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
 
   final ManualEventLoop loop = new ManualEventLoop(1);
   final List<SentRequest> sentRequests = new ArrayList<>();
-  long rowCacheBytes = 1 << 20;
+
+  /** A replacement takes effect with the next leader. */
+  RowCache rowCache = new RowCache(1 << 20);
 
   /** While false, proposals stay uncommitted. */
   boolean isCommitting = true;
@@ -342,8 +344,8 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   }
 
   @Override
-  public long getRowCacheBytesPerLeader() {
-    return rowCacheBytes;
+  public RowCache getRowCache() {
+    return rowCache;
   }
 
   @Override

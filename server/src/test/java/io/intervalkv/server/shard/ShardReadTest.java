@@ -67,7 +67,8 @@ class ShardReadTest {
 
   @Test
   void keepsPromiseAfterKeyIsEvicted() {
-    shard.rowCacheBytes = 0;
+    shard.rowCache = new RowCache(0);
+    shard.changeLeader();
     shard.advanceMillis(5);
     long validThrough = shard.readLatest(key).getResult().validThrough();
     assertThat(shard.prepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())

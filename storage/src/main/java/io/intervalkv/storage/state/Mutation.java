@@ -5,7 +5,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
-/** A buffered call to {@link ShardState}. The writer thread encodes it. */
+/** A call to {@link ShardState} during the entry that is being applied. */
 sealed interface Mutation {
   record PutRow(Key key, long version, byte @Nullable [] value, long previousVersion)
       implements Mutation {}

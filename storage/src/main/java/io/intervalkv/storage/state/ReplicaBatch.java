@@ -1,7 +1,6 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.raft.AppliedPosition;
-import java.util.List;
 
 /**
  * One replica's part of an engine batch, handed from the event loop to the writer thread.
@@ -12,6 +11,6 @@ import java.util.List;
  */
 record ReplicaBatch(
     AppliedPosition position,
-    List<Mutation> mutations,
+    MutationBuffer mutations,
     RetentionBounds bounds,
     RetentionBounds deletionBounds) {}

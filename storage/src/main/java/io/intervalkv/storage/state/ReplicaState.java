@@ -14,9 +14,9 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -68,13 +68,13 @@ public final class ReplicaState implements ShardState {
   /** Incremented when the data is discarded, to cancel callbacks. */
   private int generation;
 
-  private List<Mutation> mutations = new ArrayList<>();
+  /** Those of the entry that is being applied. */
+  private final List<Mutation> entryMutations = new ArrayList<>();
 
-  /** The length of the prefix of {@link #mutations} that belongs to completely applied entries. */
-  private int appliedMutationCount;
+  private MutationBuffer buffer = new MutationBuffer();
 
-  /** The indexes in {@link #mutations} of the votes of applied entries. */
-  private final Map<AttemptId, Integer> voteIndexes = new HashMap<>();
+  /** The votes that the store holds once all sealed batches are written, less the removed ones. */
+  private final Set<AttemptId> storedVoteIds = new HashSet<>();
 
   private long unappliedBytes;
   private RetentionBounds bounds;
@@ -97,6 +97,7 @@ public final class ReplicaState implements ShardState {
 
   private void restoreState(ReplicaStorage.LoadedState loaded) {
     phase = loaded.isInstallInterrupted() ? Phase.INTERRUPTED : Phase.READY;
+    storedVoteIds.addAll(loaded.voteIds());
     bounds = loaded.bounds();
     appliedBounds = bounds;
     appliedPosition = loaded.position();
@@ -139,7 +140,7 @@ public final class ReplicaState implements ShardState {
 
   private void addMutation(Mutation mutation) {
     requirePhase(Phase.READY);
-    mutations.add(mutation);
+    entryMutations.add(mutation);
     unappliedBytes += MUTATION_OVERHEAD_BYTES;
   }
 
@@ -165,29 +166,13 @@ public final class ReplicaState implements ShardState {
               .formatted(keys.shardId(), position.index(), getAppliedIndex()));
     }
     appliedPosition = new AppliedPosition(position, membership);
-    releaseRemovedVotes();
-    appliedMutationCount = mutations.size();
+    for (Mutation mutation : entryMutations) {
+      buffer.addMutation(mutation, storedVoteIds);
+    }
+    entryMutations.clear();
     appliedBounds = bounds;
     writeScheduler.markDirty(this, unappliedBytes);
     unappliedBytes = 0;
-  }
-
-  /**
-   * A vote's size is unknown until it is encoded. If the buffer retained the votes of aborted
-   * transactions, their values would accumulate behind a slow writer without causing backpressure.
-   */
-  private void releaseRemovedVotes() {
-    for (int index = appliedMutationCount; index < mutations.size(); index++) {
-      Mutation mutation = mutations.get(index);
-      if (mutation instanceof Mutation.PutVote put) {
-        voteIndexes.put(put.id(), index);
-      } else if (mutation instanceof Mutation.RemoveVote removal) {
-        Integer voteIndex = voteIndexes.remove(removal.id());
-        if (voteIndex != null) {
-          mutations.set(voteIndex, removal);
-        }
-      }
-    }
   }
 
   /** Returns the index of the last {@link #markApplied} or install, or 0. */
@@ -415,9 +400,9 @@ public final class ReplicaState implements ShardState {
     }
     phase = newPhase;
     generation++;
-    mutations = new ArrayList<>();
-    appliedMutationCount = 0;
-    voteIndexes.clear();
+    entryMutations.clear();
+    buffer = new MutationBuffer();
+    storedVoteIds.clear();
     unappliedBytes = 0;
     readPins.clear();
     writeScheduler.excludeReplica(this);
@@ -425,12 +410,9 @@ public final class ReplicaState implements ShardState {
 
   /** Removes the mutations of the applied entries from the buffer. */
   ReplicaBatch sealBatch() {
-    List<Mutation> sealedMutations = mutations;
-    List<Mutation> unapplied = sealedMutations.subList(appliedMutationCount, mutations.size());
-    mutations = new ArrayList<>(unapplied);
-    unapplied.clear();
-    appliedMutationCount = 0;
-    voteIndexes.clear();
+    MutationBuffer sealedMutations = buffer;
+    buffer = new MutationBuffer();
+    storedVoteIds.addAll(sealedMutations.votes.keySet());
     RetentionBounds deletionBounds =
         readPins.isEmpty() ? appliedBounds : readPins.getFirst().bounds;
     return new ReplicaBatch(

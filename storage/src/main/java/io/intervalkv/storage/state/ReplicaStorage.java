@@ -3,7 +3,6 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
@@ -12,11 +11,7 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +24,12 @@ final class ReplicaStorage {
       @Nullable AppliedPosition position,
       RetentionBounds bounds,
       ShardState.MemoryImage memoryImage,
+      List<AttemptId> voteIds,
       boolean isInstallInterrupted) {}
-
-  private record OutcomeGroup(OutcomeClass outcomeClass, long bucket) {}
 
   private final StorageEngine engine;
   private final ReplicaKeys keys;
-  private final Set<AttemptId> storedVoteIds = new HashSet<>();
+
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
 
@@ -51,28 +45,29 @@ final class ReplicaStorage {
 
   LoadedState loadState() {
     garbageCollector = new GarbageCollector(keys);
-    storedVoteIds.clear();
+
     byte[] positionBytes = getMetadata(ReplicaKeys.POSITION);
     AppliedPosition position = positionBytes == null ? null : decodePosition(positionBytes);
     if (getMetadata(ReplicaKeys.INSTALL_MARKER) != null) {
       ShardState.MemoryImage emptyImage = new ShardState.MemoryImage(null, List.of());
-      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, true);
+      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, List.of(), true);
     }
     byte[] bounds = getMetadata(ReplicaKeys.BOUNDS);
     storedBounds =
         bounds == null ? RetentionBounds.INITIAL : RetentionBounds.decode(new BinaryReader(bounds));
     List<byte[]> votes = new ArrayList<>();
+    List<AttemptId> voteIds = new ArrayList<>();
     try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
       byte[] startKey = keys.createKey(ReplicaKeys.VOTE);
       byte[] endKey = keys.createKey(ReplicaKeys.VOTE + 1);
       for (boolean isValid = cursor.seek(startKey, endKey); isValid; isValid = cursor.next()) {
-        storedVoteIds.add(ReplicaKeys.getVoteId(cursor.getKey()));
+        voteIds.add(ReplicaKeys.getVoteId(cursor.getKey()));
         votes.add(cursor.getValue());
       }
     }
     byte[] header = getMetadata(ReplicaKeys.HEADER);
     return new LoadedState(
-        position, storedBounds, new ShardState.MemoryImage(header, votes), false);
+        position, storedBounds, new ShardState.MemoryImage(header, votes), voteIds, false);
   }
 
   private byte @Nullable [] getMetadata(int type) {
@@ -81,41 +76,23 @@ final class ReplicaStorage {
 
   /** Adds the engine operations of {@code replicaBatch} to {@code batch}. */
   void encodeBatch(ReplicaBatch replicaBatch, EngineBatch batch) {
-    Map<AttemptId, Encodable> votes = new LinkedHashMap<>();
-    Map<OutcomeGroup, BinaryWriter> outcomes = new LinkedHashMap<>();
-    Encodable header = null;
-    for (Mutation mutation : replicaBatch.mutations()) {
-      switch (mutation) {
-        case Mutation.PutRow row -> encodeRow(row, batch);
-        case Mutation.PutVote(AttemptId id, Encodable vote) -> votes.put(id, vote);
-        case Mutation.RemoveVote(AttemptId id) -> {
-          votes.remove(id);
-          if (storedVoteIds.remove(id)) {
-            batch.delete(KeySpace.METADATA, keys.createVoteKey(id));
-          }
-        }
-        case Mutation.PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) -> {
-          OutcomeGroup group =
-              new OutcomeGroup(outcomeClass, OutcomeFormat.getBucket(id.creationMicros()));
-          BinaryWriter writer = outcomes.computeIfAbsent(group, _ -> new BinaryWriter());
-          OutcomeFormat.appendRecord(writer, id, version);
-        }
-        case Mutation.PutHeader(Encodable newHeader) -> header = newHeader;
-      }
+    MutationBuffer mutations = replicaBatch.mutations();
+    for (Mutation.PutRow row : mutations.rows) {
+      encodeRow(row, batch);
     }
     long appliedIndex = replicaBatch.position().position().index();
     garbageCollector.finishRecord(appliedIndex, batch);
-    storedVoteIds.addAll(votes.keySet());
-    votes.forEach(
+    mutations.removedVoteIds.forEach(id -> batch.delete(KeySpace.METADATA, keys.createVoteKey(id)));
+    mutations.votes.forEach(
         (id, vote) -> batch.put(KeySpace.METADATA, keys.createVoteKey(id), vote.encodeToBytes()));
-    outcomes.forEach(
+    mutations.outcomes.forEach(
         (group, writer) ->
             batch.put(
                 KeySpace.OUTCOMES,
                 OutcomeFormat.createKey(keys, group.outcomeClass(), group.bucket(), appliedIndex),
                 writer.toByteArray()));
-    if (header != null) {
-      putMetadata(ReplicaKeys.HEADER, header.encodeToBytes(), batch);
+    if (mutations.header != null) {
+      putMetadata(ReplicaKeys.HEADER, mutations.header.encodeToBytes(), batch);
     }
     if (!replicaBatch.bounds().equals(storedBounds)) {
       storedBounds = replicaBatch.bounds();

@@ -162,18 +162,18 @@ class StateStoreTest {
   @Test
   void loadsValuesWithinBothLimits() {
     List<RowQuery> queries = new ArrayList<>();
-    for (int valueLength : new int[] {11, 10, 6, 5, 0}) {
+    for (int valueLength : new int[] {110, 100, 60, 50, 9, 10, 0}) {
       Key key = Key.of("key" + valueLength);
       state.putRow(key, 1, new byte[valueLength], 0);
       queries.add(new RowQuery(key, 1));
     }
     writeEntry();
     List<StoredRow> rows =
-        runtime.awaitResult(callback -> state.readRows(queries, 10, 15, callback));
-    assertThat(rows).extracting(StoredRow::valueLength).containsExactly(11, 10, 6, 5, 0);
+        runtime.awaitResult(callback -> state.readRows(queries, 100, 150, callback));
+    assertThat(rows).extracting(StoredRow::valueLength).containsExactly(110, 100, 60, 50, 9, 10, 0);
     assertThat(rows)
         .extracting(row -> row.value() != null)
-        .containsExactly(false, true, false, true, true);
+        .containsExactly(false, true, false, true, true, false, true);
   }
 
   @Test
