@@ -3,8 +3,10 @@ package io.intervalkv.bench.history;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The input of {@link HistoryChecker}: everything that clients observed, added in any order. It
@@ -15,6 +17,12 @@ public final class History {
 
   record TokenSource(long sessionId, long time) {}
 
+  record Pin(long sessionId, long startTime, long version) {}
+
+  final List<Pin> pins = new ArrayList<>();
+  final Set<Long> snapshotTransactionIds = new HashSet<>();
+  final Map<Long, Long> pinnedVersionsByTransaction = new HashMap<>();
+  final Map<Long, TransactionRecord.Add> failedAddsByTransaction = new HashMap<>();
   final List<PackedTransaction> transactions = new ArrayList<>();
   final Map<Long, List<OutcomeReport>> reportsByTransaction = new HashMap<>();
   final Map<Long, TokenSource> tokensByTransaction = new HashMap<>();
@@ -40,6 +48,26 @@ public final class History {
   /** Declares that a transaction began with a token that was taken after {@code tokenTime}. */
   public void addSessionToken(long transactionId, long sourceSessionId, long tokenTime) {
     tokensByTransaction.put(transactionId, new TokenSource(sourceSessionId, tokenTime));
+  }
+
+  /** Declares a snapshot transaction: it keeps session order, but its reads need not be fresh. */
+  public void markSnapshotTransaction(long transactionId) {
+    snapshotTransactionIds.add(transactionId);
+  }
+
+  /** Adds a pinned snapshot that a session began to create after {@code startTime}. */
+  public void addPin(long sessionId, long startTime, long version) {
+    pins.add(new Pin(sessionId, startTime, version));
+  }
+
+  /** Declares that all reads and scans of a transaction are at the version of a pin. */
+  public void markPinnedTransaction(long transactionId, long version) {
+    pinnedVersionsByTransaction.put(transactionId, version);
+  }
+
+  /** Adds the report that {@code add} violates its bounds, or that its key is not a counter. */
+  public void addFailedAdd(long transactionId, TransactionRecord.Add add) {
+    failedAddsByTransaction.put(transactionId, add);
   }
 
   public int getTransactionCount() {

@@ -5,21 +5,18 @@ import static io.intervalkv.bench.history.TransactionRecord.ABSENT;
 import io.intervalkv.bench.history.History.OutcomeReport;
 import io.intervalkv.bench.history.History.TokenSource;
 import io.intervalkv.bench.history.SessionOrder.Bound;
+import io.intervalkv.bench.history.TransactionRecord.Add;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.bench.history.TransactionRecord.Read;
-import io.intervalkv.bench.history.TransactionRecord.Write;
 import io.intervalkv.bench.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.LongFunction;
 
 /**
- * Checks a {@link History} for every {@link Violation.Kind} in O(n log n) time.
+ * Checks a {@link History} for every {@link Violation.Kind} in O(n log n) time. A scan counts as
+ * one read per key in its range that any transaction wrote.
  *
  * <p>The commit versions claim a serial order, so no search is needed. A transaction that did not
  * commit is assigned the lowest version that its reads and its session allow, which constrains the
@@ -45,14 +42,14 @@ public final class HistoryChecker {
 
   private final History history;
   private final Options options;
-  private final Map<Long, KeyHistory> keyHistories = new HashMap<>();
-  private final Set<Write> unknownWrites = new HashSet<>();
+  private final WriteIndex writes;
   private final SessionOrder sessionOrder = new SessionOrder();
   private final List<Violation> violations = new ArrayList<>();
 
   private HistoryChecker(History history, Options options) {
     this.history = history;
     this.options = options;
+    this.writes = new WriteIndex(options, this::addViolation);
   }
 
   /** Returns the violations in {@code history}; an empty list if it is valid. */
@@ -61,13 +58,13 @@ public final class HistoryChecker {
     List<PackedTransaction> transactions = new ArrayList<>(history.transactions);
     transactions.forEach(checker::settleOutcome);
     transactions.sort(Comparator.comparingLong(transaction -> transaction.commitVersion));
-    transactions.forEach(checker::indexWrites);
-    checker.keyHistories.values().forEach(KeyHistory::propagateAcknowledgements);
+    checker.writes.indexTransactions(transactions);
     transactions.sort(Comparator.comparingLong(transaction -> transaction.startTime));
     if (options.maxInitialVersion > 0) {
-      transactions.forEach(checker::inferInitialRows);
+      transactions.forEach(checker.writes::inferInitialRows);
     }
     transactions.forEach(checker::checkTransaction);
+    checker.checkPins();
     return checker.violations;
   }
 
@@ -87,38 +84,6 @@ public final class HistoryChecker {
     }
   }
 
-  private void indexWrites(PackedTransaction transaction) {
-    if (transaction.outcome == Outcome.UNKNOWN) {
-      unknownWrites.addAll(transaction.unpackWrites());
-    }
-    if (transaction.outcome != Outcome.COMMITTED) {
-      return;
-    }
-    for (Write write : transaction.unpackWrites()) {
-      KeyHistory key = getKeyHistory(write.key());
-      int index = key.findIndex(transaction.commitVersion);
-      if (key.getVersion(index) == transaction.commitVersion) {
-        addViolation(
-            Kind.DUPLICATE_VERSION,
-            "%s wrote key %s, which also has %s"
-                .formatted(
-                    transaction,
-                    options.keyFormatter.apply(write.key()),
-                    key.describeWrite(index)));
-      } else {
-        key.appendWrite(transaction, write.valueId());
-      }
-    }
-  }
-
-  private void inferInitialRows(PackedTransaction transaction) {
-    for (Read read : transaction.unpackReads()) {
-      if (read.writeVersion() <= options.maxInitialVersion && !isPossibleUnknownWrite(read)) {
-        getKeyHistory(read.key()).inferInitialRow(read.writeVersion(), read.valueId());
-      }
-    }
-  }
-
   /** A read whose value exists in the key's history. */
   private record MatchedRead(Read read, KeyHistory key) {
     long findValidVersion(long minVersion) {
@@ -128,8 +93,20 @@ public final class HistoryChecker {
 
   private void checkTransaction(PackedTransaction transaction) {
     List<MatchedRead> reads = matchReads(transaction);
-    long freshVersion = options.hasGlobalClock ? checkFreshness(transaction, reads) : 0;
+    Long pinnedVersion = history.pinnedVersionsByTransaction.get(transaction.id);
+    if (pinnedVersion != null) {
+      checkPinnedReads(transaction, reads, pinnedVersion);
+      return;
+    }
+    long freshVersion =
+        options.hasGlobalClock && !history.snapshotTransactionIds.contains(transaction.id)
+            ? checkFreshness(transaction, reads)
+            : 0;
     Bound bound = getSessionBound(transaction);
+    Add failedAdd = history.failedAddsByTransaction.get(transaction.id);
+    if (failedAdd != null) {
+      checkFailedAdd(transaction, reads, failedAdd, Math.max(freshVersion, bound.version()));
+    }
     boolean isCommitted = transaction.outcome == Outcome.COMMITTED;
     if (isCommitted) {
       checkCommittedTransaction(transaction, reads, bound);
@@ -147,17 +124,21 @@ public final class HistoryChecker {
 
   private List<MatchedRead> matchReads(PackedTransaction transaction) {
     List<MatchedRead> reads = new ArrayList<>();
-    for (Read read : transaction.unpackReads()) {
-      KeyHistory key = getKeyHistory(read.key());
+    for (Read read : writes.expandReads(transaction)) {
+      KeyHistory key = writes.getKeyHistory(read.key());
       int index = key.findIndex(read.writeVersion());
       boolean isMatched =
           read.writeVersion() == 0
-              ? read.valueId() == ABSENT && !isPossibleUnknownWrite(read)
+              ? read.valueId() == ABSENT
+                  && !read.isCounter()
+                  && !writes.isPossibleUnknownWrite(read)
               : key.getVersion(index) == read.writeVersion()
-                  && key.getValueId(index) == read.valueId();
+                  && key.isCounter(index) == read.isCounter()
+                  && (key.getValueId(index) == read.valueId()
+                      || (read.isCounter() && key.hasUnknownCounterValues));
       if (isMatched) {
         reads.add(new MatchedRead(read, key));
-      } else if (!isPossibleUnknownWrite(read)) {
+      } else if (!writes.isPossibleUnknownWrite(read)) {
         addViolation(
             Kind.UNCOMMITTED_READ,
             "%s read %s, which no committed transaction wrote"
@@ -165,6 +146,74 @@ public final class HistoryChecker {
       }
     }
     return reads;
+  }
+
+  private void checkPinnedReads(
+      PackedTransaction transaction, List<MatchedRead> reads, long version) {
+    for (MatchedRead match : reads) {
+      if (match.findValidVersion(version) != version) {
+        addViolation(
+            Kind.INCONSISTENT_READS,
+            "%s read %s at the pinned version %d, which has %s"
+                .formatted(
+                    transaction,
+                    describeRead(match.read),
+                    version,
+                    match.key.describeWrite(match.key.findIndex(version))));
+      }
+    }
+  }
+
+  private void checkPins() {
+    if (history.pins.isEmpty()) {
+      return;
+    }
+    // The commits of all sessions, as if they were those of one.
+    SessionOrder globalOrder = new SessionOrder();
+    for (PackedTransaction transaction : history.transactions) {
+      globalOrder.addBound(
+          0, transaction.acknowledgementTime, new Bound(transaction.commitVersion, transaction.id));
+    }
+    for (History.Pin pin : history.pins) {
+      Bound sessionBound = sessionOrder.getBound(pin.sessionId(), pin.startTime());
+      Bound globalBound = globalOrder.getBound(0, pin.startTime());
+      if (pin.version() < sessionBound.version()) {
+        addViolation(Kind.SESSION_ORDER, pin + " started after " + describeBound(sessionBound));
+      } else if (options.hasGlobalClock && pin.version() < globalBound.version()) {
+        addViolation(
+            Kind.STALE_PIN,
+            "%s started after version %d of transaction %d was acknowledged"
+                .formatted(pin, globalBound.version(), globalBound.transactionId()));
+      }
+    }
+  }
+
+  /** A failed add is a read of the counter, of which only the failure is known. */
+  private void checkFailedAdd(
+      PackedTransaction transaction, List<MatchedRead> reads, Add add, long minVersion) {
+    KeyHistory key = writes.getKeyHistory(add.key());
+    if (writes.hasUnknownState(add.key())) {
+      return;
+    }
+    long version = minVersion;
+    if (options.hasGlobalClock) {
+      version = Math.max(version, key.getVersion(key.findAcknowledgedIndex(transaction.startTime)));
+    }
+    long previousVersion;
+    do {
+      previousVersion = version;
+      version = findCommonVersion(reads, key.findFailingVersion(add, version));
+    } while (version != previousVersion && version != Long.MAX_VALUE);
+    if (version == Long.MAX_VALUE) {
+      addViolation(
+          Kind.FALSE_ADD_FAILURE,
+          "%s reported that %s fails on key %s, which is false at each version of its reads %s"
+              .formatted(
+                  transaction,
+                  add,
+                  options.keyFormatter.apply(add.key()),
+                  reads.stream().map(match -> describeRead(match.read)).toList()));
+    }
   }
 
   /** Returns the highest version of a write that was acknowledged before a read of its key. */
@@ -256,20 +305,13 @@ public final class HistoryChecker {
     return version;
   }
 
-  private boolean isPossibleUnknownWrite(Read read) {
-    return !unknownWrites.isEmpty()
-        && unknownWrites.contains(new Write(read.key(), read.valueId()));
-  }
-
-  private KeyHistory getKeyHistory(long key) {
-    return keyHistories.computeIfAbsent(key, _ -> new KeyHistory());
-  }
-
   private String describeRead(Read read) {
     return "key %s (%s, writeVersion=%d)"
         .formatted(
             options.keyFormatter.apply(read.key()),
-            read.valueId() == ABSENT ? "absent" : "valueId=" + read.valueId(),
+            read.isCounter()
+                ? "counter=" + read.valueId()
+                : read.valueId() == ABSENT ? "absent" : "valueId=" + read.valueId(),
             read.writeVersion());
   }
 

@@ -3,8 +3,11 @@ package io.intervalkv.bench.history;
 import static io.intervalkv.bench.history.TransactionRecord.ABSENT;
 import static io.intervalkv.bench.history.TransactionRecord.NEVER;
 
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The committed writes of one key in version order. Index -1 is the state before all of them. */
 final class KeyHistory {
@@ -16,6 +19,7 @@ final class KeyHistory {
   private static final int ACKNOWLEDGEMENT_TIME = 3;
 
   private static final int FIELD_COUNT = 4;
+  private static final long SEVERAL_WRITERS = Long.MIN_VALUE;
   private static final long[] NO_FIELDS = {};
 
   private long[] fields = NO_FIELDS;
@@ -23,8 +27,17 @@ final class KeyHistory {
   private long initialVersion;
   private long initialValueId = ABSENT;
 
+  /** Has bit {@code index + 1} for each state that is a counter; null if there is none. */
+  private @Nullable BitSet counterStates;
+
+  /** Whether adds make the counter values depend on an unknown attempt or initial row. */
+  boolean hasUnknownCounterValues;
+
   /** Appends a write. The version of {@code writer} must not be below that of any earlier write. */
-  void appendWrite(PackedTransaction writer, long valueId) {
+  void appendWrite(PackedTransaction writer, long valueId, boolean isCounter) {
+    if (isCounter) {
+      markCounter(writeCount);
+    }
     int offset = writeCount++ * FIELD_COUNT;
     if (offset == fields.length) {
       fields = Arrays.copyOf(fields, Math.max(FIELD_COUNT, 2 * offset));
@@ -33,6 +46,30 @@ final class KeyHistory {
     fields[offset + VALUE_ID] = valueId;
     fields[offset + WRITER_ID] = writer.id;
     fields[offset + ACKNOWLEDGEMENT_TIME] = writer.acknowledgementTime;
+  }
+
+  /** Records that one more add is included in the last write. */
+  void shareLastWrite(PackedTransaction adder) {
+    int offset = (writeCount - 1) * FIELD_COUNT;
+    fields[offset + WRITER_ID] = SEVERAL_WRITERS;
+    fields[offset + ACKNOWLEDGEMENT_TIME] =
+        Math.min(fields[offset + ACKNOWLEDGEMENT_TIME], adder.acknowledgementTime);
+  }
+
+  private void markCounter(int index) {
+    counterStates = counterStates == null ? new BitSet() : counterStates;
+    counterStates.set(index + 1);
+  }
+
+  boolean isCounter(int index) {
+    return counterStates != null && counterStates.get(index + 1);
+  }
+
+  /** Returns the lowest version from {@code minVersion} at which {@code add} fails. */
+  long findFailingVersion(TransactionRecord.Add add, long minVersion) {
+    return findMatchingVersion(
+        minVersion,
+        index -> !isCounter(index) || !add.isAllowedAt(BigInteger.valueOf(getValueId(index))));
   }
 
   /**
@@ -47,10 +84,13 @@ final class KeyHistory {
   }
 
   /** Sets the row that existed before the history, unless one is set or the row is too new. */
-  void inferInitialRow(long version, long valueId) {
+  void inferInitialRow(long version, long valueId, boolean isCounter) {
     if (initialVersion == 0 && version > 0 && version < getVersion(0)) {
       initialVersion = version;
       initialValueId = valueId;
+      if (isCounter) {
+        markCounter(-1);
+      }
     }
   }
 
@@ -90,16 +130,24 @@ final class KeyHistory {
       long version = Math.max(writeVersion, minVersion);
       return getVersion(findIndex(version)) == writeVersion ? version : Long.MAX_VALUE;
     }
+    return findMatchingVersion(
+        minVersion, index -> getValueId(index) == ABSENT && !isCounter(index));
+  }
+
+  private long findMatchingVersion(long minVersion, IntPredicate isMatchingIndex) {
     int index = findIndex(minVersion);
-    while (index < writeCount && getValueId(index) != ABSENT) {
+    while (index < writeCount && !isMatchingIndex.test(index)) {
       index++;
     }
     return Math.max(minVersion, getVersion(index));
   }
 
   String describeWrite(int index) {
-    return index < 0
-        ? "the initial state"
+    if (index < 0) {
+      return "the initial state";
+    }
+    return getWriterId(index) == SEVERAL_WRITERS
+        ? "version %d of several adds".formatted(getVersion(index))
         : "version %d of transaction %d".formatted(getVersion(index), getWriterId(index));
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.history;
 
+import java.math.BigInteger;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  * @param commitVersion 0 unless {@code outcome} is {@link Outcome#COMMITTED}
  * @param reads results from the database, without those of the attempt's own buffered writes
  * @param writes the last write of each key
+ * @param adds at most one per key, and none for a key in {@code writes}
  */
 public record TransactionRecord(
     long id,
@@ -22,7 +24,9 @@ public record TransactionRecord(
     Outcome outcome,
     long commitVersion,
     List<Read> reads,
-    List<Write> writes) {
+    List<Write> writes,
+    List<Add> adds,
+    List<Scan> scans) {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** The value id of an absent key and of a delete. */
@@ -40,16 +44,64 @@ public record TransactionRecord(
   /**
    * One key's state as returned to the application.
    *
+   * @param valueId the value itself if {@code isCounter}
    * @param startTime taken before the read was issued; the attempt's start time is a lower bound
    */
-  public record Read(long key, long writeVersion, long valueId, long startTime) {
+  public record Read(long key, long writeVersion, long valueId, long startTime, boolean isCounter) {
+    public Read(long key, long writeVersion, long valueId, long startTime) {
+      this(key, writeVersion, valueId, startTime, false);
+    }
+
     public Read(long key, long writeVersion, long valueId) {
       this(key, writeVersion, valueId, Long.MIN_VALUE);
     }
   }
 
-  /** A put, or a delete if {@code valueId} is {@link #ABSENT}. */
-  public record Write(long key, long valueId) {}
+  /** A put or, with {@link #ABSENT}, a delete. A counter's {@code valueId} is its value. */
+  public record Write(long key, long valueId, boolean isCounter) {
+    public Write(long key, long valueId) {
+      this(key, valueId, false);
+    }
+  }
+
+  /** An add to a counter, whose result must be from {@code min} through {@code max}. */
+  public record Add(long key, long delta, long min, long max) {
+    boolean isAllowedAt(BigInteger value) {
+      BigInteger result = value.add(BigInteger.valueOf(delta));
+      return result.bitLength() < Long.SIZE
+          && result.longValue() >= min
+          && result.longValue() <= max;
+    }
+  }
+
+  /**
+   * Declares every key from {@code firstKey} through {@code lastKey} absent, unless {@code rows}
+   * has it. The recorder numbers the keys so that each scanned range is contiguous.
+   */
+  public record Scan(long firstKey, long lastKey, List<Read> rows, long startTime) {}
+
+  /** An attempt without adds and scans. */
+  public TransactionRecord(
+      long id,
+      long sessionId,
+      long startTime,
+      long endTime,
+      Outcome outcome,
+      long commitVersion,
+      List<Read> reads,
+      List<Write> writes) {
+    this(
+        id,
+        sessionId,
+        startTime,
+        endTime,
+        outcome,
+        commitVersion,
+        reads,
+        writes,
+        List.of(),
+        List.of());
+  }
 
   public TransactionRecord {
     if (endTime < startTime || (outcome == Outcome.COMMITTED) != (commitVersion > 0)) {

@@ -17,7 +17,13 @@ public record Violation(Kind kind, String message) {
     /** A read missed a commit that was acknowledged before it started. */
     STALE_READ,
     /** Two reports of one attempt's outcome differ. */
-    OUTCOME_CHANGED
+    OUTCOME_CHANGED,
+    /** A committed add found no counter, or exceeds its bounds in some order of its version. */
+    BOUND_EXCEEDED,
+    /** An add was reported as failed, but succeeds at each version that the reads allow. */
+    FALSE_ADD_FAILURE,
+    /** A pin is below a commit that was acknowledged before its creation. */
+    STALE_PIN
   }
 
   @Override
