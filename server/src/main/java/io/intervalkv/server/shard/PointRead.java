@@ -48,15 +48,26 @@ final class PointRead extends ReadOperation {
     context.keys.loadStates(states, addStep());
   }
 
-  /** A committed write is in the latest row, but a committed add may wait for an undecided one. */
+  /** A committed write is in the latest row, but a committed add may not be readable there yet. */
   @Override
   boolean isSecondRoundNeeded() {
     for (KeyState state : states) {
-      if (state.escrow != null && state.escrow.getMaxUnsettledVersion() > 0) {
+      if ((state.escrow != null && state.escrow.getMaxUnsettledVersion() > 0)
+          || isProvisionalCounter(state.getLatestRow())) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a counter's row is above every committed entry. If its decision is lost, the
+   * next leader accepts other adds at or below its version, which change its value.
+   */
+  private boolean isProvisionalCounter(StoredRow row) {
+    return row.version() > context.applied.getMaxVersion()
+        && row.value() != null
+        && TaggedValues.isCounter(row.value());
   }
 
   /** Takes the rows of a prefix of the keys from memory, and the missing ones from the store. */
@@ -68,7 +79,7 @@ final class PointRead extends ReadOperation {
     long valueBytes = 0;
     for (KeyState state : states) {
       StoredRow row = state.getLatestRow();
-      boolean isSelected = isLatest || row.version() <= version;
+      boolean isSelected = row.version() <= version || (isLatest && !isProvisionalCounter(row));
       valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
       if (valueBytes > MAX_REPLY_VALUE_BYTES) {
         break;

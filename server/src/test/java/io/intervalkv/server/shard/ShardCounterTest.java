@@ -114,6 +114,18 @@ class ShardCounterTest {
   }
 
   @Test
+  void keepsCounterValueOfReadWhenNextLeaderLosesTheDecision() {
+    AttemptId first = voteAdd(-1);
+    Call read = shard.readLatest(key);
+    shard.isCommitting = false;
+    shard.decide(first, new Committed(shard.getClusterMicros() + 500));
+    shard.changeLeader();
+    long laterLower = prepareAdd(shard.createHomeId(), -10).getVote().lower();
+    assertThat(laterLower).isLessThan(shard.getClusterMicros() + 500);
+    assertThat(read.reply).isNull();
+  }
+
+  @Test
   void streamOfAddsDoesNotStarvePut() {
     AttemptId first = voteAdd(-1);
     Call put = shard.prepare(shard.createHomeId(), createWrite(key, TaggedValues.encodeCounter(5)));
