@@ -8,14 +8,12 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
-import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
-import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
@@ -26,41 +24,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Races whose order of frames is chosen by the test. The protocol observer checks each of them. */
-class ScriptedRaceTest {
-  private static final byte[] VALUE = {1};
-
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
-  private final SimulatedClient client = cluster.startClient();
-  private final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
-  private final List<Key> keys = List.of(findKey(1), findKey(2));
-
-  private Key findKey(int shardId) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> Key.of("key" + index))
-        .filter(
-            key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == shardId)
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private Transaction beginWriteOfBothKeys() {
-    Transaction transaction = database.beginTransaction();
-    keys.forEach(key -> transaction.put(key, VALUE));
-    return transaction;
-  }
-
-  private List<Long> readWriteVersionsInNewSession() {
-    Database reader = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
-    return cluster.waitForResult(reader.beginTransaction().getAllVersionedAsync(keys)).stream()
-        .map(VersionedValue::writeVersion)
-        .toList();
-  }
-
+class ScriptedRaceTest extends ScriptedClusterFixture {
   @Test
   void rejectsPrepareThatArrivesAfterRecovery() {
     FrameRule prepares =

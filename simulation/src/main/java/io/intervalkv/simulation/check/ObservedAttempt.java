@@ -7,7 +7,6 @@ import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
-import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.util.Arrays;
@@ -50,7 +49,7 @@ final class ObservedAttempt {
     }
     participants = prepare.participants();
     prepare.accesses().stream()
-        .filter(KeyAccess::isWrite)
+        .filter(access -> access.isWrite() || access.add() != null)
         .forEach(access -> writtenKeys.add(access.key()));
   }
 

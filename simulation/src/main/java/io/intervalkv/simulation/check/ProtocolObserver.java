@@ -5,18 +5,19 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class ProtocolObserver {
   private record ObservedRead(Key key, long writeVersion, long validFrom, long validThrough) {}
 
+  private record ObservedScan(ScanRange range, long validFrom, long validThrough) {}
+
   private final Trace trace;
   private final Map<AttemptId, ObservedAttempt> attempts = new LinkedHashMap<>();
   private final List<ObservedRead> reads = new ArrayList<>();
+  private final List<ObservedScan> scans = new ArrayList<>();
 
   public ProtocolObserver(Trace trace) {
     this.trace = trace;
@@ -66,9 +70,11 @@ public final class ProtocolObserver {
         : attempt.getDecision();
   }
 
-  /** Checks that no write committed inside a range of versions that a read reply promised. */
+  /**
+   * Checks that no write committed inside a range of versions that a read or scan reply promised.
+   */
   public void verifyReadRanges() {
-    Map<Key, NavigableMap<Long, AttemptId>> writersByKey = new HashMap<>();
+    NavigableMap<Key, NavigableMap<Long, AttemptId>> writersByKey = new TreeMap<>();
     attempts.forEach(
         (id, attempt) -> {
           if (attempt.getDecision() instanceof Committed committed) {
@@ -78,15 +84,25 @@ public final class ProtocolObserver {
           }
         });
     for (ObservedRead read : reads) {
-      Map.Entry<Long, AttemptId> write =
-          writersByKey
-              .getOrDefault(read.key, Collections.emptyNavigableMap())
-              .higherEntry(read.writeVersion > 0 ? read.writeVersion : read.validFrom);
-      if (write != null && write.getKey() <= read.validThrough) {
-        throw new SimulationFailure(
-            "attempt %s committed at %d, inside the range of %s"
-                .formatted(write.getValue(), write.getKey(), read));
-      }
+      verifyPromise(read, writersByKey.getOrDefault(read.key, Collections.emptyNavigableMap()));
+    }
+    for (ObservedScan scan : scans) {
+      writersByKey.forEach(
+          (key, writers) -> {
+            if (scan.range.contains(key)) {
+              verifyPromise(new ObservedRead(key, 0, scan.validFrom, scan.validThrough), writers);
+            }
+          });
+    }
+  }
+
+  private static void verifyPromise(ObservedRead read, NavigableMap<Long, AttemptId> writers) {
+    Map.Entry<Long, AttemptId> write =
+        writers.higherEntry(read.writeVersion > 0 ? read.writeVersion : read.validFrom);
+    if (write != null && write.getKey() <= read.validThrough) {
+      throw new SimulationFailure(
+          "attempt %s committed at %d, inside the range of %s"
+              .formatted(write.getValue(), write.getKey(), read));
     }
   }
 
@@ -113,6 +129,8 @@ public final class ProtocolObserver {
     } else if (reply instanceof Reply.ReadReply readReply
         && frame.request() instanceof Request.Read read) {
       observeReads(read, readReply.results());
+    } else if (reply instanceof Reply.ScanReply page) {
+      observePage(frame.request(), page);
     } else if (reply instanceof Reply.StateReply(ParticipantState state)) {
       AttemptId id =
           switch (frame.request()) {
@@ -142,6 +160,26 @@ public final class ProtocolObserver {
               result.writeVersion(),
               result.validFrom(),
               result.validThrough()));
+    }
+  }
+
+  private void observePage(Request request, Reply.ScanReply page) {
+    Key lastKey = page.lastKey();
+    trace.addCount(
+        "reply." + request.getClass().getSimpleName() + (lastKey == null ? ".last" : ".partial"),
+        1);
+    for (ScannedRow row : page.rows()) {
+      reads.add(
+          new ObservedRead(row.key(), row.writeVersion(), page.validFrom(), page.validThrough()));
+    }
+    if (request instanceof Request.Scan scan) {
+      scans.add(
+          new ObservedScan(
+              lastKey == null
+                  ? scan.range()
+                  : scan.range().getPartThrough(lastKey, scan.isReverse()),
+              page.validFrom(),
+              page.validThrough()));
     }
   }
 

@@ -132,7 +132,7 @@ public record ClusterConfiguration(
         drawDuration(random, 400, 5000),
         outcomeRetention,
         outcomeRetention.multipliedBy(random.nextInt(1, 4)),
-        outcomeRetention,
+        drawDuration(random, 200, 10_000),
         drawDuration(random, 50, 1000),
         drawDuration(random, 1000, 10_000),
         drawDuration(random, 20, 1000),

@@ -1,0 +1,44 @@
+package io.intervalkv.simulation;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A healthy cluster, one client, and a key on each of the shards 1 and 2. */
+abstract class ScriptedClusterFixture {
+  static final byte[] VALUE = {1};
+
+  final SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  final SimulatedClient client = cluster.startClient();
+  final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+  final List<Key> keys = List.of(findKey(1), findKey(2));
+
+  Key findKey(int shardId) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> Key.of("key" + index))
+        .filter(
+            key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Transaction beginWriteOfBothKeys() {
+    Transaction transaction = database.beginTransaction();
+    keys.forEach(key -> transaction.put(key, VALUE));
+    return transaction;
+  }
+
+  List<Long> readWriteVersionsInNewSession() {
+    Database reader = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    return cluster.waitForResult(reader.beginTransaction().getAllVersionedAsync(keys)).stream()
+        .map(VersionedValue::writeVersion)
+        .toList();
+  }
+}
