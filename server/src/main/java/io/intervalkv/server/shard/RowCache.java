@@ -166,7 +166,7 @@ public final class RowCache {
       return false;
     }
     ByteBuffer slab = getSlab(position);
-    int start = getOffset(position) + HEADER_BYTES;
+    int start = slab.arrayOffset() + getOffset(position) + HEADER_BYTES;
     int size = identity.getSize();
     return slab.getInt(getOffset(position)) == size
         && Arrays.equals(slab.array(), start, start + size, identity.getBuffer(), 0, size);
