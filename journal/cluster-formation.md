@@ -40,6 +40,8 @@ count is a multiple of 3, so shards with equal endpoints take consecutive turns 
 
 ## Failure detection
 
+This is the first version; [failure-detection.md](failure-detection.md) describes its replacement.
+
 The election timeout for a peer is `4 * round trip + 3 * recent spike`, from 100 ms to 3 s. A spike is a late ping, and
 halves every 5 s. A peer that has just started gets 800 ms, for JIT compilation. A spike counts at most as the present
 timeout, so one pause triples the timeout, whatever its length, and repeated pauses back off exponentially. A closed

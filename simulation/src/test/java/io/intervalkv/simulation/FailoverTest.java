@@ -9,6 +9,7 @@ import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,23 @@ class FailoverTest {
       run.advanceTime(Duration.ofMillis(703));
     }
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void hidesRollingRestart() {
+    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
+    for (SimulatedNode node : run.cluster.getNodes()) {
+      assertThat(run.countLedShards(node)).isPositive();
+      CompletableFuture<Void> drained = node.drainLeaderships();
+      assertThat(run.measureMaxLatencyMillis(Duration.ofMillis(150)))
+          .isLessThanOrEqualTo(MAX_UNDISTURBED_MILLIS);
+      assertThat(drained).isDone();
+      assertThat(run.countLedShards(node)).isZero();
+      node.kill();
+      run.cluster.getScheduler().schedule(TimeUnit.MILLISECONDS.toNanos(500), node::start);
+      assertThat(run.measureMaxLatencyMillis(FAULT_DURATION))
+          .isLessThanOrEqualTo(MAX_UNDISTURBED_MILLIS);
+    }
   }
 
   @Test

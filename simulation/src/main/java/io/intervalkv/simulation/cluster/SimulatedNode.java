@@ -22,7 +22,9 @@ import io.intervalkv.transport.Acceptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +159,11 @@ public final class SimulatedNode {
     if (running != null) {
       running.node.computeChecksums(callback);
     }
+  }
+
+  /** Transfers the leaderships of the running process, as a node does before it stops. */
+  public CompletableFuture<Void> drainLeaderships() {
+    return Objects.requireNonNull(running).node.drainLeaderships();
   }
 
   private NodeStatus getStatus() {

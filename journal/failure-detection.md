@@ -1,0 +1,68 @@
+# Failure detection and slow leaders
+
+**Problem.** A stalled leader delays 2.5% of the transactions for each shard that it leads (a figure from the initial
+design notes), so failover must take at most 250 ms, and should take 100 ms. The first detector (cluster-formation.md)
+started at 800 ms, tripled its timeout after one pause, and never replaced a leader that was slow but alive.
+
+**Method.** `FailoverTest`: 3 nodes, 12 shards, 2 ms round trip, simulated time. Figures are the slowest transaction in ms;
+"first second / worst of three seeds after 25 s". Each removal changes the random schedule, so differences below about
+15 ms are noise. All figures here are own measurements.
+
+| Fault | First detector | Now |
+|---|---|---|
+| Kill | 88 / 214 | 21 / 32 |
+| Pause | 756 / 142 | 138 / 83 |
+| Leader receives nothing | 998 / 329 | 166 / 105 |
+| Cut off from clients | no reply within the 1 s measured | 110 / 113 |
+| Link +25 ms | 283 / 244 | 145 / 188 |
+| Link +100 ms | 844 / 997 | 213 / 86 |
+| Stalls of 50 ms, back to back | 203 / 201 | 195 / 182 |
+
+The first column used cached keys only; the second also reads one uncached key per transaction.
+
+## Each change, removed alone
+
+| Change | Fault | Without | With |
+|---|---|---|---|
+| A closed socket starts the election | Kill | 141 / 83 | 21 / 32 |
+| Followers ignore a leader with a slow or one-way link | Receives nothing | 426 / 225 | 166 / 105 |
+| | Link +100 ms | 607 / 97 | 213 / 86 |
+| A slow leader transfers | Disk 400 ms | 492 / 530 | 115 / 116 |
+| | Disk hangs | no reply within 1 s | 115 / 116 |
+| Followers hold requests | Kill | 33 / 33 | 21 / 32 |
+| | Pause | 144 / 88 | 138 / 83 |
+| Decisions are repeated to a new leader | Cut off from clients | 109 / 216 | 110 / 113 |
+| | Pause | 182 / 92 | 138 / 83 |
+
+Holding gains about 5 ms, which is within the noise of one run but appears in most rows. The new timeout (10 ms ticks, a
+65 ms floor, the median of stalls), the pre-vote tie-break and the relay were not removed alone. The floor is the lowest
+that a host stall of 50 ms plus one tick does not reach. The cost is 50% more pings than with 15 ms ticks.
+
+## Choices
+
+- **The median of stalls, not each peer's own.** A node that stalls repeatedly should lose its leaderships quickly every
+  time. Backoff is only useful if the successor stalls too. With all nodes stalling 150 ms in turn, elections stop.
+- **Present delay against the peer's peak.** Only leaders read rows, so a comparison of present values could move a
+  leadership back and forth. Rejected by reasoning, not built.
+- **A relay, not an election, for a client that is cut off.** One client's broken link must not move leaders.
+
+## What failed
+
+- The first slow-disk test showed 20 ms for every detector: its keys were cached, and two followers commit without the
+  leader's disk. It measured nothing until it read uncached keys.
+- Exclusion and transfer blocked each other, for 1,047 ms with a slow CPU. One follower dropped the leader's appends, the
+  leader chose it as successor, and the leader's timeouts ran five times slower because its clock omits its stalls. A limit
+  on exclusions and a shorter retry interval did not help (1,046 ms). The fix: the successor must hold the previous tick's
+  commit index, and the follower delivers the last withheld append when the exclusion ends, which provokes a resend.
+- Exclusions of at most 130 ms were too short in the first second (238 ms instead of 166 ms); 195 ms suffice.
+- Relaying after 100 ms of silence sent duplicates to a leader that was merely slow. The client now probes it first.
+- Mutual pre-vote refusal by member id was rejected by reasoning: a member that receives nothing would block the others.
+
+## Real processes
+
+`bench reservation --nodes 3 --shards 12 --keys 200000 --rate 2000 --seconds 20`, on a shared 32-core machine, so noisy.
+
+| Fault | Load average | Longest time without a commit on a shard | Elections | Commit p99, worst 1 s |
+|---|---|---|---|---|
+| `pause-leader` | 29 | 86 ms | 8 | 33.5 ms |
+| `kill-leader` | 40 | 97 ms | 5 | 186 ms (limits not held) |
