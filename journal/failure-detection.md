@@ -66,3 +66,9 @@ that a host stall of 50 ms plus one tick does not reach. The cost is 50% more pi
 |---|---|---|---|---|
 | `pause-leader` | 29 | 86 ms | 8 | 33.5 ms |
 | `kill-leader` | 40 | 97 ms | 5 | 186 ms (limits not held) |
+| `kill-leader` | 58 | 182 ms | 27 | 240 ms (limits not held) |
+| `kill-leader` | 59 | 85 ms | 12 | 66 ms (limits held in each 10 s window) |
+
+Only the last run recorded a time series: p99 was 21 ms in the second of the kill, 52 ms in a second without any event, and
+66 and 55 ms two to three seconds after the restart. The machine was oversubscribed, which may explain these peaks and the
+extra elections, but these runs do not separate that from the cost of the restarted node's catch-up.
