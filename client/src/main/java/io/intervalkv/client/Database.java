@@ -43,13 +43,23 @@ public interface Database extends AutoCloseable {
     return DatabaseFactory.connectOnLoop(loop, connector, seeds, options);
   }
 
-  /** Begins one attempt, which is not retried. It holds nothing on the servers until it commits. */
+  /** Begins one attempt, which is not retried. It holds only expiring intents until it commits. */
   default Transaction beginTransaction() {
     return beginTransaction(TransactionOptions.DEFAULT);
   }
 
   /** Like {@link #beginTransaction()}. The timeout of {@code options} applies to each call. */
   Transaction beginTransaction(TransactionOptions options);
+
+  /** Begins a read-only transaction that never aborts. */
+  default SnapshotTransaction beginSnapshotTransaction() {
+    return beginSnapshotTransaction(TransactionOptions.DEFAULT);
+  }
+
+  /**
+   * Like {@link #beginSnapshotTransaction()}. The timeout of {@code options} applies to each call.
+   */
+  SnapshotTransaction beginSnapshotTransaction(TransactionOptions options);
 
   /**
    * Runs {@code body} on the calling thread and commits. After an abort it runs {@code body} again,
@@ -58,6 +68,8 @@ public interface Database extends AutoCloseable {
    *
    * @throws TransactionAbortedException if every attempt until the timeout aborted
    * @throws DatabaseUnavailableException if a shard did not answer; nothing was committed
+   * @throws CounterException if an add cannot be applied; nothing was committed
+   * @throws KeyOverloadedException if the queue for a key is too long; nothing was committed
    * @throws OutcomeUnknownException if the last attempt may have committed
    */
   default <T extends @Nullable Object> T runTransaction(Function<Transaction, T> body) {
@@ -70,9 +82,25 @@ public interface Database extends AutoCloseable {
     return runTransactionForResult(options, body).value();
   }
 
+  /**
+   * Like {@link #runTransaction(Function)}, but commits once per idempotency key, if {@code
+   * options} has one. For 24 hours after the commit, a repetition from any process returns the
+   * first result without running {@code body}. An exception is not a result: a repetition runs the
+   * body again.
+   *
+   * @throws IdempotencyMismatchException if the key was used with other request bytes
+   */
+  default <T extends @Nullable Object> T runTransaction(
+      TransactionOptions options, ResultCodec<T> codec, Function<Transaction, T> body) {
+    return runTransactionForResult(options, codec, body).value();
+  }
+
   /** Like {@link #runTransaction(Function)}, and also returns the version and the attempt count. */
   <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
       TransactionOptions options, Function<Transaction, T> body);
+
+  <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
+      TransactionOptions options, ResultCodec<T> codec, Function<Transaction, T> body);
 
   /** Like {@link #runTransaction(Function)}, but {@code body} runs on the event loop. */
   default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
@@ -85,6 +113,18 @@ public interface Database extends AutoCloseable {
       TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
     return runTransactionForResultAsync(options, body).thenApply(TransactionResult::value);
   }
+
+  default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      TransactionOptions options,
+      ResultCodec<T> codec,
+      Function<Transaction, CompletionStage<T>> body) {
+    return runTransactionForResultAsync(options, codec, body).thenApply(TransactionResult::value);
+  }
+
+  <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
+      TransactionOptions options,
+      ResultCodec<T> codec,
+      Function<Transaction, CompletionStage<T>> body);
 
   <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
       TransactionOptions options, Function<Transaction, CompletionStage<T>> body);

@@ -1,50 +1,83 @@
 package io.intervalkv.client;
 
 import io.intervalkv.protocol.Key;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One attempt of a serializable transaction. Writes are buffered until the commit. Reads see the
- * transaction's earlier writes, are repeatable, and are all valid at one common version.
+ * One attempt of a serializable transaction. Writes are buffered until the commit. Reads and scans
+ * see the transaction's earlier writes, are repeatable, and are all valid at one common version.
  *
- * <p>A read that fails with a {@link DatabaseException} ends the attempt: later reads fail in the
- * same way, and {@link #commit} returns {@code ABORTED}. A {@link LimitExceededException}, which
- * the asynchronous forms throw directly, leaves the transaction unchanged.
+ * <p>A read that aborts, times out or is refused ends the attempt: later reads fail in the same
+ * way, and {@link #commit} returns {@code ABORTED}. A {@link LimitExceededException} leaves the
+ * transaction unchanged.
  */
-public interface Transaction {
-  /** Returns the value of {@code key}, or an empty optional if the key is absent. */
-  default Optional<byte[]> get(Key key) {
-    return getVersioned(key).value();
+public interface Transaction extends ReadView {
+  /**
+   * Like {@link #get}, but first queues for the key's write intent, so that transactions take turns
+   * on the key instead of aborting each other. Plain reads never queue. A key that this transaction
+   * has already read or overwritten is not claimed.
+   *
+   * @throws KeyOverloadedException if the queue is too long for the timeout
+   */
+  default Optional<byte[]> getForUpdate(Key key) {
+    return getVersionedForUpdate(key).value();
   }
 
-  default CompletableFuture<Optional<byte[]>> getAsync(Key key) {
-    return getAllVersionedAsync(List.of(key)).thenApply(values -> values.get(0).value());
+  default CompletableFuture<Optional<byte[]>> getForUpdateAsync(Key key) {
+    return getAllVersionedForUpdateAsync(List.of(key), List.of())
+        .thenApply(values -> values.get(0).value());
   }
 
-  /** Reads {@code keys} in parallel, and returns their values in the same order. */
-  default List<Optional<byte[]>> getAll(List<Key> keys) {
-    return extractValues(getAllVersioned(keys));
+  /** Like {@link #getForUpdate} for all {@code keys} in parallel. */
+  default List<Optional<byte[]>> getAllForUpdate(List<Key> keys) {
+    return getAllForUpdate(keys, List.of());
   }
 
-  default CompletableFuture<List<Optional<byte[]>>> getAllAsync(List<Key> keys) {
-    return getAllVersionedAsync(keys).thenApply(Transaction::extractValues);
+  /**
+   * Reads {@code updateKeys} for update and {@code plainKeys} without intents, in one round.
+   * Returns the values of {@code updateKeys}, followed by those of {@code plainKeys}.
+   */
+  default List<Optional<byte[]>> getAllForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
+    return ValueLists.extractBytes(getAllVersionedForUpdate(updateKeys, plainKeys));
   }
 
-  /** Like {@link #get}, and also returns the write version and the validity range. */
-  default VersionedValue getVersioned(Key key) {
-    return getAllVersioned(List.of(key)).get(0);
+  default CompletableFuture<List<Optional<byte[]>>> getAllForUpdateAsync(List<Key> keys) {
+    return getAllForUpdateAsync(keys, List.of());
   }
 
-  List<VersionedValue> getAllVersioned(List<Key> keys);
+  default CompletableFuture<List<Optional<byte[]>>> getAllForUpdateAsync(
+      List<Key> updateKeys, List<Key> plainKeys) {
+    return getAllVersionedForUpdateAsync(updateKeys, plainKeys).thenApply(ValueLists::extractBytes);
+  }
 
-  CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys);
+  default VersionedValue getVersionedForUpdate(Key key) {
+    return getAllVersionedForUpdate(List.of(key), List.of()).get(0);
+  }
+
+  List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys);
+
+  CompletableFuture<List<VersionedValue>> getAllVersionedForUpdateAsync(
+      List<Key> updateKeys, List<Key> plainKeys);
 
   /** Buffers a copy of {@code value}. Never blocks. */
   void put(Key key, byte[] value);
+
+  /** Buffers the creation or replacement of a counter. Never blocks. */
+  void putCounter(Key key, long value);
+
+  /**
+   * Buffers an add to an existing counter, whose result must be from {@code min} through {@code
+   * max}. Never blocks. Adds of concurrent transactions do not conflict, unless the transaction
+   * also reads or overwrites the key. Several adds to one key act as one: their sum must keep all
+   * of their bounds. The commit checks the bounds; see {@link CounterException}.
+   *
+   * @throws IllegalArgumentException if {@code min > max}
+   * @throws ArithmeticException if the sum of the deltas overflows; the transaction is unchanged
+   */
+  void add(Key key, long delta, long min, long max);
 
   /** Buffers a delete. Never blocks. */
   void delete(Key key);
@@ -63,14 +96,6 @@ public interface Transaction {
 
   CompletableFuture<CommitResult> commitAsync();
 
-  /** Discards the writes. Has no effect after a commit. Never blocks. */
+  /** Discards the writes and releases the intents. Has no effect after a commit. Never blocks. */
   void rollback();
-
-  private static List<Optional<byte[]>> extractValues(List<VersionedValue> versionedValues) {
-    List<Optional<byte[]>> values = new ArrayList<>(versionedValues.size());
-    for (VersionedValue versionedValue : versionedValues) {
-      values.add(versionedValue.value());
-    }
-    return values;
-  }
 }

@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout null selects {@link DatabaseOptions#timeout}
  * @param sessionToken orders the transaction after everything that the token's session observed
+ * @param idempotencyKey only for the forms of {@code runTransaction} that take a {@link
+ *     ResultCodec}
  */
-public record TransactionOptions(@Nullable Duration timeout, @Nullable SessionToken sessionToken) {
-  public static final TransactionOptions DEFAULT = new TransactionOptions(null, null);
+public record TransactionOptions(
+    @Nullable Duration timeout,
+    @Nullable SessionToken sessionToken,
+    @Nullable IdempotencyKey idempotencyKey) {
+  public static final TransactionOptions DEFAULT = new TransactionOptions(null, null, null);
 
   public TransactionOptions {
     if (timeout != null) {
@@ -19,10 +24,15 @@ public record TransactionOptions(@Nullable Duration timeout, @Nullable SessionTo
   }
 
   public TransactionOptions withTimeout(Duration newTimeout) {
-    return new TransactionOptions(newTimeout, sessionToken);
+    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey);
   }
 
   public TransactionOptions withSessionToken(SessionToken newToken) {
-    return new TransactionOptions(timeout, newToken);
+    return new TransactionOptions(timeout, newToken, idempotencyKey);
+  }
+
+  /** See {@link IdempotencyKey#IdempotencyKey(String, byte[])} for the parameters. */
+  public TransactionOptions withIdempotencyKey(String name, byte[] request) {
+    return new TransactionOptions(timeout, sessionToken, new IdempotencyKey(name, request));
   }
 }

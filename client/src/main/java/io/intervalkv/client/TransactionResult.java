@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value what the body returned in the last attempt
  * @param commitVersion empty if the last attempt wrote nothing
- * @param attemptCount how often the body ran
+ * @param attemptCount how many attempts this call began
+ * @param isReplayed whether {@code value} and {@code commitVersion} are those of an earlier request
+ *     with the same idempotency key
  */
 public record TransactionResult<T extends @Nullable Object>(
-    T value, OptionalLong commitVersion, int attemptCount) {}
+    T value, OptionalLong commitVersion, int attemptCount, boolean isReplayed) {}

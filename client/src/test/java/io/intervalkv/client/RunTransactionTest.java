@@ -23,7 +23,8 @@ class RunTransactionTest extends ScriptedSessionFixture {
     var result = database.runTransactionForResultAsync(TransactionOptions.DEFAULT, this::writeKey);
     Prepare first = answerState(Prepare.class, 1, ParticipantState.Aborted.UNSPECIFIED);
     Prepare second = answerState(Prepare.class, 1, createVote(5));
-    assertThat(getResult(result)).isEqualTo(new TransactionResult<>(2, OptionalLong.of(5), 2));
+    assertThat(getResult(result))
+        .isEqualTo(new TransactionResult<>(2, OptionalLong.of(5), 2, false));
     assertThat(second.id()).isNotEqualTo(first.id());
     assertThat(second.startMicros()).isEqualTo(first.startMicros());
     assertThat(second.attemptNumber()).isEqualTo(2);

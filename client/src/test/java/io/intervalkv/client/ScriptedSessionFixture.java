@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
@@ -59,7 +60,10 @@ abstract class ScriptedSessionFixture {
 
   static ReadResult createRead(long writeVersion, long validThrough) {
     return new ReadResult(
-        new byte[] {(byte) writeVersion}, writeVersion, writeVersion, validThrough);
+        TaggedValues.encodeByteString(new byte[] {(byte) writeVersion}),
+        writeVersion,
+        writeVersion,
+        validThrough);
   }
 
   static ParticipantState.Vote createVote(long lower) {

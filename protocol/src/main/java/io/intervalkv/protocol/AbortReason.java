@@ -26,5 +26,13 @@ public enum AbortReason {
    * An add found no counter, or one that its bounds exclude. This is not yet an answer for the
    * application, because the transaction's reads may be stale.
    */
-  COUNTER_CHECK_FAILED
+  COUNTER_CHECK_FAILED,
+  /** An add would leave its bounds. The client has confirmed this, and does not retry. */
+  BOUND_VIOLATED,
+  /** The key of an add is absent. The client has confirmed this, and does not retry. */
+  COUNTER_ABSENT,
+  /** The key of an add holds a byte string. The client has confirmed this, and does not retry. */
+  NOT_A_COUNTER,
+  /** The queue for a key's intent is too long for the timeout. The client does not retry. */
+  KEY_OVERLOADED
 }

@@ -19,7 +19,8 @@ public record ScanRange(Key partition, byte[] startSort, byte @Nullable [] endSo
   /** The successor of the longest sort key is one byte longer. */
   private static final int MAX_BOUND_BYTES = Limits.MAX_KEY_BYTES + 1;
 
-  public ScanRange {
+  // Not compact: javac omits the nullness annotation of an array from a compact constructor.
+  public ScanRange(Key partition, byte[] startSort, byte @Nullable [] endSort) {
     if (partition.getSort().length > 0) {
       throw new IllegalArgumentException("partition " + partition + " must have no sort key");
     }
@@ -27,12 +28,26 @@ public record ScanRange(Key partition, byte[] startSort, byte @Nullable [] endSo
         "scan bound size in bytes",
         Math.max(startSort.length, endSort == null ? 0 : endSort.length),
         MAX_BOUND_BYTES);
+    this.partition = partition;
+    this.startSort = startSort;
+    this.endSort = endSort;
   }
 
   public boolean contains(Key key) {
     return key.isInSamePartition(partition)
         && key.compareSort(startSort) >= 0
         && (endSort == null || key.compareSort(endSort) < 0);
+  }
+
+  public boolean isEmpty() {
+    return endSort != null && Arrays.compareUnsigned(startSort, endSort) >= 0;
+  }
+
+  public boolean containsRange(ScanRange other) {
+    return partition.equals(other.partition)
+        && Arrays.compareUnsigned(startSort, other.startSort) <= 0
+        && (endSort == null
+            || (other.endSort != null && Arrays.compareUnsigned(other.endSort, endSort) <= 0));
   }
 
   /** Returns the part that a scan has covered when it stops at {@code lastKey}, including that. */

@@ -2,16 +2,23 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.KeyOverloadedException;
+import io.intervalkv.client.ScanPage;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,13 +32,20 @@ final class Attempt implements Transaction {
           + TimeUnit.NANOSECONDS.toSeconds(Limits.MAX_TRANSACTION_NANOS)
           + " s";
 
+  private static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
+
   private final Session session;
   private final AttemptContext context;
   private final int attemptNumber;
   private final long expiryNanos;
   private final AccessSet accesses = new AccessSet();
+  private final IntentSet intents;
   private final ConsistentReader reader;
   private volatile @Nullable TransactionId id;
+
+  /** Confined to the event loop. */
+  private boolean areCallsCancelled;
+
   private volatile Consumer<CommitResult> resultListener = result -> {};
 
   Attempt(Session session, AttemptContext context, int attemptNumber) {
@@ -42,7 +56,8 @@ final class Attempt implements Transaction {
     // The token reaches the session only after a shard has accepted it, so that a token from the
     // future cannot make the whole session fail.
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
-    this.reader = new ConsistentReader(session, startVersion, attemptNumber, expiryNanos);
+    this.intents = new IntentSet(session, context);
+    this.reader = new ConsistentReader(session, intents, startVersion, attemptNumber, expiryNanos);
   }
 
   @Override
@@ -53,20 +68,106 @@ final class Attempt implements Transaction {
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
-    ReadCall call = accesses.addReads(keys);
+    return getAllVersionedForUpdateAsync(List.of(), keys);
+  }
+
+  @Override
+  public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(getAllVersionedForUpdateAsync(updateKeys, plainKeys));
+  }
+
+  @Override
+  public CompletableFuture<List<VersionedValue>> getAllVersionedForUpdateAsync(
+      List<Key> updateKeys, List<Key> plainKeys) {
+    ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
-    session.submit(call.result, () -> reader.startCall(call, deadlineNanos));
+    session.submit(
+        call.result,
+        () -> {
+          if (admitCall(call)) {
+            reader.startRead(call, deadlineNanos);
+          }
+        });
     return call.result;
   }
 
   @Override
+  public ScanPage scan(ScanQuery query) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(scanAsync(query));
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
+    ScanCall call = accesses.createScan(query);
+    if (query.range().isEmpty()) {
+      return CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty()));
+    }
+    long deadlineNanos = context.getDeadlineNanos();
+    session.submit(
+        call.result,
+        () -> {
+          if (admitCall(call)) {
+            reader.startScan(call, deadlineNanos);
+          }
+        });
+    return call.result;
+  }
+
+  /** Fails a call that another thread's commit or rollback has overtaken. */
+  private boolean admitCall(PendingCall<?> call) {
+    if (areCallsCancelled) {
+      call.result.completeExceptionally(ConsistentReader.createEndedException());
+    }
+    return !areCallsCancelled;
+  }
+
+  @Override
   public void put(Key key, byte[] value) {
-    accesses.addWrite(Objects.requireNonNull(key, "key"), Objects.requireNonNull(value, "value"));
+    checkWritable(key);
+    putReserved(key, value);
+  }
+
+  /** Like {@link #put}, but also in the reserved namespaces. */
+  void putReserved(Key key, byte[] value) {
+    Limits.checkLimit(
+        "value size in bytes",
+        Objects.requireNonNull(value, "value").length,
+        Limits.MAX_VALUE_BYTES);
+    accesses.addOverwrite(key, TaggedValues.encodeByteString(value));
+  }
+
+  @Override
+  public void putCounter(Key key, long value) {
+    checkWritable(key);
+    accesses.addOverwrite(key, TaggedValues.encodeCounter(value));
+  }
+
+  @Override
+  public void add(Key key, long delta, long min, long max) {
+    checkWritable(key);
+    if (min > max) {
+      throw new IllegalArgumentException("min=" + min + " is above max=" + max + " for key " + key);
+    }
+    accesses.addCounterAdd(key, new CounterAdd(delta, min, max));
   }
 
   @Override
   public void delete(Key key) {
-    accesses.addWrite(Objects.requireNonNull(key, "key"), null);
+    checkWritable(key);
+    accesses.addOverwrite(key, null);
+  }
+
+  private static void checkWritable(Key key) {
+    if (Objects.requireNonNull(key, "key").getNamespace().startsWith(RESERVED_NAMESPACE_PREFIX)) {
+      throw new IllegalArgumentException(
+          "key "
+              + key
+              + " is read-only: namespaces that start with \""
+              + RESERVED_NAMESPACE_PREFIX
+              + "\" are reserved");
+    }
   }
 
   @Override
@@ -112,7 +213,7 @@ final class Attempt implements Transaction {
   public void rollback() {
     checkNoRunner("rollback");
     if (accesses.trySeal()) {
-      session.submit(new CompletableFuture<>(), reader::cancelCalls);
+      session.submit(new CompletableFuture<>(), this::endAttempt);
     }
   }
 
@@ -121,42 +222,117 @@ final class Attempt implements Transaction {
     return reader.getFailure();
   }
 
-  /** Forbids further accesses, and fails pending reads. Must be called on the loop. */
-  void endAccesses() {
+  /** Must be called on the loop, after the attempt has ended. */
+  Set<Key> findExclusiveKeys() {
+    return accesses.findExclusiveKeys();
+  }
+
+  /** Ends the attempt without a commit. Must be called on the loop. */
+  void endAttempt() {
+    intents.endClaims();
+    cancelCalls();
+  }
+
+  private void cancelCalls() {
     accesses.trySeal();
+    areCallsCancelled = true;
     reader.cancelCalls();
   }
 
   /** Must be called on the loop. May call {@code resultHandler} before it returns. */
   void startCommit(Consumer<CommitResult> resultHandler) {
-    RuntimeException readFailure = reader.getFailure();
-    endAccesses();
-    long nowNanos = session.getLoop().getMonotonicNanos();
-    if (readFailure instanceof TransactionAbortedException abort) {
-      resultHandler.accept(abort.getResult());
-    } else if (readFailure != null) {
-      resultHandler.accept(
-          new CommitResult.Aborted(
-              readFailure instanceof DatabaseUnavailableException
-                  ? AbortReason.SHARD_UNAVAILABLE
-                  : AbortReason.UNSPECIFIED,
-              null,
-              String.valueOf(readFailure.getMessage())));
-    } else if (!accesses.hasWrites()) {
-      resultHandler.accept(new CommitResult.NoWrites());
-    } else if (nowNanos >= expiryNanos) {
-      resultHandler.accept(
-          new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, EXPIRY_DETAIL));
-    } else if (nowNanos >= context.getDeadlineNanos()) {
-      resultHandler.accept(
-          new CommitResult.Aborted(
-              AbortReason.TRANSACTION_TOO_OLD, null, "the timeout expired before the commit"));
+    cancelCalls();
+    long deadlineNanos = context.getDeadlineNanos();
+    List<KeyEntry> counters = accesses.findUncheckedAdds(context.getCounterKeyToRead());
+    if (counters.isEmpty()) {
+      sendPrepares(deadlineNanos, resultHandler);
     } else {
-      // Versions that concurrent transactions of the session observed are left out on purpose:
-      // session order does not need them, and they would narrow the interval.
-      new CommitCoordinator(session, getOrCreateId(), context.getDeadlineNanos(), resultHandler)
-          .sendPrepares(accesses, reader.getReadVersion(), context.getStartMicros(), attemptNumber);
+      readCounters(counters, deadlineNanos, () -> sendPrepares(deadlineNanos, resultHandler));
     }
+  }
+
+  private void sendPrepares(long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    CommitResult localResult = findLocalResult(deadlineNanos);
+    if (localResult != null) {
+      intents.endClaims();
+      resultHandler.accept(localResult);
+      return;
+    }
+    // Versions that concurrent transactions of the session observed are left out on purpose:
+    // session order does not need them, and they would narrow the interval.
+    new CommitCoordinator(
+            session,
+            getOrCreateId(),
+            intents,
+            deadlineNanos,
+            result -> confirmResult(result, deadlineNanos, resultHandler))
+        .sendPrepares(
+            accesses,
+            reader.getScans(),
+            reader.getReadVersion(),
+            context.getStartMicros(),
+            attemptNumber);
+  }
+
+  /** Returns the result of a commit that needs no message, or null. */
+  private @Nullable CommitResult findLocalResult(long deadlineNanos) {
+    RuntimeException readFailure = reader.getFailure();
+    if (readFailure != null) {
+      return convertFailure(readFailure);
+    }
+    if (!accesses.hasWrites()) {
+      return new CommitResult.NoWrites();
+    }
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    if (nowNanos >= expiryNanos) {
+      return new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, EXPIRY_DETAIL);
+    }
+    if (nowNanos >= deadlineNanos) {
+      return new CommitResult.Aborted(
+          AbortReason.TRANSACTION_TOO_OLD, null, "the timeout expired before the commit");
+    }
+    return accesses.findViolation();
+  }
+
+  private static CommitResult.Aborted convertFailure(RuntimeException readFailure) {
+    if (readFailure instanceof TransactionAbortedException abort) {
+      return abort.getResult();
+    }
+    if (readFailure instanceof KeyOverloadedException overload) {
+      return overload.getResult();
+    }
+    return new CommitResult.Aborted(
+        readFailure instanceof DatabaseUnavailableException
+            ? AbortReason.SHARD_UNAVAILABLE
+            : AbortReason.UNSPECIFIED,
+        null,
+        String.valueOf(readFailure.getMessage()));
+  }
+
+  /**
+   * A shard rejects an add against its latest state, which may be newer than the attempt's reads.
+   * The rejection becomes an answer only if the counter confirms it in the view of those reads.
+   */
+  private void confirmResult(
+      CommitResult result, long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    if (!(result instanceof CommitResult.Aborted aborted)
+        || aborted.reason() != AbortReason.COUNTER_CHECK_FAILED) {
+      resultHandler.accept(result);
+      return;
+    }
+    readCounters(
+        accesses.findUncheckedAdds(aborted.key()),
+        deadlineNanos,
+        () -> resultHandler.accept(Objects.requireNonNullElse(accesses.findViolation(), aborted)));
+  }
+
+  /** Runs {@code callback} when the entries are shown, or when the reader has failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The reader retains its failure.
+  private void readCounters(List<KeyEntry> entries, long deadlineNanos, Runnable callback) {
+    ReadCall call = ReadCall.createStoredRead(entries);
+    // A task, because a future would swallow an exception of the callback.
+    call.result.whenComplete((values, error) -> session.schedule(0, callback));
+    reader.startRead(call, deadlineNanos);
   }
 
   private TransactionId getOrCreateId() {

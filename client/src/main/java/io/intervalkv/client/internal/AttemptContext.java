@@ -1,30 +1,37 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the attempts of one transaction share. */
 final class AttemptContext {
+  private static final int PROTECTED_CONFLICT_COUNT = 2;
+
   private final Session session;
   private final long startNanos;
   private final long timeoutNanos;
   private final long tokenVersion;
   private final boolean hasRunner;
+
+  // Confined to the event loop.
   private long startMicros;
+  private int conflictCount;
+  private Set<Key> writtenKeys = Set.of();
+  private @Nullable Key rejectedCounterKey;
 
   /**
    * @param hasRunner whether a {@link TransactionRunner} commits the attempts; then the timeout
    *     covers all of them, and otherwise each call
    */
   AttemptContext(Session session, TransactionOptions options, boolean hasRunner) {
-    SessionToken token = options.sessionToken();
-    if (token != null) {
-      session.checkClusterId(token.clusterId(), "session token");
-    }
     this.session = session;
     this.startNanos = session.getLoop().getMonotonicNanos();
     this.timeoutNanos = session.getTimeoutNanos(options);
-    this.tokenVersion = token == null ? 0 : token.version();
+    this.tokenVersion = session.getTokenVersion(options);
     this.hasRunner = hasRunner;
   }
 
@@ -34,6 +41,39 @@ final class AttemptContext {
 
   long getTokenVersion() {
     return tokenVersion;
+  }
+
+  /** Records that an attempt with these exclusive writes lost against another transaction. */
+  void recordConflict(CommitResult.Aborted aborted, Set<Key> attemptKeys) {
+    conflictCount++;
+    // An attempt that aborts in a read may not have reached its writes.
+    if (!attemptKeys.isEmpty()) {
+      writtenKeys = attemptKeys;
+    }
+    if (aborted.reason() == AbortReason.COUNTER_CHECK_FAILED) {
+      rejectedCounterKey = aborted.key();
+    }
+  }
+
+  int getConflictCount() {
+    return conflictCount;
+  }
+
+  /** Returns whether the attempt claims everything that it reads, and renews its intents. */
+  boolean isProtected() {
+    return conflictCount >= PROTECTED_CONFLICT_COUNT;
+  }
+
+  boolean wasWritten(Key key) {
+    return conflictCount > 0 && writtenKeys.contains(key);
+  }
+
+  /**
+   * Returns a counter to read before the commit, or null. After a rejection the intents are gone,
+   * so short transactions could invalidate every confirmation of a long one.
+   */
+  @Nullable Key getCounterKeyToRead() {
+    return isProtected() ? rejectedCounterKey : null;
   }
 
   /** Returns the deadline of a call that starts now. */

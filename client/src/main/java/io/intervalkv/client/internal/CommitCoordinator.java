@@ -7,10 +7,10 @@ import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.ErrorCode;
-import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +34,7 @@ final class CommitCoordinator {
 
   private final Session session;
   private final TransactionId id;
+  private final IntentSet intents;
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
   private int[] shardIds = new int[0];
@@ -43,15 +44,29 @@ final class CommitCoordinator {
   private long decisionNanos;
 
   CommitCoordinator(
-      Session session, TransactionId id, long deadlineNanos, Consumer<CommitResult> resultHandler) {
+      Session session,
+      TransactionId id,
+      IntentSet intents,
+      long deadlineNanos,
+      Consumer<CommitResult> resultHandler) {
     this.session = session;
     this.id = id;
+    this.intents = intents;
     this.deadlineNanos = deadlineNanos;
     this.resultHandler = resultHandler;
   }
 
-  void sendPrepares(AccessSet accesses, long sessionVersion, long startMicros, int attemptNumber) {
+  void sendPrepares(
+      AccessSet accesses,
+      List<ScanCall> scans,
+      long sessionVersion,
+      long startMicros,
+      int attemptNumber) {
     Map<Integer, List<KeyAccess>> accessesByShardId = groupAccesses(accesses);
+    Map<Integer, List<ScanAccess>> scansByShardId = groupScans(scans);
+    for (Integer shardId : scansByShardId.keySet()) {
+      accessesByShardId.putIfAbsent(shardId, List.of());
+    }
     shardIds = new int[accessesByShardId.size()];
     int participantCount = 0;
     for (int shardId : accessesByShardId.keySet()) {
@@ -62,9 +77,14 @@ final class CommitCoordinator {
       complete(refusal);
       return;
     }
+    intents.releaseNonParticipants(shardIds);
     DecisionFunction function = new DecisionFunction(participantCount);
     int participantIndex = 0;
     for (List<KeyAccess> shardAccesses : accessesByShardId.values()) {
+      List<ScanAccess> shardScans =
+          scans.isEmpty()
+              ? List.of()
+              : scansByShardId.getOrDefault(shardIds[participantIndex], List.of());
       new Participant(participantIndex++, function)
           .sendRequest(
               new Request.Prepare(
@@ -76,8 +96,8 @@ final class CommitCoordinator {
                   attemptNumber,
                   accesses.getSizeBytes(),
                   shardAccesses,
-                  List.of(),
-                  IntentClaim.NO_OWNER));
+                  shardScans,
+                  intents.getOwnerId()));
     }
   }
 
@@ -94,6 +114,23 @@ final class CommitCoordinator {
       }
     }
     return accessesByShardId;
+  }
+
+  private Map<Integer, List<ScanAccess>> groupScans(List<ScanCall> scans) {
+    if (scans.isEmpty()) {
+      return Map.of();
+    }
+    Map<Integer, List<ScanAccess>> scansByShardId = new TreeMap<>();
+    for (ScanCall scan : scans) {
+      for (ScanAccess access : scan.createAccesses()) {
+        scansByShardId
+            .computeIfAbsent(
+                session.findShardId(access.range().partition().getHashPosition()),
+                shardId -> new ArrayList<>())
+            .add(access);
+      }
+    }
+    return scansByShardId;
   }
 
   /** Aborts before any shard holds a key, so that an outage does not spread through held keys. */
@@ -149,6 +186,7 @@ final class CommitCoordinator {
   private void complete(CommitResult result) {
     if (!isCompleted) {
       isCompleted = true;
+      intents.endClaims();
       resultHandler.accept(result);
     }
   }
@@ -174,6 +212,9 @@ final class CommitCoordinator {
     @Override
     public void handleReply(Reply reply) {
       if (reply instanceof Reply.StateReply stateReply) {
+        if (refusal == null) {
+          intents.recordVote(shardId);
+        }
         handleState(stateReply.state());
       } else if (refusal == null) {
         refusal = reply;

@@ -2,49 +2,71 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the keys of one attempt, and shows values only while all validity ranges overlap. Calls
- * that are pending together complete together, so concurrent calls are consistent too.
+ * Reads the keys and ranges of one attempt, and shows them only while all validity ranges overlap.
+ * Calls that are pending together complete together, so concurrent calls are consistent too.
  */
 final class ConsistentReader {
+  /** Bounds the turns on hot keys that one attempt can take and then give up. */
+  private static final int MAX_REFUSAL_COUNT = 8;
+
+  /** A common order of acquisition prevents deadlocks within a shard. */
+  private static final Comparator<KeyEntry> CLAIM_ORDER =
+      Comparator.<KeyEntry, Boolean>comparing(entry -> !entry.isClaimed)
+          .thenComparing(entry -> entry.key);
+
   private final Session session;
+  private final IntentSet intents;
   private final int attemptNumber;
   private final long expiryNanos;
-  private final List<KeyEntry> requestedEntries = new ArrayList<>();
-  private final ArrayDeque<ReadCall> pendingCalls = new ArrayDeque<>();
+  private final ArrayDeque<PendingCall<?>> pendingCalls = new ArrayDeque<>(4);
+  private final List<KeyEntry> sentEntries = new ArrayList<>();
+  private final List<KeyEntry> unsentEntries = new ArrayList<>();
+  private final List<ScanCall> scans = new ArrayList<>();
+  private Scope scope;
 
   /** The session version at the start, raised to the highest {@code validFrom} that was read. */
   private long readVersion;
 
-  /** Not above the {@code validThrough} of any entry. */
+  /** Not above the {@code validThrough} of any entry or scan. */
   private long minValidThrough = Long.MAX_VALUE;
 
-  private int pendingRequestCount;
-  private long deadlineNanos;
-  private boolean isEnded;
+  /** The entry whose request may wait long. Until it is read, nothing else is claimed. */
+  private @Nullable KeyEntry queuedEntry;
+
+  private long queueStartNanos;
+  private int refusalCount;
   private @Nullable RuntimeException failure;
 
-  ConsistentReader(Session session, long startVersion, int attemptNumber, long expiryNanos) {
+  ConsistentReader(
+      Session session, IntentSet intents, long startVersion, int attemptNumber, long expiryNanos) {
     this.session = session;
+    this.intents = intents;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
+    this.scope = new Scope(expiryNanos);
   }
 
   /** Returns a version that the commit version must exceed. */
@@ -52,108 +74,241 @@ final class ConsistentReader {
     return readVersion;
   }
 
+  List<ScanCall> getScans() {
+    return scans;
+  }
+
   /** Returns the exception that ended the attempt, if any. */
   @Nullable RuntimeException getFailure() {
     return failure;
   }
 
-  void startCall(ReadCall call, long callDeadlineNanos) {
-    if (failure != null || isEnded) {
-      call.result.completeExceptionally(failure != null ? failure : createEndedException());
+  void startRead(ReadCall call, long deadlineNanos) {
+    if (!admitCall(call, deadlineNanos)) {
       return;
     }
-    deadlineNanos = Math.min(callDeadlineNanos, expiryNanos);
-    pendingCalls.add(call);
-    List<KeyEntry> missingEntries = new ArrayList<>(call.entries.length);
     for (int index = 0; index < call.entries.length; index++) {
       KeyEntry entry = call.entries[index];
-      if (call.values[index] == null && !entry.isRequested) {
+      if (!entry.isRequested && call.isStoredValueNeeded(index)) {
         entry.isRequested = true;
-        missingEntries.add(entry);
-        requestedEntries.add(entry);
+        entry.isClaimed = intents.shouldClaimKey(entry.key, index < call.updateKeyCount);
+        unsentEntries.add(entry);
       }
     }
-    readEntries(missingEntries, Request.Read.LATEST);
-    completeCalls();
+    advanceCalls();
   }
 
-  /** Fails the pending calls, because the attempt commits or rolls back. */
-  void cancelCalls() {
-    isEnded = true;
-    if (!pendingCalls.isEmpty()) {
-      fail(createEndedException());
+  void startScan(ScanCall call, long deadlineNanos) {
+    if (admitCall(call, deadlineNanos)) {
+      scans.add(call);
+      advanceCalls();
     }
   }
 
-  private static IllegalStateException createEndedException() {
+  private boolean admitCall(PendingCall<?> call, long deadlineNanos) {
+    if (failure != null) {
+      call.result.completeExceptionally(failure);
+      return false;
+    }
+    scope.deadlineNanos = Math.min(deadlineNanos, expiryNanos);
+    pendingCalls.add(call);
+    return true;
+  }
+
+  /** Fails the pending calls, and removes what they have read from the view. */
+  void cancelCalls() {
+    if (!pendingCalls.isEmpty()) {
+      discardUnshownReads();
+      unsentEntries.forEach(entry -> entry.isRequested = false);
+      unsentEntries.clear();
+      scans.removeIf(scan -> !scan.isShown());
+      failCalls(createEndedException());
+    }
+  }
+
+  static IllegalStateException createEndedException() {
     return new IllegalStateException("the transaction ended before this read completed");
   }
 
-  private void completeCalls() {
+  /** Abandons the requests in flight, and marks everything that was not shown as unsent. */
+  private void discardUnshownReads() {
+    scope.cancelRequests();
+    scope = new Scope(scope.deadlineNanos);
+    queuedEntry = null;
+    minValidThrough = Long.MAX_VALUE;
+    for (KeyEntry entry : sentEntries) {
+      if (entry.isShown) {
+        minValidThrough =
+            Math.min(minValidThrough, Objects.requireNonNull(entry.read).validThrough());
+      } else {
+        unsentEntries.add(entry);
+      }
+    }
+    sentEntries.removeIf(entry -> !entry.isShown);
+    for (ScanCall scan : scans) {
+      scan.isRequested = scan.isShown();
+      if (scan.isShown()) {
+        minValidThrough = Math.min(minValidThrough, scan.getValidThrough());
+      }
+    }
+  }
+
+  private void advanceCalls() {
+    sendFirstReads();
+    sendFirstScans();
     // A callback may start another call, so each iteration checks the state again.
-    while (pendingRequestCount == 0 && !pendingCalls.isEmpty()) {
+    while (!scope.hasPendingRequests() && !pendingCalls.isEmpty()) {
       if (minValidThrough < readVersion) {
-        rereadLaggingEntries();
+        rereadLaggingData();
       } else {
         session.raiseVersion(minValidThrough == Long.MAX_VALUE ? 0 : readVersion);
-        ReadCall call = pendingCalls.remove();
-        call.result.complete(call.showValues());
+        pendingCalls.remove().completeCall();
       }
     }
   }
 
-  private void rereadLaggingEntries() {
+  private void sendFirstReads() {
+    if (unsentEntries.isEmpty()) {
+      return;
+    }
+    List<KeyEntry> claimedEntries = new ArrayList<>();
+    for (KeyEntry entry : unsentEntries) {
+      if (entry.isClaimed) {
+        claimedEntries.add(entry);
+      }
+    }
+    if (!claimedEntries.isEmpty()) {
+      if (queuedEntry != null) {
+        return;
+      }
+      queuedEntry = intents.selectQueuedEntry(claimedEntries);
+      queueStartNanos = session.getLoop().getMonotonicNanos();
+      if (queuedEntry != null && claimedEntries.size() > 1) {
+        sendQueuedRead(queuedEntry);
+        return;
+      }
+    }
+    sentEntries.addAll(unsentEntries);
+    Collection<EntryRead> reads = groupEntries(unsentEntries, Request.Read.LATEST);
+    unsentEntries.clear();
+    reads.forEach(EntryRead::sendEntries);
+  }
+
+  private void sendQueuedRead(KeyEntry entry) {
+    queuedEntry = entry;
+    queueStartNanos = session.getLoop().getMonotonicNanos();
+    unsentEntries.remove(entry);
+    sentEntries.add(entry);
+    groupEntries(List.of(entry), Request.Read.LATEST).forEach(EntryRead::sendEntries);
+  }
+
+  private void sendFirstScans() {
+    if (scans.isEmpty() || (queuedEntry != null && intents.shouldClaimRanges())) {
+      return;
+    }
+    for (ScanCall scan : scans.stream().filter(candidate -> !candidate.isRequested).toList()) {
+      scan.isRequested = true;
+      sendScan(scan, selectScanVersion(scan.query.range()));
+    }
+  }
+
+  /**
+   * Returns the version of a shown scan whose query included {@code range}, or else {@code LATEST}.
+   * So a continuation or a repetition does not move the view, and cannot abort the attempt.
+   */
+  private long selectScanVersion(ScanRange range) {
+    for (ScanCall scan : scans) {
+      if (scan.isShown() && scan.query.range().containsRange(range)) {
+        return scan.getValidThrough();
+      }
+    }
+    return Request.Read.LATEST;
+  }
+
+  private void sendScan(ScanCall scan, long atVersion) {
+    RangeRead read = scan.createRead(scope, atVersion);
+    IntentClaim claim =
+        atVersion == Request.Read.LATEST && intents.shouldClaimRanges()
+            ? intents.createClaim(read.shardId, /* isLongWait= */ false, scope.deadlineNanos)
+            : null;
+    read.startRead(
+        claim,
+        result -> {
+          Key changedKey = scan.acceptResult(result);
+          if (changedKey != null) {
+            abort(AbortReason.STALE_READ, changedKey, "a scanned range has changed");
+          } else {
+            narrowView(result.validFrom(), result.validThrough());
+            advanceCalls();
+          }
+        });
+  }
+
+  private void rereadLaggingData() {
     List<KeyEntry> laggingEntries = new ArrayList<>();
     minValidThrough = Long.MAX_VALUE;
-    for (KeyEntry entry : requestedEntries) {
-      long validThrough = Objects.requireNonNull(entry.read).validThrough();
-      if (validThrough < readVersion) {
+    for (KeyEntry entry : sentEntries) {
+      if (checkLagging(Objects.requireNonNull(entry.read).validThrough())) {
         laggingEntries.add(entry);
-      } else {
-        minValidThrough = Math.min(minValidThrough, validThrough);
       }
     }
-    readEntries(laggingEntries, readVersion);
+    // A scan that exceeded a limit has completed without being shown.
+    scans.removeIf(scan -> scan.result.isDone() && !scan.isShown() && !pendingCalls.contains(scan));
+    for (ScanCall scan : List.copyOf(scans)) {
+      if (checkLagging(scan.getValidThrough())) {
+        sendScan(scan, readVersion);
+      }
+    }
+    groupEntries(laggingEntries, readVersion).forEach(EntryRead::sendEntries);
   }
 
-  private void readEntries(List<KeyEntry> entries, long atVersion) {
-    if (entries.isEmpty()) {
-      return;
+  /** Returns whether the data must be read again; otherwise it bounds the view. */
+  private boolean checkLagging(long validThrough) {
+    if (validThrough >= readVersion) {
+      minValidThrough = Math.min(minValidThrough, validThrough);
     }
-    if (session.isClosed() || session.getLoop().getMonotonicNanos() >= deadlineNanos) {
-      failWithTimeout(session.findShardId(entries.get(0).key.getHashPosition()), "no time remains");
-      return;
-    }
-    Map<Integer, ShardRead> readsByShardId = new LinkedHashMap<>();
+    return validThrough < readVersion;
+  }
+
+  private Collection<EntryRead> groupEntries(List<KeyEntry> entries, long atVersion) {
+    Map<Integer, EntryRead> readsByShardId = new LinkedHashMap<>();
     for (KeyEntry entry : entries) {
       readsByShardId
           .computeIfAbsent(
               session.findShardId(entry.key.getHashPosition()),
-              shardId -> new ShardRead(shardId, atVersion))
-          .entries
-          .add(entry);
+              shardId -> new EntryRead(shardId, atVersion))
+          .addEntry(entry);
     }
-    readsByShardId.values().forEach(ShardRead::sendRequest);
+    return readsByShardId.values();
   }
 
-  /** Returns false if the attempt aborted. */
-  private boolean acceptResult(KeyEntry entry, ReadResult result) {
-    if (entry.isShown && entry.read != null && entry.read.writeVersion() != result.writeVersion()) {
-      abort(AbortReason.STALE_READ, entry.key, "");
-      return false;
-    }
-    entry.read = result;
-    readVersion = Math.max(readVersion, result.validFrom());
-    minValidThrough = Math.min(minValidThrough, result.validThrough());
-    return true;
+  private void narrowView(long validFrom, long validThrough) {
+    readVersion = Math.max(readVersion, validFrom);
+    minValidThrough = Math.min(minValidThrough, validThrough);
   }
 
-  private void failWithTimeout(int shardId, String lastError) {
-    if (deadlineNanos == expiryNanos && session.getLoop().getMonotonicNanos() >= expiryNanos) {
-      abort(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
-    } else {
-      fail(session.createTimeoutException("the read", shardId, lastError));
+  /** Gives up all intents and queues for the refused key alone, unless that was refused. */
+  private void handleOverload(Reply.KeyOverloaded overload) {
+    Key key = overload.key();
+    session.getHotKeys().addKey(key, session.getLoop().getMonotonicNanos());
+    KeyEntry refusedEntry =
+        sentEntries.stream()
+            .filter(entry -> entry.key.equals(key) && !entry.isShown)
+            .findFirst()
+            .orElse(null);
+    if (queuedEntry != null || refusedEntry == null || ++refusalCount > MAX_REFUSAL_COUNT) {
+      String detail =
+          "the expected wait for its write intent is "
+              + TimeUnit.MICROSECONDS.toMillis(overload.expectedWaitMicros())
+              + " ms";
+      fail(
+          new KeyOverloadedException(
+              new CommitResult.Aborted(AbortReason.KEY_OVERLOADED, key, detail)));
+      return;
     }
+    discardUnshownReads();
+    intents.releaseIntents();
+    sendQueuedRead(refusedEntry);
   }
 
   private void abort(AbortReason reason, @Nullable Key key, String detail) {
@@ -164,75 +319,105 @@ final class ConsistentReader {
 
   private void fail(RuntimeException exception) {
     failure = exception;
-    for (ReadCall call; (call = pendingCalls.poll()) != null; ) {
-      call.result.completeExceptionally(exception);
+    scope.cancelRequests();
+    intents.endClaims();
+    failCalls(exception);
+  }
+
+  private void failCalls(RuntimeException exception) {
+    // A callback may commit, and so start a call of its own.
+    List<PendingCall<?>> calls = List.copyOf(pendingCalls);
+    pendingCalls.clear();
+    calls.forEach(call -> call.result.completeExceptionally(exception));
+  }
+
+  private final class Scope extends ReadScope {
+    Scope(long deadlineNanos) {
+      super(ConsistentReader.this.session, deadlineNanos);
+    }
+
+    @Override
+    long getSessionVersion() {
+      return Math.max(readVersion, session.getVersion());
+    }
+
+    @Override
+    void handleRefusal(int shardId, Reply reply) {
+      ErrorCode code = reply instanceof Reply.Failure refusal ? refusal.code() : null;
+      if (reply instanceof Reply.KeyOverloaded overload) {
+        handleOverload(overload);
+      } else if (code == ErrorCode.SNAPSHOT_TOO_OLD) {
+        abort(AbortReason.TRANSACTION_TOO_OLD, null, describeRefusal(shardId, reply));
+      } else if (code == ErrorCode.FUTURE_VERSION) {
+        abort(AbortReason.FUTURE_VERSION, null, describeRefusal(shardId, reply));
+      } else {
+        fail(new DatabaseException(describeRefusal(shardId, reply)));
+      }
+    }
+
+    @Override
+    void handleTimeout(int shardId, String lastError) {
+      if (deadlineNanos == expiryNanos && session.getLoop().getMonotonicNanos() >= expiryNanos) {
+        abort(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
+      } else {
+        fail(session.createTimeoutException("the read", shardId, lastError));
+      }
     }
   }
 
-  /** One request to one shard. */
-  private final class ShardRead implements ShardRequester.ReplyHandler {
-    private final int shardId;
-    private final long atVersion;
+  /** Reads the entries of one shard. */
+  private final class EntryRead extends KeyRead {
     private final List<KeyEntry> entries = new ArrayList<>(2);
+    private final boolean isFirstRead;
+    private int claimedKeyCount;
 
-    ShardRead(int shardId, long atVersion) {
-      this.shardId = shardId;
-      this.atVersion = atVersion;
+    EntryRead(int shardId, long atVersion) {
+      super(ConsistentReader.this.scope, shardId, atVersion);
+      this.isFirstRead = atVersion == Request.Read.LATEST;
     }
 
-    void sendRequest() {
+    void addEntry(KeyEntry entry) {
+      entries.add(entry);
+      claimedKeyCount += isFirstRead && entry.isClaimed ? 1 : 0;
+    }
+
+    void sendEntries() {
+      IntentClaim claim = null;
+      if (claimedKeyCount > 0 && failure == null) {
+        entries.sort(CLAIM_ORDER);
+        claim = intents.createClaim(shardId, queuedEntry != null, scope.deadlineNanos);
+      }
       List<Key> keys = new ArrayList<>(entries.size());
       for (KeyEntry entry : entries) {
         keys.add(entry.key);
       }
-      pendingRequestCount++;
-      Request read = new Request.Read(Math.max(readVersion, session.getVersion()), atVersion, keys);
-      session.getRouter().sendRequest(shardId, read, deadlineNanos, this);
+      startRead(keys, claim, claimedKeyCount);
     }
 
     @Override
-    public void handleReply(Reply reply) {
-      pendingRequestCount--;
-      if (failure != null) {
-        return;
+    boolean acceptResult(int index, ReadResult result) {
+      KeyEntry entry = entries.get(index);
+      if (entry.isShown
+          && entry.read != null
+          && entry.read.writeVersion() != result.writeVersion()) {
+        abort(AbortReason.STALE_READ, entry.key, "");
+        return false;
       }
-      if (!(reply instanceof Reply.ReadReply readReply)
-          || readReply.results().isEmpty()
-          || readReply.results().size() > entries.size()) {
-        handleFailure(reply);
-        return;
-      }
-      List<ReadResult> results = readReply.results();
-      for (int index = 0; index < results.size(); index++) {
-        if (!acceptResult(entries.get(index), results.get(index))) {
-          return;
+      entry.read = result;
+      narrowView(result.validFrom(), result.validThrough());
+      return true;
+    }
+
+    @Override
+    void finishRead() {
+      if (claimedKeyCount > 0 && queuedEntry != null) {
+        long nowNanos = session.getLoop().getMonotonicNanos();
+        if (nowNanos - queueStartNanos > intents.getShortWaitNanos()) {
+          session.getHotKeys().addKey(queuedEntry.key, nowNanos);
         }
+        queuedEntry = null;
       }
-      if (results.size() < entries.size()) {
-        readEntries(entries.subList(results.size(), entries.size()), atVersion);
-      }
-      completeCalls();
-    }
-
-    @Override
-    public void handleTimeout(String lastError) {
-      pendingRequestCount--;
-      if (failure == null) {
-        failWithTimeout(shardId, lastError);
-      }
-    }
-
-    private void handleFailure(Reply reply) {
-      ErrorCode code = reply instanceof Reply.Failure refusal ? refusal.code() : null;
-      String detail =
-          "shard " + shardId + " refused the read: " + Replies.describeUnexpected(reply);
-      if (code == ErrorCode.SNAPSHOT_TOO_OLD) {
-        abort(AbortReason.TRANSACTION_TOO_OLD, null, detail);
-      } else if (code == ErrorCode.FUTURE_VERSION) {
-        abort(AbortReason.FUTURE_VERSION, null, detail);
-      } else {
-        fail(new DatabaseException(detail));
-      }
+      advanceCalls();
     }
   }
 }

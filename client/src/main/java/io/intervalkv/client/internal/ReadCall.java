@@ -1,50 +1,67 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.VersionedValue;
-import io.intervalkv.protocol.TaggedValues;
-import io.intervalkv.protocol.message.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a get method. */
-final class ReadCall {
+final class ReadCall extends PendingCall<List<VersionedValue>> {
   final KeyEntry[] entries;
 
-  /** Filled at the call for the transaction's own writes, and at completion for the other keys. */
-  final @Nullable VersionedValue[] values;
+  /** The first entries, up to this count, are read for update. */
+  final int updateKeyCount;
 
-  final CompletableFuture<List<VersionedValue>> result = new CompletableFuture<>();
+  /** The transaction's own writes at the time of the call; null if it had none for these keys. */
+  private @Nullable BufferedWrite @Nullable [] writes;
 
-  ReadCall(int keyCount) {
-    entries = new KeyEntry[keyCount];
-    values = new VersionedValue[keyCount];
+  ReadCall(int keyCount, int updateKeyCount) {
+    this.entries = new KeyEntry[keyCount];
+    this.updateKeyCount = updateKeyCount;
   }
 
-  static Optional<byte[]> copyValue(byte @Nullable [] value) {
-    return value == null ? Optional.empty() : Optional.of(TaggedValues.decodeByteString(value));
+  /** Returns a call that ignores the transaction's own writes. */
+  static ReadCall createStoredRead(List<KeyEntry> entries) {
+    ReadCall call = new ReadCall(entries.size(), 0);
+    entries.toArray(call.entries);
+    return call;
   }
 
-  /** Takes the values from the entries, and marks those as shown. */
-  List<VersionedValue> showValues() {
-    List<VersionedValue> shownValues = new ArrayList<>(values.length);
-    for (int index = 0; index < values.length; index++) {
-      VersionedValue value = values[index];
-      if (value == null) {
-        ReadResult read = Objects.requireNonNull(entries[index].read);
-        entries[index].isShown = true;
-        value =
-            new VersionedValue(
-                copyValue(read.value()),
-                read.writeVersion(),
-                read.validFrom(),
-                read.validThrough());
+  /** Must be called under the lock of the AccessSet. */
+  void setEntry(int index, KeyEntry entry) {
+    entries[index] = entry;
+    if (entry.write != null) {
+      if (writes == null) {
+        writes = new BufferedWrite[entries.length];
       }
-      shownValues.add(value);
+      writes[index] = entry.write;
     }
-    return shownValues;
+  }
+
+  boolean isStoredValueNeeded(int index) {
+    BufferedWrite write = getWrite(index);
+    return write == null || !write.isOverwrite();
+  }
+
+  private @Nullable BufferedWrite getWrite(int index) {
+    return writes == null ? null : writes[index];
+  }
+
+  @Override
+  List<VersionedValue> showResult() {
+    List<VersionedValue> values = new ArrayList<>(entries.length);
+    for (int index = 0; index < entries.length; index++) {
+      KeyEntry entry = entries[index];
+      entry.isShown |= isStoredValueNeeded(index);
+      BufferedWrite write = getWrite(index);
+      if (write == null) {
+        values.add(Values.decodeRead(entry.key, Objects.requireNonNull(entry.read)));
+      } else {
+        byte[] storedValue = entry.read == null ? null : entry.read.value();
+        values.add(Values.decodeOwnWrite(entry.key, write.computeValue(entry.key, storedValue)));
+      }
+    }
+    return values;
   }
 }

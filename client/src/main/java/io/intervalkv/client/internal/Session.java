@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -21,6 +22,11 @@ final class Session {
   private final DatabaseOptions options;
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
+  private final HotKeys hotKeys = new HotKeys();
+
+  // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
+  private final RetryBudget conflictBudget;
+  private final RetryBudget failureBudget;
 
   /** Written on the loop before a result is published, and read by any thread. */
   private volatile long version;
@@ -35,6 +41,8 @@ final class Session {
     this.options = options;
     this.publishedMap = router.getClusterMap();
     this.clusterId = publishedMap.getClusterId();
+    this.conflictBudget = new RetryBudget(this);
+    this.failureBudget = new RetryBudget(this);
   }
 
   EventLoop getLoop() {
@@ -47,6 +55,14 @@ final class Session {
 
   DatabaseOptions getOptions() {
     return options;
+  }
+
+  HotKeys getHotKeys() {
+    return hotKeys;
+  }
+
+  RetryBudget getRetryBudget(boolean isConflict) {
+    return isConflict ? conflictBudget : failureBudget;
   }
 
   NetworkCounters getNetworkCounters() {
@@ -77,6 +93,16 @@ final class Session {
 
   long getTimeoutNanos(TransactionOptions transactionOptions) {
     return Objects.requireNonNullElse(transactionOptions.timeout(), options.timeout()).toNanos();
+  }
+
+  /** Returns the version of the options' session token, or 0. */
+  long getTokenVersion(TransactionOptions transactionOptions) {
+    SessionToken token = transactionOptions.sessionToken();
+    if (token == null) {
+      return 0;
+    }
+    checkClusterId(token.clusterId(), "session token");
+    return token.version();
   }
 
   void checkClusterId(long otherClusterId, String description) {

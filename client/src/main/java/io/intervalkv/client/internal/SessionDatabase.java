@@ -3,8 +3,11 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
@@ -25,24 +28,75 @@ final class SessionDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
-    if (session.isClosed()) {
-      throw Session.createClosedException();
-    }
+    checkCanBegin(options);
     return new Attempt(session, new AttemptContext(session, options, false), 1);
+  }
+
+  @Override
+  public SnapshotTransaction beginSnapshotTransaction(TransactionOptions options) {
+    checkCanBegin(options);
+    long startVersion = Math.max(session.getVersion(), session.getTokenVersion(options));
+    return SnapshotReader.createFresh(session, startVersion, session.getTimeoutNanos(options));
   }
 
   @Override
   public <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
       TransactionOptions options, Function<Transaction, T> body) {
     session.checkBlockingAllowed();
+    checkNoIdempotencyKey(options);
     return new TransactionRunner<T>(session, options).runBlocking(body);
+  }
+
+  @Override
+  public <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
+      TransactionOptions options, ResultCodec<T> codec, Function<Transaction, T> body) {
+    IdempotencyKey key = options.idempotencyKey();
+    if (key == null) {
+      return runTransactionForResult(options, body);
+    }
+    session.checkBlockingAllowed();
+    IdempotentBody<T> wrapper = new IdempotentBody<>(key, codec);
+    return wrapper.convertResult(
+        new TransactionRunner<IdempotentBody.Outcome<T>>(session, options)
+            .runBlocking(attempt -> wrapper.runBlocking(attempt, body)));
   }
 
   @Override
   public <T extends @Nullable Object>
       CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
           TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
+    checkNoIdempotencyKey(options);
     return new TransactionRunner<T>(session, options).runAsync(body);
+  }
+
+  @Override
+  public <T extends @Nullable Object>
+      CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
+          TransactionOptions options,
+          ResultCodec<T> codec,
+          Function<Transaction, CompletionStage<T>> body) {
+    IdempotencyKey key = options.idempotencyKey();
+    if (key == null) {
+      return runTransactionForResultAsync(options, body);
+    }
+    IdempotentBody<T> wrapper = new IdempotentBody<>(key, codec);
+    return new TransactionRunner<IdempotentBody.Outcome<T>>(session, options)
+        .runAsync(attempt -> wrapper.runAsync(attempt, body))
+        .thenApply(wrapper::convertResult);
+  }
+
+  private void checkCanBegin(TransactionOptions options) {
+    if (session.isClosed()) {
+      throw Session.createClosedException();
+    }
+    checkNoIdempotencyKey(options);
+  }
+
+  private static void checkNoIdempotencyKey(TransactionOptions options) {
+    if (options.idempotencyKey() != null) {
+      throw new IllegalArgumentException(
+          "options.idempotencyKey requires a form of runTransaction that takes a ResultCodec");
+    }
   }
 
   @Override

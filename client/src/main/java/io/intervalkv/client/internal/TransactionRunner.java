@@ -1,9 +1,10 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
-import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
@@ -32,12 +33,15 @@ final class TransactionRunner<T extends @Nullable Object> {
   private int attemptCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
+  /** The budget that paid for the present attempt; null for the first attempt. */
+  private @Nullable RetryBudget chargedBudget;
+
   TransactionRunner(Session session, TransactionOptions options) {
     this.session = session;
     this.context = new AttemptContext(session, options, true);
   }
 
-  TransactionResult<T> runBlocking(Function<Transaction, T> body) {
+  TransactionResult<T> runBlocking(Function<? super Attempt, T> body) {
     if (session.isClosed()) {
       throw Session.createClosedException();
     }
@@ -49,7 +53,7 @@ final class TransactionRunner<T extends @Nullable Object> {
       try {
         T value = body.apply(attempt);
         ending = () -> commitAttempt(attempt, value, retry);
-      } catch (RuntimeException error) {
+      } catch (RuntimeException | Error error) {
         ending = () -> handleBodyError(attempt, error, retry);
       }
       session.submit(result, ending);
@@ -58,12 +62,13 @@ final class TransactionRunner<T extends @Nullable Object> {
     return Futures.awaitResult(result);
   }
 
-  CompletableFuture<TransactionResult<T>> runAsync(Function<Transaction, CompletionStage<T>> body) {
+  CompletableFuture<TransactionResult<T>> runAsync(
+      Function<? super Attempt, CompletionStage<T>> body) {
     session.submit(result, () -> startAttempt(body));
     return result;
   }
 
-  private void startAttempt(Function<Transaction, CompletionStage<T>> body) {
+  private void startAttempt(Function<? super Attempt, CompletionStage<T>> body) {
     Attempt attempt = new Attempt(session, context, ++attemptCount);
     Runnable retry = () -> startAttempt(body);
     CompletionStage<T> stage;
@@ -84,7 +89,9 @@ final class TransactionRunner<T extends @Nullable Object> {
                   bodyTimer.cancel();
                   if (error != null) {
                     handleBodyError(attempt, error, retry);
-                  } else if (!result.isDone()) {
+                  } else if (result.isDone()) {
+                    attempt.endAttempt();
+                  } else {
                     commitAttempt(attempt, value, retry);
                   }
                 }));
@@ -96,41 +103,49 @@ final class TransactionRunner<T extends @Nullable Object> {
             ? Session.createClosedException()
             : new DatabaseUnavailableException(
                 "the timeout expired before the transaction body completed"));
-    attempt.endAccesses();
+    attempt.endAttempt();
   }
 
   private void handleBodyError(Attempt attempt, Throwable error, Runnable retry) {
     Throwable cause = Futures.unwrapError(error);
     boolean isReadFailure = cause.equals(attempt.getReadFailure());
-    attempt.endAccesses();
+    attempt.endAttempt();
     if (isReadFailure && cause instanceof TransactionAbortedException abort) {
       attempt.reportResult(abort.getResult());
-      handleAbort(abort.getResult(), retry);
+      handleAbort(attempt, abort.getResult(), retry);
     } else {
+      if (!isReadFailure) {
+        recordAttempt(/* isAnswered= */ true);
+      } else if (cause instanceof KeyOverloadedException overload) {
+        attempt.reportResult(overload.getResult());
+      }
       result.completeExceptionally(cause);
     }
   }
 
   private void commitAttempt(Attempt attempt, T value, Runnable retry) {
     attempt.startCommit(
-        commitResult -> handleResult(attempt.reportResult(commitResult), value, retry));
+        commitResult -> handleResult(attempt, attempt.reportResult(commitResult), value, retry));
   }
 
-  private void handleResult(CommitResult commitResult, T value, Runnable retry) {
+  private void handleResult(Attempt attempt, CommitResult commitResult, T value, Runnable retry) {
     if (commitResult instanceof CommitResult.Aborted aborted) {
-      handleAbort(aborted, retry);
+      handleAbort(attempt, aborted, retry);
     } else if (commitResult instanceof CommitResult.Unknown unknown) {
-      resolveOutcome(unknown, value, retry);
+      resolveOutcome(attempt, unknown, value, retry);
     } else {
       OptionalLong version =
           commitResult instanceof CommitResult.Committed committed
               ? OptionalLong.of(committed.version())
               : OptionalLong.empty();
-      result.complete(new TransactionResult<>(value, version, attemptCount));
+      recordAttempt(/* isAnswered= */ true);
+      result.complete(
+          new TransactionResult<>(value, version, attemptCount, /* isReplayed= */ false));
     }
   }
 
-  private void resolveOutcome(CommitResult.Unknown unknown, T value, Runnable retry) {
+  private void resolveOutcome(
+      Attempt attempt, CommitResult.Unknown unknown, T value, Runnable retry) {
     if (session.isClosed() || getRemainingNanos() <= 0) {
       result.completeExceptionally(new OutcomeUnknownException(unknown.id(), unknown.detail()));
       return;
@@ -139,23 +154,61 @@ final class TransactionRunner<T extends @Nullable Object> {
         session,
         unknown.id(),
         context.getDeadlineNanos(),
-        decision -> handleResult(OutcomeQuery.convertDecision(decision), value, retry),
+        decision -> handleResult(attempt, OutcomeQuery.convertDecision(decision), value, retry),
         error ->
             result.completeExceptionally(
                 new OutcomeUnknownException(unknown.id(), String.valueOf(error.getMessage()))));
   }
 
-  private void handleAbort(CommitResult.Aborted aborted, Runnable retry) {
+  private void handleAbort(Attempt attempt, CommitResult.Aborted aborted, Runnable retry) {
+    switch (aborted.reason()) {
+      case BOUND_VIOLATED, COUNTER_ABSENT, NOT_A_COUNTER -> {
+        recordAttempt(/* isAnswered= */ true);
+        result.completeExceptionally(new CounterException(aborted));
+      }
+      case KEY_OVERLOADED -> result.completeExceptionally(new KeyOverloadedException(aborted));
+      case STALE_READ, WRITE_CONFLICT, DISJOINT_INTERVALS, COUNTER_CHECK_FAILED -> {
+        context.recordConflict(aborted, attempt.findExclusiveKeys());
+        scheduleRetry(aborted, session.getRetryBudget(/* isConflict= */ true), retry);
+      }
+      default -> scheduleRetry(aborted, session.getRetryBudget(/* isConflict= */ false), retry);
+    }
+  }
+
+  private void recordAttempt(boolean isAnswered) {
+    if (chargedBudget == null) {
+      session.getRetryBudget(/* isConflict= */ true).recordTransaction();
+      session.getRetryBudget(/* isConflict= */ false).recordTransaction();
+    } else if (isAnswered) {
+      chargedBudget.refundToken();
+    }
+  }
+
+  private void scheduleRetry(CommitResult.Aborted aborted, RetryBudget budget, Runnable retry) {
+    recordAttempt(/* isAnswered= */ false);
+    chargedBudget = budget;
     long delayNanos = session.getLoop().getRandom().nextLong(backoffNanos);
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
-    if (delayNanos < getRemainingNanos() && !result.isDone()) {
-      session.schedule(delayNanos, () -> session.submit(result, retry));
+    if (delayNanos >= getRemainingNanos() || result.isDone()) {
+      failWithAbort(aborted);
       return;
     }
-    result.completeExceptionally(
-        aborted.reason() == AbortReason.SHARD_UNAVAILABLE
-            ? new DatabaseUnavailableException("the transaction timed out: " + aborted.detail())
-            : new TransactionAbortedException(aborted, attemptCount));
+    session.schedule(
+        delayNanos,
+        () ->
+            budget.acquireToken(
+                context, () -> session.submit(result, retry), () -> failWithAbort(aborted)));
+  }
+
+  private void failWithAbort(CommitResult.Aborted aborted) {
+    if (session.isClosed()) {
+      result.completeExceptionally(Session.createClosedException());
+    } else if (aborted.reason() == AbortReason.SHARD_UNAVAILABLE) {
+      result.completeExceptionally(
+          new DatabaseUnavailableException("the transaction timed out: " + aborted.detail()));
+    } else {
+      result.completeExceptionally(new TransactionAbortedException(aborted, attemptCount));
+    }
   }
 
   private long getRemainingNanos() {

@@ -20,6 +20,10 @@ final class LatencyEstimator {
     deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 4;
   }
 
+  long getMeanNanos() {
+    return meanNanos;
+  }
+
   long getExpectedDelayNanos(long requestBytes) {
     return Math.min(Math.max(meanNanos + 4 * deviationNanos, MIN_DELAY_NANOS), MAX_DELAY_NANOS)
         + requestBytes * NANOS_PER_BYTE;

@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has no result yet, and its copies that may still be answered. */
@@ -53,6 +54,13 @@ final class PendingRequest {
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
     this.sizeBytes = estimateSizeBytes(request);
+  }
+
+  /** Returns how long a healthy leader may keep the request in the queue for an intent. */
+  long getMaxQueueNanos() {
+    return request instanceof Request.Read read && read.claim() != null
+        ? TimeUnit.MICROSECONDS.toNanos(read.claim().maxWaitMicros())
+        : 0;
   }
 
   @Nullable Copy findCopy(RequestChannel channel) {

@@ -32,6 +32,9 @@ final class ShardRoute {
   /** A leader may have received one-way requests this long before its last reply, and lost them. */
   private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** Applies while all requests may be queued for intents, which explains the leader's silence. */
+  private static final long QUEUED_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int shardId;
   private final LatencyEstimator latency;
   private final Set<PendingRequest> requests = new LinkedHashSet<>();
@@ -136,7 +139,9 @@ final class ShardRoute {
     if (copy == null || !isFromLeader) {
       return;
     }
-    latency.addSample(nowNanos - copy.firstSendNanos);
+    if (request.getMaxQueueNanos() == 0) {
+      latency.addSample(nowNanos - copy.firstSendNanos);
+    }
     if (source == leader) {
       lastLeaderReplyNanos = nowNanos;
     }
@@ -298,6 +303,11 @@ final class ShardRoute {
         || (leader != null && silenceNanos < getExpectedDelayNanos())) {
       return;
     }
+    if (leader != null
+        && Math.min(silenceNanos, nowNanos - lastSearchNanos) < QUEUED_SEARCH_INTERVAL_NANOS
+        && requests.stream().allMatch(request -> request.getMaxQueueNanos() > 0)) {
+      return;
+    }
     lastSearchNanos = nowNanos;
     canFollowHint = true;
     for (RequestChannel replica : replicas) {
@@ -357,7 +367,10 @@ final class ShardRoute {
     // A repetition on one connection only helps if the node dropped the request, which is rare.
     // The delay triples each time, so that a slow leader gets few duplicates.
     long delayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 4 * getExpectedDelayNanos());
-    copy.resendNanos = nowNanos + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
+    copy.resendNanos =
+        nowNanos
+            + request.getMaxQueueNanos()
+            + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
     return copy.resendNanos;
   }
 

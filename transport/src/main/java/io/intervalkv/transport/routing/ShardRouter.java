@@ -143,6 +143,11 @@ public final class ShardRouter implements ShardRequester {
         > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
   }
 
+  /** Returns the smoothed time from a request to its reply, without waits for intents. */
+  public long getMeanLatencyNanos() {
+    return latency.getMeanNanos();
+  }
+
   /** Returns whether so much is pending that a new request would time out without being sent. */
   public boolean isFull() {
     return requests.isFull();

@@ -1,0 +1,164 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write intents of one attempt, and the policy for waiting for them. A transaction that waited
+ * long for one key while it held others would spread that key's overload, so it either waits
+ * briefly or holds nothing. Confined to the event loop.
+ */
+final class IntentSet {
+  private static final long MIN_SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A request takes about two round trips: one to the leader and one for replication. */
+  private static final int SHORT_WAIT_REQUEST_COUNT = 5;
+
+  private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
+
+  private final Session session;
+  private final AttemptContext context;
+  private final BitSet shardIds = new BitSet(0);
+  private long ownerId = IntentClaim.NO_OWNER;
+  private EventLoop.@Nullable Timer renewalTimer;
+  private boolean isEnded;
+
+  IntentSet(Session session, AttemptContext context) {
+    this.session = session;
+    this.context = context;
+  }
+
+  long getOwnerId() {
+    return ownerId;
+  }
+
+  boolean shouldClaimKey(Key key, boolean isForUpdate) {
+    return !isEnded && (isForUpdate || context.isProtected() || context.wasWritten(key));
+  }
+
+  boolean shouldClaimRanges() {
+    return !isEnded && context.isProtected();
+  }
+
+  /**
+   * Returns the entry that may wait long, or null: the only claimed one, or else the first one that
+   * is known to be hot. There is none while the attempt holds an intent.
+   */
+  @Nullable KeyEntry selectQueuedEntry(List<KeyEntry> claimedEntries) {
+    if (!shardIds.isEmpty()) {
+      return null;
+    }
+    if (claimedEntries.size() == 1) {
+      return claimedEntries.get(0);
+    }
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    KeyEntry selected = null;
+    for (KeyEntry entry : claimedEntries) {
+      if (session.getHotKeys().containsKey(entry.key, nowNanos)
+          && (selected == null || entry.key.compareTo(selected.key) < 0)) {
+        selected = entry;
+      }
+    }
+    return selected;
+  }
+
+  /** Returns how long a request may wait for one key while the attempt holds others. */
+  long getShortWaitNanos() {
+    long waitNanos =
+        Math.max(
+            MIN_SHORT_WAIT_NANOS,
+            SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos());
+    // A refusal releases all intents, so without this growth it could starve a long transaction.
+    return context.isProtected()
+        ? waitNanos << Math.min(context.getConflictCount(), MAX_SHORT_WAIT_DOUBLING_COUNT)
+        : waitNanos;
+  }
+
+  /** Returns the claim for a request to {@code shardId}, whose intents must end later. */
+  IntentClaim createClaim(int shardId, boolean isLongWait, long deadlineNanos) {
+    while (ownerId == IntentClaim.NO_OWNER) {
+      ownerId = session.getLoop().getRandom().nextLong();
+    }
+    shardIds.set(shardId);
+    if (context.isProtected() && renewalTimer == null) {
+      scheduleRenewal();
+    }
+    long longWaitNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()) / 2;
+    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
+    return new IntentClaim(
+        ownerId,
+        context.getStartMicros(),
+        context.isProtected(),
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)));
+  }
+
+  /** Releases all intents. Later claims get a new owner, which no late message can affect. */
+  void releaseIntents() {
+    sendUpdates(/* isRelease= */ true);
+    shardIds.clear();
+    ownerId = IntentClaim.NO_OWNER;
+    cancelRenewal();
+  }
+
+  /** Releases all intents, and claims no more. */
+  void endClaims() {
+    isEnded = true;
+    releaseIntents();
+  }
+
+  /** Releases the intents that no vote of the ascending {@code participants} will release. */
+  void releaseNonParticipants(int[] participants) {
+    cancelRenewal();
+    for (int shardId = shardIds.nextSetBit(0);
+        shardId >= 0;
+        shardId = shardIds.nextSetBit(shardId + 1)) {
+      if (Arrays.binarySearch(participants, shardId) < 0) {
+        session.getRouter().sendOneWay(shardId, new Request.UpdateIntents(ownerId, true));
+        shardIds.clear(shardId);
+      }
+    }
+  }
+
+  /** Records that a shard has voted, which has released its intents. */
+  void recordVote(int shardId) {
+    shardIds.clear(shardId);
+  }
+
+  private void scheduleRenewal() {
+    renewalTimer =
+        session.schedule(
+            IntentClaim.RENEWAL_INTERVAL_NANOS,
+            () -> {
+              // A blocking body can outlast the deadline, and must not keep its keys then.
+              if (session.isClosed()
+                  || session.getLoop().getMonotonicNanos() >= context.getDeadlineNanos()) {
+                endClaims();
+              } else {
+                sendUpdates(/* isRelease= */ false);
+                scheduleRenewal();
+              }
+            });
+  }
+
+  private void cancelRenewal() {
+    if (renewalTimer != null) {
+      renewalTimer.cancel();
+      renewalTimer = null;
+    }
+  }
+
+  private void sendUpdates(boolean isRelease) {
+    for (int shardId = shardIds.nextSetBit(0);
+        shardId >= 0;
+        shardId = shardIds.nextSetBit(shardId + 1)) {
+      session.getRouter().sendOneWay(shardId, new Request.UpdateIntents(ownerId, isRelease));
+    }
+  }
+}

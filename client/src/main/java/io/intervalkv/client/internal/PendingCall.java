@@ -1,0 +1,24 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.CounterException;
+import io.intervalkv.protocol.LimitExceededException;
+import java.util.concurrent.CompletableFuture;
+
+/** A read or scan of an attempt that waits until its data is part of the consistent view. */
+abstract class PendingCall<T> {
+  final CompletableFuture<T> result = new CompletableFuture<>();
+
+  /** Builds the result, and marks the data that it reveals as shown. */
+  abstract T showResult();
+
+  final void completeCall() {
+    T value;
+    try {
+      value = showResult();
+    } catch (CounterException | LimitExceededException exception) {
+      result.completeExceptionally(exception);
+      return;
+    }
+    result.complete(value);
+  }
+}

@@ -1,0 +1,92 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScannedRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the first rows of a range at one version. If the first page selects that version, it is
+ * fresh for the later pages too, because the shard has waited for the writers of the whole range.
+ */
+final class RangeRead extends ReadScope.ShardRead {
+  private static final int TARGET_RESULT_BYTES = 4 * 1024 * 1024;
+
+  private final boolean isReverse;
+  private final int maxRowCount;
+  private final boolean isSizeLimited;
+  private final List<ScannedRow> rows = new ArrayList<>();
+  private final List<ScanRange> pageRanges = new ArrayList<>(1);
+  private Consumer<RangeResult> resultHandler = result -> {};
+  private ScanRange remainingRange;
+  private long atVersion;
+  private long validFrom;
+  private long sizeBytes;
+
+  /**
+   * @param range not empty
+   * @param isSizeLimited whether a few megabytes end the read before it has {@code maxRowCount}
+   *     rows
+   */
+  RangeRead(
+      ReadScope scope,
+      ScanRange range,
+      boolean isReverse,
+      long atVersion,
+      int maxRowCount,
+      boolean isSizeLimited) {
+    super(scope, scope.session.findShardId(range.partition().getHashPosition()));
+    this.remainingRange = range;
+    this.isReverse = isReverse;
+    this.atVersion = atVersion;
+    this.maxRowCount = maxRowCount;
+    this.isSizeLimited = isSizeLimited;
+  }
+
+  void startRead(@Nullable IntentClaim claim, Consumer<RangeResult> newResultHandler) {
+    resultHandler = newResultHandler;
+    requestPage(claim);
+  }
+
+  private void requestPage(@Nullable IntentClaim claim) {
+    int rowCount = Math.min(maxRowCount - rows.size(), Limits.MAX_PAGE_ROW_COUNT);
+    sendRequest(
+        new Request.Scan(
+            scope.getSessionVersion(), atVersion, remainingRange, rowCount, isReverse, claim));
+  }
+
+  @Override
+  boolean acceptReply(Reply reply) {
+    if (!(reply instanceof Reply.ScanReply page)) {
+      return false;
+    }
+    for (ScannedRow row : page.rows()) {
+      rows.add(row);
+      sizeBytes += (long) row.key().getSizeBytes() + row.value().length;
+    }
+    atVersion = page.validThrough();
+    validFrom = Math.max(validFrom, page.validFrom());
+    Key lastKey = page.lastKey();
+    pageRanges.add(
+        lastKey == null ? remainingRange : remainingRange.getPartThrough(lastKey, isReverse));
+    if (lastKey != null) {
+      remainingRange = remainingRange.getPartAfter(lastKey, isReverse);
+    }
+    if (lastKey == null
+        || remainingRange.isEmpty()
+        || rows.size() >= maxRowCount
+        || (isSizeLimited && sizeBytes >= TARGET_RESULT_BYTES)) {
+      resultHandler.accept(new RangeResult(rows, pageRanges, lastKey, validFrom, atVersion));
+    } else {
+      requestPage(null);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,88 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester;
+
+/**
+ * A group of read requests that end together: after {@link #cancelRequests} their replies are
+ * ignored. Confined to the event loop.
+ */
+abstract class ReadScope {
+  final Session session;
+  long deadlineNanos;
+  private int pendingRequestCount;
+  private boolean isCancelled;
+
+  ReadScope(Session session, long deadlineNanos) {
+    this.session = session;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Returns the lowest version at which a shard may serve a read of the latest state. */
+  abstract long getSessionVersion();
+
+  /** Handles any reply that is not a result. The scope is cancelled before. */
+  abstract void handleRefusal(int shardId, Reply reply);
+
+  /** Handles the end of the timeout or of the session. The scope is cancelled before. */
+  abstract void handleTimeout(int shardId, String lastError);
+
+  final boolean hasPendingRequests() {
+    return pendingRequestCount > 0;
+  }
+
+  final void cancelRequests() {
+    isCancelled = true;
+  }
+
+  static String describeRefusal(int shardId, Reply reply) {
+    return "shard " + shardId + " refused the read: " + Replies.describeUnexpected(reply);
+  }
+
+  /** Reads from one shard, with as many consecutive requests as the result needs. */
+  abstract static class ShardRead implements ShardRequester.ReplyHandler {
+    final ReadScope scope;
+    final int shardId;
+
+    ShardRead(ReadScope scope, int shardId) {
+      this.scope = scope;
+      this.shardId = shardId;
+    }
+
+    /** Returns false if {@code reply} is not a valid result of the last request. */
+    abstract boolean acceptReply(Reply reply);
+
+    /** May report a timeout before it returns. */
+    final void sendRequest(Request request) {
+      Session session = scope.session;
+      if (scope.isCancelled) {
+        return;
+      }
+      scope.pendingRequestCount++;
+      if (session.isClosed() || session.getLoop().getMonotonicNanos() >= scope.deadlineNanos) {
+        handleTimeout("no time remains");
+      } else {
+        session.getRouter().sendRequest(shardId, request, scope.deadlineNanos, this);
+      }
+    }
+
+    @Override
+    public final void handleReply(Reply reply) {
+      scope.pendingRequestCount--;
+      if (!scope.isCancelled && !acceptReply(reply)) {
+        scope.cancelRequests();
+        scope.handleRefusal(shardId, reply);
+      }
+    }
+
+    @Override
+    public final void handleTimeout(String lastError) {
+      scope.pendingRequestCount--;
+      if (!scope.isCancelled) {
+        scope.cancelRequests();
+        scope.handleTimeout(shardId, lastError);
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One read or scan outside a read-write transaction. Confined to the event loop. */
+final class SnapshotCall extends ReadScope {
+  private final long sessionVersion;
+  private final Consumer<RuntimeException> errorHandler;
+
+  SnapshotCall(
+      Session session,
+      long sessionVersion,
+      long deadlineNanos,
+      Consumer<RuntimeException> errorHandler) {
+    super(session, deadlineNanos);
+    this.sessionVersion = sessionVersion;
+    this.errorHandler = errorHandler;
+  }
+
+  /** Reads {@code keys} at a version or at {@link Request.Read#LATEST}. */
+  void readKeys(List<Key> keys, long atVersion, Consumer<List<VersionedValue>> resultHandler) {
+    VersionedValue[] values = new VersionedValue[keys.size()];
+    Map<Integer, List<Integer>> indexesByShardId = new LinkedHashMap<>();
+    for (int index = 0; index < values.length; index++) {
+      indexesByShardId
+          .computeIfAbsent(
+              session.findShardId(keys.get(index).getHashPosition()), shardId -> new ArrayList<>())
+          .add(index);
+    }
+    if (keys.isEmpty()) {
+      resultHandler.accept(List.of());
+    }
+    indexesByShardId.forEach(
+        (shardId, indexes) ->
+            new KeyRead(this, shardId, atVersion) {
+              @Override
+              boolean acceptResult(int index, ReadResult result) {
+                int keyIndex = indexes.get(index);
+                values[keyIndex] = Values.decodeRead(keys.get(keyIndex), result);
+                return true;
+              }
+
+              @Override
+              void finishRead() {
+                if (!hasPendingRequests()) {
+                  resultHandler.accept(Arrays.asList(values));
+                }
+              }
+            }.startRead(indexes.stream().map(keys::get).toList(), null, 0));
+  }
+
+  /** Reads the first rows of the non-empty range of {@code query}. */
+  void readRange(ScanQuery query, long atVersion, Consumer<RangeResult> resultHandler) {
+    new RangeRead(
+            this,
+            query.range(),
+            query.isReverse(),
+            atVersion,
+            query.limit(),
+            /* isSizeLimited= */ true)
+        .startRead(null, resultHandler);
+  }
+
+  /** Returns the exception for a reply that is not the result of a read at a snapshot's version. */
+  static DatabaseException createRefusalException(int shardId, Reply reply) {
+    String message = describeRefusal(shardId, reply);
+    return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.SNAPSHOT_TOO_OLD
+        ? new SnapshotTooOldException(message)
+        : new DatabaseException(message);
+  }
+
+  @Override
+  long getSessionVersion() {
+    return sessionVersion;
+  }
+
+  @Override
+  void handleRefusal(int shardId, Reply reply) {
+    errorHandler.accept(createRefusalException(shardId, reply));
+  }
+
+  @Override
+  void handleTimeout(int shardId, String lastError) {
+    errorHandler.accept(session.createTimeoutException("the read", shardId, lastError));
+  }
+}
