@@ -17,7 +17,7 @@ public final class ExitCode {
   /** A write may or may not have committed. The {@code outcome} command resolves it. */
   public static final int OUTCOME_UNKNOWN = 5;
 
-  /** A benchmark or a simulation found a violation. */
+  /** A benchmark, a simulation or a comparison of replicas found a violation. */
   public static final int VIOLATION = 6;
 
   private ExitCode() {}

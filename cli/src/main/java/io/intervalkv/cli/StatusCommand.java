@@ -1,7 +1,9 @@
 package io.intervalkv.cli;
 
+import com.google.gson.Gson;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
+import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
@@ -9,25 +11,62 @@ import io.intervalkv.client.Database;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", sortOptions = false, description = "Print the health of a cluster.")
 final class StatusCommand implements Callable<Integer> {
+  private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(10);
+
   @Mixin ClientOptions clientOptions;
 
+  @Option(
+      names = "--verify-replicas",
+      description =
+          "Compare the checksums of each shard's replicas, which reads all data. Exits with 6 after a mismatch.")
+  boolean isComparisonRequested;
+
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     ClusterStatus status;
+    ReplicaComparison.Result comparison;
     try (Database database = clientOptions.connect()) {
       status = database.getClusterStatus();
+      comparison =
+          isComparisonRequested
+              ? ReplicaComparison.compareReplicas(database, COMPARISON_TIMEOUT)
+              : null;
     }
     if (clientOptions.isJson) {
-      ClientOptions.printJson(createJson(status));
+      JsonObject fields = createJson(status);
+      if (comparison != null) {
+        fields.addProperty("equal_replica_shard_count", comparison.equalShardCount());
+        fields.add("replica_mismatches", new Gson().toJsonTree(comparison.mismatches()));
+        fields.add(
+            "incompletely_compared_shard_ids",
+            new Gson().toJsonTree(comparison.incompleteShardIds()));
+      }
+      ClientOptions.printJson(fields);
     } else {
       printText(status);
+      if (comparison != null) {
+        System.out.printf("%d shards have equal replicas%n", comparison.equalShardCount());
+      }
+    }
+    if (comparison != null && !comparison.mismatches().isEmpty()) {
+      comparison.mismatches().forEach(ErrorReporter::printError);
+      return ExitCode.VIOLATION;
+    }
+    if (comparison != null && !comparison.incompleteShardIds().isEmpty()) {
+      ErrorReporter.printError(
+          "the shards "
+              + comparison.incompleteShardIds()
+              + " have a replica that is unreachable or at another applied index");
+      return ExitCode.UNAVAILABLE;
     }
     if (status.isServing()) {
       return ExitCode.SUCCESS;

@@ -35,6 +35,8 @@ class BenchCommandTest {
     assertThat(report.get("request_count").getAsInt()).isEqualTo(300);
     assertThat(report.get("committed_count").getAsInt()).isPositive();
     assertThat(report.get("client_death_count").getAsInt()).isPositive();
+    assertThat(report.getAsJsonObject("client_deaths_by_step").size()).isGreaterThan(1);
+    assertThat(report.get("equal_replica_shard_count").getAsInt()).isEqualTo(5);
     assertThat(report.get("history_transaction_count").getAsInt()).isPositive();
   }
 
@@ -43,6 +45,9 @@ class BenchCommandTest {
     "--rate 0, --rate is 0",
     "--keys 10, --keys is 10",
     "--skew NaN, --skew is NaN",
+    "--keys-per-transaction 2, --keys-per-transaction is 2",
+    "--round-trip-ms -1, --round-trip-ms is -1",
+    "--nodes 1 --fault random, needs --nodes 3",
     "--fault unplug, kill-leader",
     "--connect node.invalid:7400 --fault kill-all, needs a temporary cluster",
     "--connect node.invalid:7400 --nodes 3, cannot be used with --connect"

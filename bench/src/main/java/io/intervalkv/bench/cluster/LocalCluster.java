@@ -1,5 +1,7 @@
 package io.intervalkv.bench.cluster;
 
+import io.intervalkv.bench.network.ClusterProxy;
+import io.intervalkv.bench.network.NetworkConditions;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of node processes on this machine. Node {@code i}, from 1, has the directory {@code
@@ -25,6 +28,7 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalClusterSettings settings;
   private final List<NodeProcess> nodes;
   private final boolean isTemporary;
+  private final @Nullable ClusterProxy proxy;
   private final Thread shutdownHook = new Thread(this::deleteCluster, "local-cluster-cleanup");
 
   private LocalCluster(
@@ -35,6 +39,10 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     this.settings = settings;
     this.isTemporary = isTemporary;
+    this.proxy =
+        features.contains(ClusterFeature.NETWORK_FAULTS)
+            ? new ClusterProxy(settings.nodeCount())
+            : null;
     this.nodes =
         IntStream.rangeClosed(1, settings.nodeCount())
             .mapToObj(number -> new NodeProcess(directory, settings, number, isTemporary, features))
@@ -69,6 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     try {
+      cluster.startProxy();
       cluster.start();
       return cluster;
     } catch (RuntimeException exception) {
@@ -141,6 +150,17 @@ public final class LocalCluster implements AutoCloseable {
     return settings.getConnectString();
   }
 
+  /**
+   * Returns the links between the nodes and clients. Requires {@link
+   * ClusterFeature#NETWORK_FAULTS}.
+   */
+  public NetworkConditions getNetwork() {
+    if (proxy == null) {
+      throw new IllegalStateException("the cluster was started without NETWORK_FAULTS");
+    }
+    return proxy.getConditions();
+  }
+
   public Path getDirectory() {
     return directory;
   }
@@ -170,19 +190,45 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private void startProxy() {
+    if (proxy == null) {
+      return;
+    }
+    int basePort;
+    do {
+      basePort = LoopbackPorts.findFreeRange(nodes.size());
+    } while (Math.abs(basePort - settings.basePort()) < nodes.size());
+    for (NodeProcess node : nodes) {
+      node.setListenAddress(new NodeAddress(LoopbackPorts.HOST, basePort + node.getNumber() - 1));
+      try {
+        proxy.addNode(node.getNumber(), node.getAddress(), node.getListenAddress());
+      } catch (IOException exception) {
+        throw new LocalClusterException(
+            "cannot start the proxy: " + exception.getMessage(), exception);
+      }
+    }
+  }
+
   private void deleteCluster() {
     synchronized (shutdownHook) {
       nodes.forEach(NodeProcess::retire);
-      if (!Files.exists(directory)) {
-        return;
+      if (proxy != null) {
+        proxy.close();
       }
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.deleteIfExists(path);
-        }
-      } catch (IOException exception) {
-        throw new LocalClusterException("cannot delete " + directory + ": " + exception, exception);
+      deleteDirectory(directory);
+    }
+  }
+
+  static void deleteDirectory(Path root) {
+    if (!Files.exists(root)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.deleteIfExists(path);
       }
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot delete " + root + ": " + exception, exception);
     }
   }
 
@@ -203,10 +249,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void checkPortIsFree(NodeProcess node) {
     try {
-      LoopbackPorts.checkFree(node.getAddress().port());
+      LoopbackPorts.checkFree(node.getListenAddress().port());
     } catch (IOException exception) {
       throw new LocalClusterException(
-          "cannot listen on " + node.getAddress() + ": " + exception.getMessage(), exception);
+          "cannot listen on " + node.getListenAddress() + ": " + exception.getMessage(), exception);
     }
   }
 

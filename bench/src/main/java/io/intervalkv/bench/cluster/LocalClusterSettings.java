@@ -103,10 +103,13 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
         .collect(Collectors.joining(","));
   }
 
-  /** Returns the flags of the {@code server} command, except those that name files or processes. */
+  /**
+   * Returns the flags of the {@code server} command, except {@code --listen} and those that name
+   * files or processes.
+   */
   List<String> createServerFlags(int nodeNumber) {
     return List.of(
-        "--listen=" + getAddress(nodeNumber),
+        "--advertise=" + getAddress(nodeNumber),
         "--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1),
         "--initial-nodes=" + getConnectString(),
         "--shards=" + shardCount,

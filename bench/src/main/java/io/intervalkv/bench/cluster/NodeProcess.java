@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ public final class NodeProcess {
 
   private long childLogOffset;
   private boolean isRetired;
+  private NodeAddress listenAddress;
 
   NodeProcess(
       Path clusterDirectory,
@@ -45,6 +47,7 @@ public final class NodeProcess {
     this.settings = settings;
     this.directory = clusterDirectory.resolve("node" + number);
     this.isTemporary = isTemporary;
+    this.listenAddress = settings.getAddress(number);
   }
 
   /** Returns the number in the name of the node's directory, which starts at 1. */
@@ -98,6 +101,7 @@ public final class NodeProcess {
       return;
     }
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
+    arguments.add("--listen=" + listenAddress);
     arguments.addAll(settings.createServerFlags(number));
     if (features.contains(ClusterFeature.FOLLOWER_NODE) && number == settings.nodeCount()) {
       arguments.add("--avoid-leadership");
@@ -113,6 +117,15 @@ public final class NodeProcess {
     builder.command().addFirst("setsid");
     try {
       Files.createDirectories(directory);
+      if (features.contains(ClusterFeature.DISK_FAULTS)) {
+        // Follows setsid and the java executable.
+        builder
+            .command()
+            .add(
+                2,
+                SlowDiskAgent.createJvmOption(
+                    directory.resolve("slow-disk-agent.jar"), getSyncDelayFile()));
+      }
       childLogOffset = getLogFile().toFile().length();
       child =
           builder
@@ -164,6 +177,43 @@ public final class NodeProcess {
   /** Sends SIGCONT. */
   public void resume() {
     sendSignal("CONT");
+  }
+
+  /** Kills the process, and deletes its data directory. Only a temporary cluster allows this. */
+  public synchronized void wipeDisk() {
+    if (!isTemporary) {
+      throw new IllegalStateException("cannot wipe " + this + ": its cluster is not temporary");
+    }
+    kill();
+    LocalCluster.deleteDirectory(getDataDirectory());
+  }
+
+  /**
+   * Adds {@code delay} to each sync that begins from now on. Requires {@link
+   * ClusterFeature#DISK_FAULTS}.
+   */
+  public synchronized void setSyncDelay(Duration delay) {
+    if (!features.contains(ClusterFeature.DISK_FAULTS)) {
+      throw new IllegalStateException("the cluster was started without DISK_FAULTS");
+    }
+    try {
+      Path partialFile =
+          Files.writeString(
+              directory.resolve("sync-delay.partial"), Long.toString(delay.toMillis()));
+      Files.move(partialFile, getSyncDelayFile(), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw new LocalClusterException(
+          "cannot write " + getSyncDelayFile() + ": " + exception, exception);
+    }
+  }
+
+  /** Leaves the advertised address to a proxy, from the next start on. */
+  synchronized void setListenAddress(NodeAddress address) {
+    listenAddress = address;
+  }
+
+  synchronized NodeAddress getListenAddress() {
+    return listenAddress;
   }
 
   /** Kills the process and refuses later starts, which would recreate a deleted directory. */
@@ -245,6 +295,10 @@ public final class NodeProcess {
 
   private String getDataDirectoryFlag() {
     return "--data-directory=" + getDataDirectory();
+  }
+
+  private Path getSyncDelayFile() {
+    return directory.resolve("sync-delay-millis");
   }
 
   private Path getPidFile() {

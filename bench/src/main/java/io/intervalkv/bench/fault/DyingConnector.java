@@ -3,7 +3,6 @@ package io.intervalkv.bench.fault;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
@@ -12,6 +11,7 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +23,21 @@ final class DyingConnector implements Connector {
    * How one session dies.
    *
    * @param isSilent whether its sockets stay open, as after a power loss; otherwise they close
-   * @param isDuringDecide whether all Prepare frames are sent, and a subset of the Decide frames;
-   *     otherwise a subset of the Prepare frames is sent
    */
-  record Death(boolean isSilent, boolean isDuringDecide) {}
+  record Death(boolean isSilent, CommitStep step) {
+    @Override
+    public String toString() {
+      return step.name().toLowerCase(Locale.ROOT) + (isSilent ? "_silent" : "_closed");
+    }
+  }
 
   private final Connector delegate;
   private final EventLoop loop;
   private final List<Connection> connections = new ArrayList<>();
   private Runnable deathHandler = () -> {};
   private @Nullable Death plannedDeath;
-  private boolean isDying;
+  private int fatalFrameCount;
   private boolean isDead;
-  private double sendProbability;
 
   DyingConnector(Connector delegate, EventLoop loop) {
     this.delegate = delegate;
@@ -73,22 +75,18 @@ final class DyingConnector implements Connector {
 
   private boolean shouldSendFrame(Encodable frame) {
     Death death = plannedDeath;
-    if (isDead) {
-      return false;
+    if (isDead || death == null) {
+      return !isDead;
     }
-    if (!isDying && death != null && frame instanceof RequestFrame requestFrame) {
-      Request request = requestFrame.request();
-      if (death.isDuringDecide()
-          ? request instanceof Request.Decide
-          : request instanceof Request.Prepare) {
-        isDying = true;
-        // A uniform probability makes every subset size equally likely, none and all included.
-        sendProbability = loop.getRandom().nextDouble();
-        // The client sends the frames of one phase in one task, so this task follows the last one.
-        loop.execute(() -> die(death));
-      }
+    if (!(frame instanceof RequestFrame requestFrame
+        && death.step().isFatalRequest(requestFrame.request()))) {
+      return fatalFrameCount == 0;
     }
-    return !isDying || loop.getRandom().nextDouble() < sendProbability;
+    if (fatalFrameCount == 0) {
+      // The client sends the frames of one phase in one task, so this task follows the last one.
+      loop.execute(() -> die(death));
+    }
+    return death.step().shouldSendFrame(fatalFrameCount++, loop.getRandom());
   }
 
   private void die(Death death) {

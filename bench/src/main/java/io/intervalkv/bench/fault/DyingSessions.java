@@ -19,15 +19,20 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Opens 1,000 sessions a minute. Each runs the production client on the workload's keys, and dies
  * in the commit of a booking or of its release. Half close their sockets, and half go silent.
  */
 public final class DyingSessions {
+  private static final List<CommitStep> STEPS = List.of(CommitStep.values());
   private static final long INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1) / 1000;
 
   /** Twice the time that recovery may take, so that the close cannot be what triggers it. */
@@ -35,6 +40,13 @@ public final class DyingSessions {
 
   /** A session whose bookings all sell out or fail ends without a death. */
   private static final int MAX_BOOKING_COUNT = 10;
+
+  /** The sessions that died, by the step of the commit and by whether they closed their sockets. */
+  public record DeathCounts(Map<String, Integer> countsByKind) {
+    public int getTotal() {
+      return countsByKind.values().stream().mapToInt(Integer::intValue).sum();
+    }
+  }
 
   private final NettyEventLoop loop;
   private final List<NodeAddress> seeds;
@@ -56,17 +68,23 @@ public final class DyingSessions {
   }
 
   /** Runs sessions during the measured period, and returns how many died in a commit. */
-  public int runSessions(Timeline timeline, int firstClientIndex) throws InterruptedException {
-    List<CompletableFuture<Boolean>> deaths = new ArrayList<>();
+  public DeathCounts runSessions(Timeline timeline, int firstClientIndex)
+      throws InterruptedException {
+    List<CompletableFuture<Optional<Death>>> deaths = new ArrayList<>();
     for (long startMillis = timeline.getMeasurementStartMillis();
         startMillis < timeline.getEndMillis();
         startMillis += INTERVAL_MILLIS) {
       Timeline.sleepUntil(startMillis);
       Session session = new Session(firstClientIndex + deaths.size());
       deaths.add(
-          CompletableFuture.completedFuture(session).thenComposeAsync(Session::run, loop::execute));
+          CompletableFuture.completedFuture(session)
+              .thenComposeAsync(Session::run, loop::execute)
+              .thenApply(isDead -> isDead ? Optional.of(session.death) : Optional.empty()));
     }
-    return (int) deaths.stream().filter(CompletableFuture::join).count();
+    return new DeathCounts(
+        deaths.stream()
+            .flatMap(death -> death.join().stream())
+            .collect(Collectors.toMap(Death::toString, _ -> 1, Integer::sum, TreeMap::new)));
   }
 
   /** Confined to the event loop after its constructor. */
@@ -79,7 +97,7 @@ public final class DyingSessions {
     Session(int clientIndex) {
       RandomGenerator random = parameters.createRandom(clientIndex);
       generator = new BookingGenerator(parameters, keys, clientIndex, random);
-      death = new Death(clientIndex % 2 == 0, random.nextBoolean());
+      death = new Death(clientIndex / STEPS.size() % 2 == 0, STEPS.get(clientIndex % STEPS.size()));
       isReleaseFatal = random.nextBoolean();
     }
 

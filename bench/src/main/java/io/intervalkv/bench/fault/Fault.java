@@ -2,22 +2,44 @@ package io.intervalkv.bench.fault;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A fault that the benchmark injects during the measured period. */
+/**
+ * A fault that the benchmark injects during the measured period. A leader is the node that leads
+ * the most shards. A follower is a node that runs with {@code --avoid-leadership}.
+ */
 public enum Fault {
-  NONE,
-  /** SIGKILL for the node that leads the most shards, which is restarted later. */
-  KILL_LEADER,
-  /** SIGSTOP for the node that leads the most shards, and SIGCONT later. */
-  PAUSE_LEADER,
-  /** SIGSTOP for the node that leads the fewest shards, and SIGCONT later. */
-  PAUSE_FOLLOWER,
+  NONE(null),
+  KILL_LEADER(NodeFault.KILL),
+  KILL_FOLLOWER(NodeFault.KILL),
+  PAUSE_LEADER(NodeFault.PAUSE),
+  PAUSE_FOLLOWER(NodeFault.PAUSE),
+  PARTITION_LEADER(NodeFault.PARTITION),
+  PARTITION_FOLLOWER(NodeFault.PARTITION),
+  ONE_WAY_PARTITION_LEADER(NodeFault.OUTBOUND_PARTITION),
+  ONE_WAY_PARTITION_FOLLOWER(NodeFault.OUTBOUND_PARTITION),
+  SLOW_LINK_LEADER(NodeFault.SLOW_LINK),
+  SLOW_LINK_FOLLOWER(NodeFault.SLOW_LINK),
+  SLOW_DISK_LEADER(NodeFault.SLOW_DISK),
+  SLOW_DISK_FOLLOWER(NodeFault.SLOW_DISK),
+  WIPE_DISK_LEADER(NodeFault.WIPE_DISK),
+  WIPE_DISK_FOLLOWER(NodeFault.WIPE_DISK),
   /** SIGKILL for all nodes, which are restarted at once. */
-  KILL_ALL,
+  KILL_ALL(null),
+  /** A seeded sequence of {@link NodeFault}s, one at a time. */
+  RANDOM(null),
   /** Sessions die in the middle of commits, and one client process gets SIGKILL. */
-  CLIENT_DEATH;
+  CLIENT_DEATH(null);
+
+  private final @Nullable NodeFault nodeFault;
+
+  Fault(@Nullable NodeFault nodeFault) {
+    this.nodeFault = nodeFault;
+  }
 
   public static Fault parseFault(String flagValue) {
     for (Fault fault : values()) {
@@ -29,14 +51,36 @@ public enum Fault {
         "--fault is '%s', but must be one of %s".formatted(flagValue, Arrays.toString(values())));
   }
 
-  /** Returns whether the fault signals node processes, which the benchmark must then own. */
+  /** Returns whether the fault acts on node processes, which the benchmark must then own. */
   public boolean isNodeFault() {
     return this != NONE && this != CLIENT_DEATH;
   }
 
-  /** Returns what a temporary cluster must offer for this fault. */
+  /** Returns whether the fault loses a disk, whose data must then exist on two other nodes. */
+  public boolean canWipeDisk() {
+    return this == RANDOM || nodeFault == NodeFault.WIPE_DISK;
+  }
+
+  /** Returns a new, mutable set of what a temporary cluster must offer for this fault. */
   public Set<ClusterFeature> getRequiredFeatures() {
-    return this == PAUSE_FOLLOWER ? Set.of(ClusterFeature.FOLLOWER_NODE) : Set.of();
+    Set<ClusterFeature> features = EnumSet.noneOf(ClusterFeature.class);
+    for (NodeFault candidate : NodeFault.values()) {
+      if (this == RANDOM || candidate == nodeFault) {
+        features.addAll(candidate.getRequiredFeatures());
+      }
+    }
+    if (isFollowerFault()) {
+      features.add(ClusterFeature.FOLLOWER_NODE);
+    }
+    return features;
+  }
+
+  boolean isFollowerFault() {
+    return name().endsWith("_FOLLOWER");
+  }
+
+  NodeFault getNodeFault() {
+    return Objects.requireNonNull(nodeFault, name());
   }
 
   /** Returns the value of the {@code --fault} flag. */

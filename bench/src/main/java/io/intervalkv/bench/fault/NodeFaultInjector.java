@@ -5,13 +5,19 @@ import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
-/** Faults a node of a local cluster during the middle third of the measured period. */
+/** Injects the node faults of a benchmark into a local cluster. */
 public final class NodeFaultInjector {
+  private static final List<NodeFault> NODE_FAULTS = List.of(NodeFault.values());
+  private static final long MIN_RANDOM_MILLIS = 300;
+  private static final long MAX_RANDOM_MILLIS = 3000;
+
   private final LocalCluster cluster;
   private final Supplier<Map<NodeAddress, Integer>> leaderCountSupplier;
   private final Timeline timeline;
@@ -19,7 +25,7 @@ public final class NodeFaultInjector {
 
   /**
    * @param leaderCountSupplier returns how many data shards each node leads now
-   * @param eventConsumer receives a description of each signal
+   * @param eventConsumer receives a description of each action
    */
   public NodeFaultInjector(
       LocalCluster cluster,
@@ -33,7 +39,10 @@ public final class NodeFaultInjector {
   }
 
   /** Returns, once the fault has ended, the number of data shards that the faulted nodes led. */
-  public int injectFault(Fault fault) throws InterruptedException {
+  public int injectFault(Fault fault, long seed) throws InterruptedException {
+    if (fault == Fault.RANDOM) {
+      return injectRandomFaults(new SplittableRandom(seed));
+    }
     Timeline.sleepUntil(timeline.getMeasurementMillis(1.0 / 3));
     Map<NodeAddress, Integer> leaderCounts = leaderCountSupplier.get();
     if (fault == Fault.KILL_ALL) {
@@ -43,27 +52,43 @@ public final class NodeFaultInjector {
       eventConsumer.accept("restarted all nodes");
       return leaderCounts.values().stream().mapToInt(Integer::intValue).sum();
     }
-    Comparator<Map.Entry<NodeAddress, Integer>> order = Map.Entry.comparingByValue();
-    Map.Entry<NodeAddress, Integer> target =
-        Collections.max(
-            leaderCounts.entrySet(), fault == Fault.PAUSE_FOLLOWER ? order.reversed() : order);
-    NodeProcess node = cluster.getNode(target.getKey());
-    boolean isKill = fault == Fault.KILL_LEADER;
-    if (isKill) {
-      node.kill();
-    } else {
-      node.pause();
+    NodeProcess node =
+        fault.isFollowerFault()
+            ? cluster.getNodes().getLast()
+            : cluster.getNode(
+                Collections.max(leaderCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
+    int ledShardCount = leaderCounts.getOrDefault(node.getAddress(), 0);
+    runFault(fault.getNodeFault(), node, ledShardCount, timeline.getMeasurementMillis(2.0 / 3));
+    return ledShardCount;
+  }
+
+  private int injectRandomFaults(RandomGenerator random) throws InterruptedException {
+    int totalShardCount = 0;
+    Timeline.sleepUntil(timeline.getMeasurementStartMillis());
+    while (System.currentTimeMillis() < timeline.getEndMillis()) {
+      NodeFault fault = NODE_FAULTS.get(random.nextInt(NODE_FAULTS.size()));
+      NodeProcess node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+      int ledShardCount = leaderCountSupplier.get().getOrDefault(node.getAddress(), 0);
+      totalShardCount += ledShardCount;
+      runFault(fault, node, ledShardCount, drawEndMillis(random));
+      // A second fault before the node has recovered would remove the majority of its shards.
+      cluster.waitUntilServing();
+      Timeline.sleepUntil(drawEndMillis(random));
     }
+    return totalShardCount;
+  }
+
+  private long drawEndMillis(RandomGenerator random) {
+    return Math.min(
+        timeline.getEndMillis(),
+        System.currentTimeMillis() + random.nextLong(MIN_RANDOM_MILLIS, MAX_RANDOM_MILLIS));
+  }
+
+  private void runFault(NodeFault fault, NodeProcess node, int ledShardCount, long endMillis)
+      throws InterruptedException {
     eventConsumer.accept(
-        "%s %s, which led %d shards"
-            .formatted(isKill ? "killed" : "paused", node, target.getValue()));
-    Timeline.sleepUntil(timeline.getMeasurementMillis(2.0 / 3));
-    if (isKill) {
-      node.start();
-    } else {
-      node.resume();
-    }
-    eventConsumer.accept((isKill ? "restarted " : "resumed ") + node);
-    return target.getValue();
+        "%s, which led %d shards".formatted(fault.beginFault(cluster, node), ledShardCount));
+    Timeline.sleepUntil(endMillis);
+    eventConsumer.accept(fault.endFault(cluster, node));
   }
 }

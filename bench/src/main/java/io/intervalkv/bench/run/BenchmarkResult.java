@@ -1,9 +1,11 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.VerificationResult;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,15 +28,17 @@ public record BenchmarkResult(
     List<ShardStalls.Stall> stallBySecond,
     ServerMeasurements servers,
     FaultResult faults,
+    ReplicaComparison.Result replicas,
     VerificationResult verification) {
   /**
    * What was injected.
    *
    * @param events descriptions, with times from the start of the measured period
    * @param ledShardCount the data shards that the faulted nodes led
-   * @param sessionDeathCount sessions that died in the middle of a commit
+   * @param sessionDeaths sessions that died in the middle of a commit
    */
-  public record FaultResult(List<String> events, int ledShardCount, int sessionDeathCount) {}
+  public record FaultResult(
+      List<String> events, int ledShardCount, DyingSessions.DeathCounts sessionDeaths) {}
 
   public ShardStalls.Stall findLongestStall() {
     return Collections.max(

@@ -27,12 +27,14 @@ public record BenchmarkSettings(
     Fault fault,
     boolean isHistoryChecked,
     int keysPerTransaction,
-    boolean isDataReused) {
+    boolean isDataReused,
+    double roundTripMillis) {
   public static final int DEFAULT_CAPACITY = 1_000_000;
   public static final double DEFAULT_SKEW = 0.45;
 
   private static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final int MAX_SKEW = 10;
+  private static final int MAX_ROUND_TRIP_MILLIS = 200;
   private static final int MAX_SECONDS = 3600;
   private static final int RATE_PER_CLIENT_PROCESS = 4000;
 
@@ -60,9 +62,22 @@ public record BenchmarkSettings(
       throw new IllegalArgumentException(
           "--skew is %s, but must be from 0 to %d".formatted(skew, MAX_SKEW));
     }
+    if (!(roundTripMillis >= 0 && roundTripMillis <= MAX_ROUND_TRIP_MILLIS)) {
+      throw new IllegalArgumentException(
+          "--round-trip-ms is %s, but must be from 0 to %d"
+              .formatted(roundTripMillis, MAX_ROUND_TRIP_MILLIS));
+    }
+    if (roundTripMillis > 0 && connectString != null) {
+      throw new IllegalArgumentException(
+          "--round-trip-ms needs a temporary cluster and no --connect");
+    }
+    if (fault.canWipeDisk() && nodeCount < 3) {
+      throw new IllegalArgumentException(
+          "--fault %s wipes a disk, so it needs --nodes 3 or more".formatted(fault));
+    }
     if (fault.isNodeFault() && connectString != null) {
       throw new IllegalArgumentException(
-          "--fault %s signals node processes, so it needs a temporary cluster and no --connect"
+          "--fault %s acts on node processes, so it needs a temporary cluster and no --connect"
               .formatted(fault));
     }
   }

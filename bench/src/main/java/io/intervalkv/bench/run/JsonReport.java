@@ -44,7 +44,9 @@ public final class JsonReport {
     fields.put("fault", settings.fault().toString());
     fields.put("fault_events", result.faults().events());
     fields.put("fault_led_shard_count", result.faults().ledShardCount());
-    fields.put("client_death_count", result.faults().sessionDeathCount());
+    fields.put("client_death_count", result.faults().sessionDeaths().getTotal());
+    fields.put("client_deaths_by_step", result.faults().sessionDeaths().countsByKind());
+    fields.put("round_trip_ms", settings.roundTripMillis());
   }
 
   private void addPerformance(PerformanceSummary performance) {
@@ -93,6 +95,8 @@ public final class JsonReport {
     fields.put("queried_outcome_committed_count", verification.unknownCommittedCount());
     fields.put("history_checked", verification.historyTransactionCount().isPresent());
     fields.put("history_transaction_count", verification.historyTransactionCount().orElse(0));
+    fields.put("equal_replica_shard_count", result.replicas().equalShardCount());
+    fields.put("incompletely_compared_shard_ids", result.replicas().incompleteShardIds());
     fields.put("violation_count", verification.violationCount());
     fields.put("violations", verification.violationDescriptions());
     fields.put("limits_held", result.findExceededLimits().isEmpty());

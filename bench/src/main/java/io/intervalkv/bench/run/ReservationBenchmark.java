@@ -1,8 +1,10 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterException;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.fault.NodeFaultInjector;
 import io.intervalkv.bench.measurement.ClientMeasurements;
@@ -14,6 +16,7 @@ import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.BulkAccess;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.verification.LoggedRequest;
+import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.ReservationVerifier;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
@@ -29,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -52,6 +56,7 @@ public final class ReservationBenchmark {
   private final String connectString;
   private final Consumer<String> progress;
   private final List<WorkerProcess> workers = new ArrayList<>();
+  private final Violations violations = new Violations();
   private final List<String> faultEvents = new ArrayList<>();
 
   private ReservationBenchmark(
@@ -90,8 +95,16 @@ public final class ReservationBenchmark {
     progress.accept(
         "Starting a temporary cluster with %d nodes and %d shards"
             .formatted(settings.nodeCount(), settings.shardCount()));
-    try (LocalCluster cluster =
-        LocalCluster.startTemporary(clusterSettings, settings.fault().getRequiredFeatures())) {
+    Set<ClusterFeature> features = settings.fault().getRequiredFeatures();
+    if (settings.roundTripMillis() > 0) {
+      features.add(ClusterFeature.NETWORK_FAULTS);
+    }
+    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSettings, features)) {
+      if (settings.roundTripMillis() > 0) {
+        cluster
+            .getNetwork()
+            .setRoundTrip(Duration.ofNanos(Math.round(settings.roundTripMillis() * 1e6)));
+      }
       return new ReservationBenchmark(settings, cluster, cluster.getConnectString(), progress)
           .runPhases();
     }
@@ -117,13 +130,17 @@ public final class ReservationBenchmark {
       for (WorkerProcess worker : findWorkers(Role.MEASURED)) {
         clients.add(worker.receiveResult(ClientMeasurements.class));
       }
-      int sessionDeathCount = 0;
+      DyingSessions.DeathCounts sessionDeaths = new DyingSessions.DeathCounts(Map.of());
       for (WorkerProcess worker : findWorkers(Role.DYING_SESSIONS)) {
-        sessionDeathCount += worker.receiveResult(Integer.class);
-        reportFault(timeline, sessionDeathCount + " sessions have died in the middle of a commit");
+        sessionDeaths = worker.receiveResult(DyingSessions.DeathCounts.class);
+        reportFault(
+            timeline, sessionDeaths.getTotal() + " sessions have died in the middle of a commit");
       }
 
-      VerificationResult verification = verifyRun(store, monitor, loadVersion, stalls);
+      progress.accept("Verifying");
+      waitForRecovery(monitor);
+      ReplicaComparison.Result replicas = compareReplicas(database);
+      VerificationResult verification = verifyData(store, loadVersion, stalls);
       return new BenchmarkResult(
           settings,
           database.getClusterMap().getNodes().size(),
@@ -133,8 +150,11 @@ public final class ReservationBenchmark {
           new PerformanceSummary(clients),
           stalls.findLongestStallBySecond(),
           monitor.getMeasurements(),
-          new FaultResult(faultEvents, ledShardCount, sessionDeathCount),
+          new FaultResult(faultEvents, ledShardCount, sessionDeaths),
+          replicas,
           verification);
+    } catch (LocalClusterException exception) {
+      throw new IOException("the run is incomplete: " + exception.getMessage(), exception);
     } finally {
       for (WorkerProcess worker : workers) {
         worker.close();
@@ -211,7 +231,7 @@ public final class ReservationBenchmark {
     if (cluster != null && settings.fault().isNodeFault()) {
       return new NodeFaultInjector(
               cluster, monitor::countLeaders, timeline, event -> reportFault(timeline, event))
-          .injectFault(settings.fault());
+          .injectFault(settings.fault(), settings.seed());
     }
     for (WorkerProcess worker : findWorkers(Role.KILLED)) {
       Timeline.sleepUntil(timeline.getMeasurementMillis(0.5));
@@ -221,23 +241,35 @@ public final class ReservationBenchmark {
     return 0;
   }
 
-  private VerificationResult verifyRun(
-      BulkAccess store, ClusterMonitor monitor, long loadVersion, ShardStalls stalls)
-      throws IOException, InterruptedException {
-    progress.accept("Verifying");
+  private void waitForRecovery(ClusterMonitor monitor) throws InterruptedException {
+    if (cluster != null) {
+      // This also reports a node that crashed, which the other replicas would hide.
+      cluster.waitUntilServing();
+    }
+    // Outcome queries and reads resolve transactions too, and would hide a failed recovery.
+    Set<Integer> undecidedShardIds = monitor.waitForDecisions(RECOVERY_TIMEOUT);
+    if (!undecidedShardIds.isEmpty()) {
+      violations.addViolation(
+          "no recovery: shards %s have undecided votes or no leader %d s after the run"
+              .formatted(undecidedShardIds, RECOVERY_TIMEOUT.toSeconds()));
+    }
+  }
+
+  private ReplicaComparison.Result compareReplicas(Database database) throws InterruptedException {
+    ReplicaComparison.Result result = ReplicaComparison.compareReplicas(database, RECOVERY_TIMEOUT);
+    result.mismatches().forEach(violations::addViolation);
+    // Another cluster may have stopped nodes, or other applications that keep its indexes moving.
+    if (cluster != null && !result.incompleteShardIds().isEmpty()) {
+      violations.addViolation(
+          "no convergence: the replicas of shards %s reached no common index within %d s"
+              .formatted(result.incompleteShardIds(), RECOVERY_TIMEOUT.toSeconds()));
+    }
+    return result;
+  }
+
+  private VerificationResult verifyData(BulkAccess store, long loadVersion, ShardStalls stalls)
+      throws IOException {
     try {
-      if (cluster != null) {
-        // This also reports a node that crashed, which the other replicas would hide.
-        cluster.waitUntilServing();
-      }
-      // Outcome queries and reads resolve transactions too, and would hide a failed recovery.
-      Set<Integer> undecidedShardIds = monitor.waitForDecisions(RECOVERY_TIMEOUT);
-      Violations violations = new Violations();
-      if (!undecidedShardIds.isEmpty()) {
-        violations.addViolation(
-            "no recovery: shards %s have undecided votes or no leader %d s after the run"
-                .formatted(undecidedShardIds, RECOVERY_TIMEOUT.toSeconds()));
-      }
       ReservationVerifier verifier =
           new ReservationVerifier(parameters, settings.isHistoryChecked(), violations);
       for (WorkerProcess worker : workers) {
@@ -246,7 +278,7 @@ public final class ReservationBenchmark {
             worker.getRole() == Role.MEASURED ? consumer.andThen(stalls::addRequest) : consumer);
       }
       return verifier.verifyStore(store, loadVersion);
-    } catch (DatabaseException | LocalClusterException exception) {
+    } catch (DatabaseException exception) {
       throw new IOException("the verification is incomplete: " + exception.getMessage(), exception);
     }
   }

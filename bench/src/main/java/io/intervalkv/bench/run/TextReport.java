@@ -20,6 +20,11 @@ public final class TextReport {
     report.addSettings(result);
     report.addPerformance(result.performance());
     report.addCost(result);
+    report.addLine(
+        "Replicas",
+        "equal checksums in %d shards; %d shards incompletely compared",
+        result.replicas().equalShardCount(),
+        result.replicas().incompleteShardIds().size());
     report.addVerification(result.verification());
     List<String> exceededLimits = result.findExceededLimits();
     report.addLine(

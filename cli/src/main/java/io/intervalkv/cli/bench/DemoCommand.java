@@ -46,7 +46,8 @@ public final class DemoCommand implements Callable<Integer> {
             Fault.KILL_LEADER,
             true,
             ReservationParameters.RANDOM_KEY_COUNT,
-            false);
+            false,
+            0);
     System.out.println(
         """
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.

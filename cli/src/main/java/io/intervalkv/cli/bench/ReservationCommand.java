@@ -110,9 +110,15 @@ final class ReservationCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "NAME",
       description =
-          "client-death; with a temporary cluster also kill-leader, pause-leader, pause-follower"
-              + " or kill-all. Default: none.")
+          "client-death; with a temporary cluster also kill-all, random, and KIND-leader or KIND-follower"
+              + " for kill, pause, partition, one-way-partition, slow-link, slow-disk and wipe-disk. Default: none.")
   String fault = Fault.NONE.toString();
+
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "X",
+      description = "Add this round trip to all links of the temporary cluster, through a proxy.")
+  double roundTripMillis;
 
   @Option(
       names = "--check-history",
@@ -167,6 +173,7 @@ final class ReservationCommand implements Callable<Integer> {
             isHistoryChecked,
             BenchmarkSettings.canHoldHistory(rate, (long) warmupSeconds + seconds)),
         keysPerTransaction,
-        isDataReused);
+        isDataReused,
+        roundTripMillis);
   }
 }

@@ -124,6 +124,16 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** A hash of one replica's logical state after the log entry {@code appliedIndex}. */
+  record ChecksumReply(long appliedIndex, long checksum) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(9);
+      writer.writeLong(appliedIndex);
+      writer.writeLong(checksum);
+    }
+  }
+
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -143,6 +153,7 @@ public sealed interface Reply extends Encodable {
               reader.readNonNegativeLong());
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
+      case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };
   }

@@ -235,6 +235,17 @@ public sealed interface Request extends Encodable {
     return !(this instanceof Decide || this instanceof UpdateIntents);
   }
 
+  /**
+   * Any replica reads its whole state, and answers with {@link Reply.ChecksumReply}. While it
+   * computes another checksum or has no state, it answers with {@link ErrorCode#OVERLOADED}.
+   */
+  record GetChecksum() implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(12);
+    }
+  }
+
   static Request decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -288,6 +299,7 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong());
+      case 12 -> new GetChecksum();
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

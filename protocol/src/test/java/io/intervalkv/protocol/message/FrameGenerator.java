@@ -32,6 +32,7 @@ final class FrameGenerator {
     return Stream.of(
             new Request.GetClusterMap(),
             new Request.GetStatus(),
+            new Request.GetChecksum(),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(
                 generateId(),
@@ -90,6 +91,7 @@ final class FrameGenerator {
                 generateLong(),
                 generateLong()),
             new Reply.PinReply(generateLong()),
+            new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
             new Reply.Failure(selectConstant(ErrorCode.values()), generateInt(), "message é"))
         .map(reply -> new ReplyFrame(generateLong(), generateLong(), reply))

@@ -1,11 +1,16 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Returns leadership to a shard's preferred leader once that member has proved to be healthy. */
 final class PreferredLeaderTransfer {
@@ -37,6 +42,24 @@ final class PreferredLeaderTransfer {
     this.health = health;
     this.preferredId = preferredId;
     this.minHealthyNanos = minHealthyDuration.toNanos();
+  }
+
+  /**
+   * Returns the members to which {@code memberId} yields: the preferred leader, and if its own node
+   * avoids leadership, every member whose node does not.
+   */
+  static List<Integer> findPreferredIds(ClusterMap map, ShardInfo shard, int memberId) {
+    Predicate<Integer> avoidsLeadership =
+        endpoint -> map.getNode(Endpoints.getNodeId(endpoint)).avoidsLeadership();
+    int firstId = shard.replicas().getFirst();
+    return shard.replicas().stream()
+        .filter(
+            id -> id == firstId || (avoidsLeadership.test(memberId) && !avoidsLeadership.test(id)))
+        .toList();
+  }
+
+  int getPreferredId() {
+    return preferredId;
   }
 
   /** Discards the observations of earlier terms. */

@@ -3,7 +3,10 @@ package io.intervalkv.server.replica;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogEntry;
@@ -58,7 +61,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final ExcludedLeaderFilter leaderFilter;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
-  private final PreferredLeaderTransfer preferredLeaderTransfer;
+  private final List<PreferredLeaderTransfer> preferredLeaderTransfers;
   private final SlowLeaderTransfer slowLeaderTransfer;
   private final int successionOffset;
   private final long startupTimeoutNanos;
@@ -66,6 +69,7 @@ public final class ReplicaDriver implements RequestTarget {
   private Membership appliedMembership;
   private boolean hasKnownLeader;
   private boolean isServicePending;
+  private boolean isComputingChecksum;
   private long quantumBytes;
 
   /**
@@ -118,13 +122,19 @@ public final class ReplicaDriver implements RequestTarget {
                 .count();
     LoopHealth health = environment.getPeerMonitor().getHealth();
     slowLeaderTransfer = new SlowLeaderTransfer(raft, peers, health, successionOffset);
-    preferredLeaderTransfer =
-        new PreferredLeaderTransfer(
-            raft,
-            peers,
-            health,
-            shard.replicas().getFirst(),
-            settings.failureDetection().leaderReturnDelay());
+    preferredLeaderTransfers =
+        PreferredLeaderTransfer.findPreferredIds(
+                environment.getClusterMap(), shard, environment.getEndpoint())
+            .stream()
+            .map(
+                preferredId ->
+                    new PreferredLeaderTransfer(
+                        raft,
+                        peers,
+                        health,
+                        preferredId,
+                        settings.failureDetection().leaderReturnDelay()))
+            .toList();
   }
 
   public void tick(long nowNanos) {
@@ -140,9 +150,12 @@ public final class ReplicaDriver implements RequestTarget {
           shard.shardId(),
           peers.getPeer(successorId));
       gate.stopService(successorId);
-    } else if (gate.isServing() && preferredLeaderTransfer.startTransferIfDue(nowNanos)) {
-      environment.countEvent("leadership_transfers");
-      gate.stopService(shard.replicas().getFirst());
+    }
+    for (PreferredLeaderTransfer transfer : preferredLeaderTransfers) {
+      if (gate.isServing() && transfer.startTransferIfDue(nowNanos)) {
+        environment.countEvent("leadership_transfers");
+        gate.stopService(transfer.getPreferredId());
+      }
     }
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
@@ -167,7 +180,31 @@ public final class ReplicaDriver implements RequestTarget {
 
   @Override
   public void handleRequest(InboundRequest request) {
-    gate.handleRequest(request);
+    if (request.getFrame().request() instanceof Request.GetChecksum) {
+      sendChecksum(request);
+    } else {
+      gate.handleRequest(request);
+    }
+  }
+
+  /** Serves one request at a time, because each reads the whole replica. */
+  private void sendChecksum(InboundRequest request) {
+    if (isComputingChecksum || !hasAppliedState()) {
+      request.sendReply(
+          new Reply.Failure(
+              ErrorCode.OVERLOADED, "the replica has no state yet, or computes another checksum"));
+      return;
+    }
+    isComputingChecksum = true;
+    state.computeChecksum(
+        result -> {
+          isComputingChecksum = false;
+          request.sendReply(new Reply.ChecksumReply(result.appliedIndex(), result.checksum()));
+        });
+  }
+
+  private boolean hasAppliedState() {
+    return raft.isStateMachineUsable() && raft.getAppliedIndex() > 0;
   }
 
   @Override
@@ -208,7 +245,7 @@ public final class ReplicaDriver implements RequestTarget {
 
   /** Calls {@code callback} with the shard id, unless the replica has no applied state. */
   public void computeChecksum(BiConsumer<Integer, ReplicaChecksum> callback) {
-    if (raft.isStateMachineUsable() && raft.getAppliedIndex() > 0) {
+    if (hasAppliedState()) {
       state.computeChecksum(checksum -> callback.accept(shard.shardId(), checksum));
     }
   }
@@ -217,7 +254,7 @@ public final class ReplicaDriver implements RequestTarget {
   private void startServiceIfReady() {
     if (isServicePending && environment.getPeerMonitor().isClockVerified()) {
       isServicePending = false;
-      preferredLeaderTransfer.restartObservation();
+      preferredLeaderTransfers.forEach(PreferredLeaderTransfer::restartObservation);
       gate.startService(stateMachine);
     }
   }

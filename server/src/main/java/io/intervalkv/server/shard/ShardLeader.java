@@ -106,7 +106,10 @@ final class ShardLeader implements LeaderService {
           context.attempts.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
         }
       }
-      case Request.GetClusterMap _, Request.GetStatus _, Request.ReportResolved _ ->
+      case Request.GetClusterMap _,
+          Request.GetStatus _,
+          Request.GetChecksum _,
+          Request.ReportResolved _ ->
           responder.sendReply(
               new Reply.Failure(
                   ErrorCode.INVALID_REQUEST,

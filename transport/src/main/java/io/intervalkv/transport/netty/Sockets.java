@@ -22,20 +22,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Selects epoll where it is available and NIO elsewhere, and resolves host names. */
-final class Sockets {
+public final class Sockets {
   private static final ThreadPoolExecutor RESOLVER_POOL = createResolverPool();
 
   private Sockets() {}
 
-  static IoHandlerFactory createIoHandlerFactory() {
+  public static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static SocketChannel createChannel() {
+  public static SocketChannel createChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerSocketChannel createServerChannel() {
+  public static ServerSocketChannel createServerChannel() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * the payload size, and the payload. The header's sign bit marks a control frame, whose payload is
  * a type byte and the negotiated version or a reason.
  */
-final class WireFormat {
+public final class WireFormat {
   /** "IVKV" in ASCII. */
   static final int MAGIC = 0x49564B56;
 
   static final int MIN_VERSION = 1;
   static final int MAX_VERSION = 1;
-  static final int HANDSHAKE_BYTES = 29;
+  public static final int HANDSHAKE_BYTES = 29;
   static final long HANDSHAKE_TIMEOUT_MILLIS = 3_000;
 
   static final int HEADER_BYTES = Integer.BYTES;
@@ -42,7 +42,7 @@ final class WireFormat {
   }
 
   /** A decoded handshake, and the highest version that both sides support. */
-  record Negotiation(Handshake handshake, int version) {}
+  public record Negotiation(Handshake handshake, int version) {}
 
   private WireFormat() {}
 
@@ -59,7 +59,7 @@ final class WireFormat {
   }
 
   /** Returns null if the input is a proper prefix of a handshake. */
-  static @Nullable Negotiation decodeHandshake(BinaryReader reader) {
+  public static @Nullable Negotiation decodeHandshake(BinaryReader reader) {
     int inputBytes = reader.getRemainingBytes();
     if (inputBytes >= Integer.BYTES && reader.readInt() != MAGIC) {
       throw new MalformedDataException(
