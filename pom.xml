@@ -22,6 +22,7 @@
     <module>server</module>
     <module>bench</module>
     <module>simulation</module>
+    <module>verification</module>
     <module>cli</module>
   </modules>
 

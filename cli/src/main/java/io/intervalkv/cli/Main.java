@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       OutcomeCommand.class,
       StatusCommand.class,
       BenchCommand.class,
+      VerifyCommand.class,
       ClassPathCommand.class,
     })
 public final class Main {

@@ -83,6 +83,7 @@ class ArchitectureTest {
             "transport", List.of("protocol"),
             "client", List.of("protocol", "transport"),
             "bench", List.of("protocol", "transport", "client"),
+            "verification", List.of("protocol", "client", "bench"),
             "storage", List.of("protocol", "raft"),
             "server", List.of("protocol", "raft", "transport", "storage"),
             "simulation",

@@ -1,0 +1,237 @@
+package io.intervalkv.verification;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterException;
+import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.ViolationKind;
+import io.intervalkv.verification.load.Load;
+import io.intervalkv.verification.load.Recorder;
+import io.intervalkv.verification.load.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Injects one fault after another into a local cluster, and repairs each before the next. */
+final class FaultInjector {
+  /** A signal is delivered asynchronously, so a paused node may run for a moment longer. */
+  private static final Duration SIGNAL_DELAY = Duration.ofMillis(20);
+
+  private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+
+  private enum FaultKind {
+    KILL,
+    PAUSE,
+    KILL_ALL,
+    KILL_MAJORITY,
+    PAUSE_MAJORITY,
+    EMPTY_DISK,
+    OLD_DISK,
+    EMPTY_DISK_BESIDE_LAGGING_REPLICA
+  }
+
+  private final LocalCluster cluster;
+  private final Load load;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private final Consumer<String> progress;
+  private final List<FaultKind> remainingKinds = new ArrayList<>();
+
+  FaultInjector(
+      LocalCluster cluster,
+      Load load,
+      Recorder recorder,
+      SplittableRandom random,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.load = load;
+    this.recorder = recorder;
+    this.random = random;
+    this.progress = progress;
+  }
+
+  /**
+   * Injects faults until {@code endNanos}. Every kind occurs once before any is repeated.
+   *
+   * @return false if a node exited or did not recover, which is recorded as a violation
+   */
+  boolean injectFaultsUntil(long endNanos) {
+    return runRecordingFailure(
+        () -> {
+          for (sleepMillis(1000, 2000); recorder.getNanos() < endNanos; sleepMillis(1000, 2000)) {
+            if (remainingKinds.isEmpty()) {
+              remainingKinds.addAll(List.of(FaultKind.values()));
+              Collections.shuffle(remainingKinds, random);
+            }
+            injectFault(remainingKinds.removeLast());
+          }
+        });
+  }
+
+  /** Kills and restarts all nodes, so that the final reads come from their disks. */
+  boolean restartAllNodes() {
+    return runRecordingFailure(() -> injectFault(FaultKind.KILL_ALL));
+  }
+
+  private boolean runRecordingFailure(Runnable action) {
+    try {
+      action.run();
+      return true;
+    } catch (LocalClusterException | NodeFailureException exception) {
+      recorder.recordAnomaly(ViolationKind.NODE_FAILURE, String.valueOf(exception.getMessage()));
+      return false;
+    }
+  }
+
+  private void injectFault(FaultKind kind) {
+    waitUntilRepaired();
+    ClusterMap map = load.getClusterStatus().map();
+    ShardInfo shard = map.getDataShards().get(random.nextInt(map.getDataShards().size()));
+    List<NodeProcess> replicas = new ArrayList<>(listReplicas(map, shard));
+    Collections.shuffle(replicas, random);
+    NodeProcess node = replicas.getFirst();
+    List<NodeProcess> majority = replicas.subList(0, replicas.size() / 2 + 1);
+    String description =
+        kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList();
+    recorder.record(new Event.Fault(recorder.getNanos(), description));
+    progress.accept("fault: " + description);
+    switch (kind) {
+      case KILL -> interruptNodes(map, List.of(node), NodeProcess::kill, NodeProcess::start);
+      case PAUSE -> interruptNodes(map, List.of(node), NodeProcess::pause, NodeProcess::resume);
+      case KILL_ALL ->
+          interruptNodes(map, cluster.getNodes(), NodeProcess::kill, NodeProcess::start);
+      case KILL_MAJORITY -> interruptNodes(map, majority, NodeProcess::kill, NodeProcess::start);
+      case PAUSE_MAJORITY -> interruptNodes(map, majority, NodeProcess::pause, NodeProcess::resume);
+      case EMPTY_DISK -> {
+        node.kill();
+        deleteDirectory(node.getDataDirectory());
+        node.start();
+      }
+      case OLD_DISK -> restoreOldDisk(node);
+      case EMPTY_DISK_BESIDE_LAGGING_REPLICA ->
+          eraseDiskBesideLaggingReplica(node, replicas.get(1), replicas.get(2));
+    }
+    waitUntilRepaired();
+  }
+
+  private void interruptNodes(
+      ClusterMap map,
+      List<NodeProcess> nodes,
+      Consumer<NodeProcess> fault,
+      Consumer<NodeProcess> repair) {
+    long durationNanos = TimeUnit.MILLISECONDS.toNanos(random.nextLong(100, 3000));
+    nodes.parallelStream().forEach(fault);
+    Threads.sleep(SIGNAL_DELAY);
+    long beginNanos = recorder.getNanos();
+    do {
+      load.probeShards();
+      Threads.sleep(Duration.ofMillis(100));
+    } while (recorder.getNanos() < beginNanos + durationNanos);
+    Set<Integer> shardIds =
+        map.getDataShards().stream()
+            .filter(
+                shard ->
+                    2 * listReplicas(map, shard).stream().filter(nodes::contains).count()
+                        >= shard.replicas().size())
+            .map(ShardInfo::shardId)
+            .collect(Collectors.toSet());
+    if (!shardIds.isEmpty()) {
+      recorder.record(new Event.Outage(beginNanos, recorder.getNanos(), shardIds));
+    }
+    nodes.forEach(repair);
+  }
+
+  private void restoreOldDisk(NodeProcess node) {
+    Path directory = node.getDataDirectory();
+    Path backup = directory.resolveSibling("backup");
+    try {
+      node.kill();
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, backup.resolve(directory.relativize(path)));
+        }
+      }
+      node.start();
+      waitUntilRepaired();
+      sleepMillis(500, 1500);
+      node.kill();
+      deleteDirectory(directory);
+      Files.move(backup, directory);
+      node.start();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * If the empty node voted, it and the lagging one would form a majority without recent commits.
+   */
+  private void eraseDiskBesideLaggingReplica(
+      NodeProcess erased, NodeProcess lagging, NodeProcess complete) {
+    lagging.kill();
+    sleepMillis(1500, 2500);
+    complete.kill();
+    erased.kill();
+    deleteDirectory(erased.getDataDirectory());
+    erased.start();
+    lagging.start();
+    sleepMillis(4000, 6000);
+    complete.start();
+  }
+
+  /** Erasing a disk while another replica is still incomplete would lose data legitimately. */
+  private void waitUntilRepaired() {
+    cluster.waitUntilServing();
+    long deadlineNanos = recorder.getNanos() + REPAIR_TIMEOUT_NANOS;
+    for (ClusterStatus status = load.getClusterStatus();
+        status.getToleratedFailureCount() == 0;
+        status = load.getClusterStatus()) {
+      if (recorder.getNanos() > deadlineNanos) {
+        throw new NodeFailureException("replicas did not recover: " + status.getShardHealth());
+      }
+      Threads.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private List<NodeProcess> listReplicas(ClusterMap map, ShardInfo shard) {
+    return shard.replicas().stream()
+        .map(Endpoints::getNodeId)
+        .map(nodeId -> cluster.getNode(map.getNode(nodeId).address()))
+        .toList();
+  }
+
+  private void sleepMillis(long minMillis, long maxMillis) {
+    Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
+  }
+
+  private static void deleteDirectory(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.delete(path);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static final class NodeFailureException extends RuntimeException {
+    NodeFailureException(String message) {
+      super(message);
+    }
+  }
+}

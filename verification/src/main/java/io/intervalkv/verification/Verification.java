@@ -1,0 +1,120 @@
+package io.intervalkv.verification;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.verification.check.HistoryChecker;
+import io.intervalkv.verification.check.Report;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.RecordFormat;
+import io.intervalkv.verification.load.Load;
+import io.intervalkv.verification.load.Recorder;
+import io.intervalkv.verification.load.Threads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records a run, and checks the record.
+ *
+ * @param seed selects the faults and the requests; thread scheduling still varies between runs
+ * @param recordFile created or replaced
+ */
+public record Verification(
+    Duration duration,
+    int requestsPerSecond,
+    long seed,
+    Path recordFile,
+    Consumer<String> progress) {
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
+  private static final Duration FINAL_PHASE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Checks the record of an earlier run. */
+  public static Report checkRecord(Path recordFile) throws IOException {
+    return HistoryChecker.checkEvents(RecordFormat.readEvents(recordFile));
+  }
+
+  /** Loads a cluster into which someone else injects faults. */
+  public Report verifyRunningCluster(String connectString) throws IOException {
+    return recordAndCheck(connectString, null);
+  }
+
+  /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
+  public Report verifyLocalCluster(int nodeCount, int shardCount) throws IOException {
+    try (LocalCluster cluster = LocalCluster.startTemporary(nodeCount, shardCount)) {
+      Report report = recordAndCheck(cluster.getConnectString(), cluster);
+      if (!report.isPassed()) {
+        for (NodeProcess node : cluster.getNodes()) {
+          Path copy = Path.of(recordFile + ".node" + node.getNumber() + ".log");
+          Files.copy(node.getLogFile(), copy, StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+      return report;
+    }
+  }
+
+  private Report recordAndCheck(String connectString, @Nullable LocalCluster cluster)
+      throws IOException {
+    String namespace = "verify-" + UUID.randomUUID();
+    progress.accept("seed=" + seed + " namespace=" + namespace + " record=" + recordFile);
+    try (Recorder recorder = new Recorder(RecordFormat.createWriter(recordFile));
+        Load load = new Load(connectString, namespace, recorder)) {
+      Consumer<String> timedProgress =
+          line ->
+              progress.accept(
+                  "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
+      SplittableRandom random = new SplittableRandom(seed);
+      long endNanos = recorder.getNanos() + duration.toNanos();
+      load.start(requestsPerSecond, random.split());
+      boolean isClusterIntact = true;
+      if (cluster == null) {
+        reportProgressUntil(endNanos, () -> false, recorder, timedProgress);
+        load.stop();
+      } else {
+        FaultInjector injector = new FaultInjector(cluster, load, recorder, random, timedProgress);
+        CompletableFuture<Boolean> injection =
+            CompletableFuture.supplyAsync(
+                () -> injector.injectFaultsUntil(endNanos),
+                task -> Thread.ofPlatform().daemon().start(task));
+        reportProgressUntil(endNanos, injection::isDone, recorder, timedProgress);
+        isClusterIntact = injection.join();
+        load.stop();
+        isClusterIntact = isClusterIntact && injector.restartAllNodes();
+      }
+      load.runFinalPhase(isClusterIntact ? FINAL_PHASE_TIMEOUT : PROGRESS_PERIOD, timedProgress);
+      recorder.record(new Event.RunEnd(duration.toNanos()));
+    }
+    progress.accept("checking the record");
+    return checkRecord(recordFile);
+  }
+
+  private static void reportProgressUntil(
+      long endNanos, BooleanSupplier isFinished, Recorder recorder, Consumer<String> progress)
+      throws IOException {
+    while (recorder.getNanos() < endNanos && !isFinished.getAsBoolean()) {
+      Threads.sleep(
+          Duration.ofNanos(Math.min(PROGRESS_PERIOD.toNanos(), endNanos - recorder.getNanos())));
+      recorder.flush();
+      progress.accept(
+          Arrays.stream(Status.values())
+              .map(
+                  status ->
+                      status.name().toLowerCase(Locale.ROOT)
+                          + "="
+                          + recorder.getAttemptCount(status))
+              .collect(Collectors.joining(" ")));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.intervalkv.verification.check;
+
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks a record against all guarantees, in O(n log n) time for n reads and writes. */
+public final class HistoryChecker {
+  private static final int MIN_COMMIT_COUNT = 100;
+
+  private HistoryChecker() {}
+
+  public static Report checkEvents(List<Event> events) {
+    History history = new History(events);
+    Findings findings = new Findings();
+    for (Event.Anomaly anomaly : history.getEvents(Event.Anomaly.class)) {
+      findings.addViolation(
+          anomaly.kind(),
+          "at " + Findings.formatTime(anomaly.timeNanos()) + ": " + anomaly.detail());
+    }
+    OutcomeChecker.resolveOutcomes(history, findings);
+    new ReadChecker(history, findings).checkReads();
+    InvariantChecker.checkInvariants(history, findings);
+    AvailabilityChecker.checkOutages(history, findings);
+    AvailabilityChecker.checkTimeLimits(history, findings);
+    checkCoverage(history, findings);
+    return findings.createReport();
+  }
+
+  /** A record without commits or final reads has no violation, but must not pass. */
+  private static void checkCoverage(History history, Findings findings) {
+    Set<String> writtenKeys = new HashSet<>();
+    Set<String> finalKeys = new HashSet<>();
+    Map<String, Boolean> hasSuccessByWorkload = new TreeMap<>();
+    long unresolvedCount = 0;
+    for (ResolvedAttempt resolved : history.getAttempts()) {
+      Attempt attempt = resolved.attempt;
+      findings.addCount(attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);
+      findings.addCount("read_count", attempt.reads().size());
+      hasSuccessByWorkload.merge(
+          attempt.workload(),
+          resolved.isCommitted() || !attempt.reads().isEmpty(),
+          Boolean::logicalOr);
+      attempt.writes().forEach(write -> writtenKeys.add(write.key()));
+      if (attempt.workload().equals(Attempt.FINAL_READ)) {
+        attempt.reads().forEach(read -> finalKeys.add(read.key()));
+      }
+      if (resolved.status == Status.UNKNOWN) {
+        unresolvedCount++;
+      } else if (attempt.status() == Status.UNKNOWN && resolved.isCommitted()) {
+        findings.addCount("unknown_then_committed_count", 1);
+      }
+    }
+    findings.addCount("final_key_count", finalKeys.size());
+    findings.addCount("fault_count", history.getEvents(Event.Fault.class).size());
+    if (history.getEvents(Event.RunEnd.class).isEmpty()) {
+      findings.addGap("the record is truncated, so its violations may be due to missing events");
+    }
+    long commitCount = findings.getStatistic("committed_count");
+    if (commitCount < MIN_COMMIT_COUNT) {
+      findings.addGap("committed_count=" + commitCount + " is below " + MIN_COMMIT_COUNT);
+    }
+    if (unresolvedCount > 0) {
+      findings.addGap(unresolvedCount + " outcomes are still unknown");
+    }
+    writtenKeys.removeAll(finalKeys);
+    if (!writtenKeys.isEmpty()) {
+      findings.addGap(writtenKeys.size() + " written keys have no final read");
+    }
+    hasSuccessByWorkload.forEach(
+        (workload, hasSuccess) -> {
+          if (!hasSuccess && !workload.endsWith(Attempt.PROBE_SUFFIX)) {
+            findings.addGap("no read or commit of the workload " + workload + " succeeded");
+          }
+        });
+  }
+}

@@ -1,0 +1,238 @@
+package io.intervalkv.verification.check;
+
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.Attempt.Write;
+import io.intervalkv.verification.history.ViolationKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Matches each read to a committed write, and checks freshness, atomicity, session order and
+ * serializability. An attempt that did not commit is checked as a read-only transaction.
+ */
+final class ReadChecker {
+  /** The read matches no known state of its key, which is reported as a violation or a gap. */
+  private static final int INVALID = -1;
+
+  /** The read found no value and reports no version, so it matches any absence of its key. */
+  private static final int ANY_ABSENCE = -2;
+
+  private static final int MAX_PRINTED_CYCLE_LENGTH = 12;
+
+  private final History history;
+  private final Findings findings;
+  private final Map<String, KeyHistory> keys = new HashMap<>();
+  private final KeyHistory unwrittenKey;
+
+  /** Keys with a delete whose outcome is unknown. Such a record is reported as inconclusive. */
+  private final Set<String> possiblyDeletedKeys = new HashSet<>();
+
+  private final DependencyGraph graph;
+
+  ReadChecker(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    this.graph = new DependencyGraph(2 * history.getAttempts().size());
+    this.unwrittenKey = new KeyHistory("", List.of(), findings);
+    Map<String, List<ResolvedAttempt>> writersByKey = new HashMap<>();
+    for (ResolvedAttempt resolved : history.getAttempts()) {
+      if (resolved.isCommitted()) {
+        for (Write write : resolved.attempt.writes()) {
+          writersByKey.computeIfAbsent(write.key(), _ -> new ArrayList<>()).add(resolved);
+        }
+      } else if (resolved.status == Attempt.Status.UNKNOWN) {
+        resolved.attempt.writes().stream()
+            .filter(Write::isDelete)
+            .forEach(write -> possiblyDeletedKeys.add(write.key()));
+      }
+    }
+    writersByKey.forEach((key, writers) -> keys.put(key, new KeyHistory(key, writers, findings)));
+  }
+
+  void checkReads() {
+    for (KeyHistory key : keys.values()) {
+      for (int position = 2; position <= key.getLastPosition(); position++) {
+        graph.addEdge(key.getWriter(position - 1).index, key.getWriter(position).index);
+      }
+    }
+    List<int[]> readPositions = history.getAttempts().stream().map(this::matchReads).toList();
+    SessionOrder sessionOrder = new SessionOrder(history);
+    for (ResolvedAttempt reader : history.getAttempts()) {
+      checkCommonVersion(
+          reader, readPositions.get(reader.index), sessionOrder.getObservedVersion(reader.attempt));
+    }
+    sessionOrder.addEdges(history, graph);
+    checkCycles();
+  }
+
+  private KeyHistory getKey(Read read) {
+    return keys.getOrDefault(read.key(), unwrittenKey);
+  }
+
+  private int[] matchReads(ResolvedAttempt reader) {
+    int[] positions = new int[reader.attempt.reads().size()];
+    for (int index = 0; index < positions.length; index++) {
+      Read read = reader.attempt.reads().get(index);
+      KeyHistory key = getKey(read);
+      int position = read.isPresent() ? matchValue(reader, read) : matchAbsence(reader, read, key);
+      positions[index] = position;
+      if (position < 0) {
+        continue;
+      }
+      if (position > 0) {
+        graph.addEdge(key.getWriter(position).index, reader.index);
+      }
+      if (position < key.getLastPosition()) {
+        graph.addEdge(reader.index, key.getWriter(position + 1).index);
+      }
+      reader.maxReadVersion = Math.max(reader.maxReadVersion, key.getVersion(position));
+      checkReportedVersions(reader, read, key, position);
+      int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
+      if (position < confirmedPosition) {
+        reportMissedWrite(reader, read, key.getWriter(confirmedPosition));
+      }
+    }
+    return positions;
+  }
+
+  private int matchValue(ResolvedAttempt reader, Read read) {
+    ResolvedAttempt writer = history.findAttempt(read.writerId());
+    int writeIndex = writer == null ? -1 : writer.findWriteIndex(read.key());
+    if (writer == null
+        || writeIndex < 0
+        || writer.attempt.writes().get(writeIndex).isDelete()
+        || writer.attempt.writes().get(writeIndex).amount() != read.amount()) {
+      findings.addViolation(
+          ViolationKind.CORRUPT_VALUE, reader + " got " + read + ", which no attempt wrote");
+      return INVALID;
+    }
+    if (!writer.isCommitted()) {
+      findings.addViolation(ViolationKind.ABORTED_READ, reader + " got " + read + " of " + writer);
+      return INVALID;
+    }
+    return writer.writePositions[writeIndex];
+  }
+
+  private int matchAbsence(ResolvedAttempt reader, Read read, KeyHistory key) {
+    if (possiblyDeletedKeys.contains(read.key())) {
+      return INVALID;
+    }
+    if (!key.hasDelete()) {
+      return 0;
+    }
+    if (!read.hasVersions()) {
+      return ANY_ABSENCE;
+    }
+    int position = key.findPosition(read.validFrom());
+    if (!key.isAbsent(position)) {
+      reportMissedWrite(reader, read, key.getWriter(position));
+      return INVALID;
+    }
+    return position;
+  }
+
+  private void reportMissedWrite(ResolvedAttempt reader, Read read, ResolvedAttempt writer) {
+    boolean isFinal = reader.attempt.workload().equals(Attempt.FINAL_READ);
+    findings.addViolation(
+        isFinal ? ViolationKind.LOST_WRITE : ViolationKind.STALE_READ,
+        reader + " got " + read + " and missed " + writer);
+  }
+
+  private void checkReportedVersions(
+      ResolvedAttempt reader, Read read, KeyHistory key, int position) {
+    long version = key.getVersion(position);
+    long nextVersion = key.getVersion(position + 1);
+    // The record of a delete may have been discarded.
+    boolean isWriteVersionCorrect =
+        read.writeVersion() == version || (read.writeVersion() == 0 && !read.isPresent());
+    if (read.hasVersions()
+        && (!isWriteVersionCorrect
+            || read.validFrom() < version
+            || read.validThrough() >= nextVersion)) {
+      findings.addViolation(
+          ViolationKind.WRONG_VERSION,
+          "%s got %s, but that state was written at %d and overwritten at %d"
+              .formatted(reader, read, version, nextVersion));
+    }
+  }
+
+  /**
+   * Checks that one version explains all reads, and that it respects the session and the commit.
+   */
+  private void checkCommonVersion(ResolvedAttempt reader, int[] positions, long observedVersion) {
+    long overwriteVersion = Long.MAX_VALUE;
+    long freshVersion = reader.maxReadVersion;
+    List<KeyHistory> absentKeys = new ArrayList<>();
+    for (int index = 0; index < positions.length; index++) {
+      KeyHistory key = getKey(reader.attempt.reads().get(index));
+      if (positions[index] == ANY_ABSENCE) {
+        absentKeys.add(key);
+        int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
+        freshVersion = Math.max(freshVersion, key.getVersion(confirmedPosition));
+      } else if (positions[index] != INVALID) {
+        overwriteVersion = Math.min(overwriteVersion, key.getVersion(positions[index] + 1));
+      }
+    }
+    ViolationKind kind;
+    if (findCommonAbsence(absentKeys, reader.maxReadVersion) >= overwriteVersion) {
+      kind = ViolationKind.INCONSISTENT_READ;
+    } else if (findCommonAbsence(absentKeys, freshVersion) >= overwriteVersion) {
+      kind = ViolationKind.STALE_READ;
+    } else if (findCommonAbsence(absentKeys, Math.max(freshVersion, observedVersion))
+            >= overwriteVersion
+        || (reader.isCommitted() && reader.version < observedVersion)) {
+      kind = ViolationKind.SESSION_ORDER;
+    } else if (reader.isCommitted()
+        // Equal commit versions are legal here. The dependency graph shows whether they have an
+        // order.
+        && (reader.version > overwriteVersion
+            || findCommonAbsence(absentKeys, Math.max(freshVersion, reader.version - 1))
+                > reader.version)) {
+      kind = ViolationKind.WRONG_VERSION;
+    } else {
+      return;
+    }
+    findings.addViolation(
+        kind,
+        "%s: its session had observed version %d, and it read a write of version %d and a state that ended at %d: %s"
+            .formatted(
+                reader,
+                observedVersion,
+                reader.maxReadVersion,
+                overwriteVersion,
+                reader.attempt.reads()));
+  }
+
+  /** Returns the first version from {@code minVersion} on at which all keys are absent. */
+  private static long findCommonAbsence(List<KeyHistory> absentKeys, long minVersion) {
+    long version = minVersion;
+    long previousVersion;
+    do {
+      previousVersion = version;
+      for (KeyHistory key : absentKeys) {
+        version = key.findNextAbsence(version);
+      }
+    } while (version != previousVersion);
+    return version;
+  }
+
+  private void checkCycles() {
+    findings.addCount("dependency_count", graph.getEdgeCount());
+    List<ResolvedAttempt> cycle =
+        graph.findCycle().stream()
+            .filter(vertex -> vertex < history.getAttempts().size())
+            .map(history.getAttempts()::get)
+            .toList();
+    if (!cycle.isEmpty()) {
+      findings.addViolation(
+          ViolationKind.DEPENDENCY_CYCLE,
+          "each of %d attempts precedes the next, and the last precedes the first: %s"
+              .formatted(cycle.size(), cycle.stream().limit(MAX_PRINTED_CYCLE_LENGTH).toList()));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.intervalkv.verification.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a transaction, as its client saw it.
+ *
+ * @param id positive and unique; every value that the attempt writes contains it
+ * @param requestId shared by the attempts of which at most one may commit
+ * @param token the session token that the attempt was given
+ * @param version the commit version if {@code status} is {@code COMMITTED}, otherwise 0
+ * @param reads the reads that succeeded, except those of the attempt's own writes
+ * @param writes at most one for each key
+ */
+public record Attempt(
+    long id,
+    long requestId,
+    int session,
+    String workload,
+    @Nullable String transactionId,
+    @Nullable Token token,
+    long beginNanos,
+    long endNanos,
+    Status status,
+    long version,
+    List<Read> reads,
+    List<Write> writes)
+    implements Event {
+  /** The workload of the reads that follow the load and the outcome queries. */
+  public static final String FINAL_READ = "final-read";
+
+  /** Ends the name of a workload that runs only beside a fault, and therefore need not succeed. */
+  public static final String PROBE_SUFFIX = "-probe";
+
+  /** What the client was told. A rollback and a failed read count as {@code ABORTED}. */
+  public enum Status {
+    COMMITTED,
+    NO_WRITES,
+    ABORTED,
+    UNKNOWN
+  }
+
+  /** A token that was taken from {@code session} after {@code timeNanos}. */
+  public record Token(int session, long timeNanos) {}
+
+  /**
+   * The result of reading one key.
+   *
+   * @param writerId the attempt id in the value, {@link #ABSENT} or {@link #CORRUPT}
+   * @param writeVersion like the validity range, {@link #NO_VERSION} if the call reports none
+   */
+  public record Read(
+      String key,
+      int shardId,
+      long writerId,
+      long amount,
+      long writeVersion,
+      long validFrom,
+      long validThrough) {
+    public static final long ABSENT = 0;
+    public static final long CORRUPT = -1;
+    public static final long NO_VERSION = -1;
+
+    public Read {
+      key = key.intern();
+    }
+
+    public boolean isPresent() {
+      return writerId != ABSENT;
+    }
+
+    public boolean hasVersions() {
+      return validFrom != NO_VERSION;
+    }
+  }
+
+  /** A put of a value that holds {@code amount}, or a delete. */
+  public record Write(String key, int shardId, boolean isDelete, long amount) {
+    public Write {
+      key = key.intern();
+    }
+  }
+
+  public Attempt {
+    // A record holds millions of attempts, so they share strings and keep no spare capacity.
+    workload = workload.intern();
+    reads = List.copyOf(reads);
+    writes = List.copyOf(writes);
+  }
+
+  /** Returns a copy with other times. */
+  public Attempt withTimes(long newBeginNanos, long newEndNanos) {
+    return new Attempt(
+        id,
+        requestId,
+        session,
+        workload,
+        transactionId,
+        token,
+        newBeginNanos,
+        newEndNanos,
+        status,
+        version,
+        reads,
+        writes);
+  }
+}

@@ -1,0 +1,52 @@
+package io.intervalkv.verification.history;
+
+import java.util.Set;
+
+/**
+ * One line of a record. All times are nanoseconds since the start of the run, on one monotonic
+ * clock. A begin time is taken before the call and an end time after it.
+ */
+public sealed interface Event
+    permits Attempt,
+        Event.OutcomeQuery,
+        Event.Fault,
+        Event.Outage,
+        Event.ClientDeath,
+        Event.LateCall,
+        Event.Stall,
+        Event.Anomaly,
+        Event.RunEnd {
+
+  /** An answer of {@code getOutcome}. {@code version} is 0 unless the attempt committed. */
+  record OutcomeQuery(long attemptId, int session, long endNanos, boolean isCommitted, long version)
+      implements Event {}
+
+  /** The start of an injected fault. */
+  record Fault(long beginNanos, String description) implements Event {}
+
+  /** Throughout this interval, each listed shard certainly had no running majority. */
+  record Outage(long beginNanos, long endNanos, Set<Integer> shardIds) implements Event {}
+
+  /**
+   * A client died while it committed.
+   *
+   * @param availableNanos the time of the death, or the later time since which the shards of its
+   *     keys served without interruption
+   * @param endNanos when another session had written all its keys, or stopped trying
+   */
+  record ClientDeath(String cause, int session, long availableNanos, long endNanos)
+      implements Event {}
+
+  /** A call that took longer than its timeout, or that had not returned at {@code endNanos}. */
+  record LateCall(String method, long beginNanos, long endNanos, long timeoutNanos)
+      implements Event {}
+
+  /** The recording process did not run, so this interval does not count against a time limit. */
+  record Stall(long beginNanos, long endNanos) implements Event {}
+
+  /** A violation that is evident without the rest of the record. */
+  record Anomaly(long timeNanos, ViolationKind kind, String detail) implements Event {}
+
+  /** The last event of a record that is not truncated. */
+  record RunEnd(long loadNanos) implements Event {}
+}

@@ -1,0 +1,25 @@
+package io.intervalkv.verification.history;
+
+/** The ways in which a record can contradict a guarantee. See docs/verification.md. */
+public enum ViolationKind {
+  LOST_WRITE,
+  LOST_UPDATE,
+  ABORTED_READ,
+  CORRUPT_VALUE,
+  INCONSISTENT_READ,
+  DEPENDENCY_CYCLE,
+  WRONG_VERSION,
+  WRONG_TOTAL,
+  DOUBLE_BOOKING,
+  OWN_WRITE_MISSED,
+  SESSION_ORDER,
+  STALE_READ,
+  OUTCOME_CHANGED,
+  OUTCOME_EXPIRED,
+  DUPLICATE_COMMIT,
+  SERVED_WITHOUT_MAJORITY,
+  SLOW_RECOVERY,
+  TIMEOUT_EXCEEDED,
+  UNDOCUMENTED_BEHAVIOR,
+  NODE_FAILURE
+}

@@ -1,0 +1,194 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.KeyNames;
+import io.intervalkv.verification.history.RecordFormat;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/** Ends clients while they commit, and measures how long their keys stay blocked. */
+final class ClientDeaths {
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration CHILD_TIMEOUT = Duration.ofSeconds(15);
+  private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final Load load;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private int deathCount;
+
+  ClientDeaths(Load load, Recorder recorder, SplittableRandom random) {
+    this.load = load;
+    this.recorder = recorder;
+    this.random = random;
+  }
+
+  /** Causes one death: by SIGKILL, by SIGSTOP and by closing the session, in turn. */
+  void causeNextDeath() {
+    try {
+      switch (deathCount++ % 3) {
+        case 0 -> endChildProcess("KILL");
+        case 1 -> endChildProcess("STOP");
+        default -> closeSession();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (InterruptedException exception) {
+      throw Threads.convertInterrupt(exception);
+    }
+    Threads.sleep(Duration.ofMillis(500));
+  }
+
+  private void closeSession() {
+    Session victim;
+    try {
+      victim = load.connectSession(_ -> {});
+    } catch (DatabaseUnavailableException unavailable) {
+      return;
+    }
+    List<String> keys = VictimProcess.listKeys(victim.getNumber());
+    RecordedTransaction transaction =
+        victim.beginAttempt(createUpdate("victim", Session.DEFAULT_TIMEOUT, keys));
+    try (victim) {
+      transaction.runBody();
+      var _ = transaction.commitAsync();
+      LockSupport.parkNanos(random.nextLong(2_000_000));
+    } catch (TransactionAbortedException | DatabaseUnavailableException readFailure) {
+      return;
+    }
+    Attempt attempt = victim.recordAttempt(transaction.createAttempt(Status.UNKNOWN, 0));
+    probeKeys("close", victim.getNumber());
+    load.getResolver().trackAttempt(attempt);
+  }
+
+  private void endChildProcess(String signal) throws IOException, InterruptedException {
+    int sessionNumber = load.createSessionNumber();
+    long startNanos = recorder.getNanos();
+    Process child =
+        VictimProcess.start(sessionNumber, load.getConnectString(), load.getNamespace());
+    // A stopped process does not notice that its stdin has closed.
+    Thread shutdownHook = new Thread(child::destroyForcibly);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
+    CountDownLatch remainingAttempts = new CountDownLatch(random.nextInt(5, 30));
+    Thread reader =
+        Threads.startThread(
+            recorder, () -> copyAttempts(child, startNanos, attempts, remainingAttempts));
+    try {
+      if (remainingAttempts.await(CHILD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        sendSignal(child, signal);
+        probeKeys("SIG" + signal, sessionNumber);
+        if (signal.equals("STOP")) {
+          // The client now continues commits that others have already decided.
+          sendSignal(child, "CONT");
+          Threads.sleep(Duration.ofMillis(100));
+        }
+      }
+    } finally {
+      // Process.destroyForcibly would also close stdout, and discard attempts that are still
+      // unread.
+      child.toHandle().destroyForcibly();
+      Threads.joinAll(List.of(reader), CHILD_TIMEOUT);
+      child.destroyForcibly();
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+    // An earlier outcome query would do the recovery whose duration is measured.
+    attempts.forEach(load.getResolver()::trackAttempt);
+  }
+
+  private void copyAttempts(
+      Process child, long startNanos, Queue<Attempt> attempts, CountDownLatch remainingAttempts) {
+    try (BufferedReader lines = child.inputReader(StandardCharsets.UTF_8)) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        // The JVM also prints its warnings to stdout.
+        if (line.startsWith("{") && RecordFormat.parseEvent(line) instanceof Attempt attempt) {
+          // The child's clock has another origin, so use an interval that contains the attempt.
+          recorder.record(attempt.withTimes(startNanos, recorder.getNanos()));
+          attempts.add(attempt);
+          remainingAttempts.countDown();
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void sendSignal(Process child, String signal)
+      throws IOException, InterruptedException {
+    int exitCode =
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + child.pid()).start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("kill -" + signal + " " + child.pid() + " exited with " + exitCode);
+    }
+  }
+
+  /**
+   * Writes the keys of a dead client. After each failure it writes other keys of the same
+   * partitions; if that fails too, the cause is an outage, and the time limit starts again.
+   */
+  private void probeKeys(String cause, int sessionNumber) {
+    Session session = load.pickSession(random);
+    List<String> keys = VictimProcess.listKeys(sessionNumber);
+    List<String> controlKeys =
+        keys.stream().map(key -> key + KeyNames.SORT_SEPARATOR + "control").toList();
+    long deathNanos = recorder.getNanos();
+    long availableNanos = deathNanos;
+    while (!tryUpdate(session, "recovery", keys)) {
+      if (!tryUpdate(session, "control", controlKeys) || hasIsolatedReplica(session)) {
+        availableNanos = recorder.getNanos();
+      }
+      if (recorder.getNanos() - deathNanos > MAX_PROBE_NANOS) {
+        break;
+      }
+      Threads.sleep(Duration.ofMillis(20));
+    }
+    recorder.record(
+        new Event.ClientDeath(cause, sessionNumber, availableNanos, recorder.getNanos()));
+  }
+
+  private static boolean tryUpdate(Session session, String workload, List<String> keys) {
+    return session.runOnce(createUpdate(workload, PROBE_TIMEOUT, keys)).status()
+        == Status.COMMITTED;
+  }
+
+  private static Request createUpdate(String workload, Duration timeout, List<String> keys) {
+    return new Request(
+        workload + Attempt.PROBE_SUFFIX, timeout, transaction -> transaction.incrementAll(keys));
+  }
+
+  /** Detects a partition between nodes that this client reaches, which can block recovery. */
+  private static boolean hasIsolatedReplica(Session session) {
+    ClusterStatus status = session.getDatabase().getClusterStatus();
+    Set<Integer> reachableNodeIds =
+        status.nodes().stream()
+            .filter(report -> report.error() == null)
+            .map(report -> report.node().nodeId())
+            .collect(Collectors.toSet());
+    return status.getShardHealth().stream()
+        .anyMatch(
+            shard ->
+                shard.healthyReplicaCount()
+                    < status.map().getShard(shard.shardId()).replicas().stream()
+                        .map(Endpoints::getNodeId)
+                        .filter(reachableNodeIds::contains)
+                        .count());
+  }
+}

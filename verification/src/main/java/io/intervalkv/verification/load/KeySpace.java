@@ -1,0 +1,60 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.KeyNames;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Converts the key names and amounts of a record to the keys and values of one run, and back. */
+record KeySpace(String namespace, ClusterMap clusterMap) {
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+  Key createKey(String name) {
+    int separatorIndex = name.indexOf(KeyNames.SORT_SEPARATOR);
+    Key key =
+        separatorIndex < 0
+            ? Key.of(name)
+            : Key.of(name.substring(0, separatorIndex), name.substring(separatorIndex + 1));
+    return key.withNamespace(namespace);
+  }
+
+  int getShardId(String name) {
+    return clusterMap.findShard(createKey(name).getHashPosition()).shardId();
+  }
+
+  /** Returns the header and a padding that depends on all arguments, so that any change shows. */
+  static byte[] encodeValue(String name, long writerId, long amount) {
+    SplittableRandom random = new SplittableRandom((writerId * 31 + amount) * 31 + name.hashCode());
+    int maxPaddingBytes = random.nextInt(200) == 0 ? 40_000 : 200;
+    byte[] value = new byte[HEADER_BYTES + random.nextInt(Long.BYTES, maxPaddingBytes)];
+    random.nextBytes(value);
+    ByteBuffer.wrap(value).putLong(writerId).putLong(amount);
+    return value;
+  }
+
+  Read decodeRead(String name, VersionedValue versioned) {
+    long writerId = Read.ABSENT;
+    long amount = 0;
+    if (versioned.value().isPresent()) {
+      byte[] value = versioned.value().get();
+      ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(value, HEADER_BYTES));
+      writerId = header.getLong();
+      amount = header.getLong();
+      if (!Arrays.equals(value, encodeValue(name, writerId, amount))) {
+        writerId = Read.CORRUPT;
+      }
+    }
+    return new Read(
+        name,
+        getShardId(name),
+        writerId,
+        amount,
+        versioned.writeVersion(),
+        versioned.validFrom(),
+        versioned.validThrough());
+  }
+}

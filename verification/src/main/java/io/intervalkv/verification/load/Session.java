@@ -1,0 +1,200 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.TransactionResult;
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.ViolationKind;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Database}, whose attempts are all recorded. Thread-safe. */
+final class Session implements AutoCloseable {
+  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(3);
+  private static final DatabaseOptions OPTIONS =
+      DatabaseOptions.DEFAULT
+          .withTimeout(DEFAULT_TIMEOUT)
+          .withStatusTimeout(Duration.ofMillis(500));
+
+  /** The ids of a session start at its number times this, so processes need not coordinate. */
+  private static final long IDS_PER_SESSION = 1_000_000_000;
+
+  /** What the attempts of one call have in common. */
+  record Invocation(
+      Request request, long requestId, TransactionOptions options, Attempt.@Nullable Token token) {}
+
+  private final int number;
+  private final Database database;
+  private final KeySpace keySpace;
+  private final Recorder recorder;
+  private final Consumer<Attempt> attemptListener;
+  private final AtomicLong lastId;
+
+  /** Connects. {@code number} is positive and unique in the run. */
+  Session(
+      int number,
+      String connectString,
+      String namespace,
+      Recorder recorder,
+      Consumer<Attempt> attemptListener) {
+    this.number = number;
+    this.database =
+        recorder.timeCall(
+            "connect", OPTIONS.connectTimeout(), () -> Database.connect(connectString, OPTIONS));
+    this.keySpace = new KeySpace(namespace, database.getClusterMap());
+    this.recorder = recorder;
+    this.attemptListener = attemptListener;
+    this.lastId = new AtomicLong(number * IDS_PER_SESSION);
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  KeySpace getKeySpace() {
+    return keySpace;
+  }
+
+  Recorder getRecorder() {
+    return recorder;
+  }
+
+  long createId() {
+    return lastId.incrementAndGet();
+  }
+
+  private Invocation createInvocation(Request request, long requestId) {
+    TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(request.timeout());
+    Session source = request.tokenSource();
+    if (source == null) {
+      return new Invocation(request, requestId, options, null);
+    }
+    Attempt.Token token = new Attempt.Token(source.number, recorder.getNanos());
+    SessionToken parsedToken = SessionToken.parse(source.database.getSessionToken().toString());
+    return new Invocation(request, requestId, options.withSessionToken(parsedToken), token);
+  }
+
+  /** Begins an attempt that the caller must record. */
+  RecordedTransaction beginAttempt(Request request) {
+    Invocation invocation = createInvocation(request, createId());
+    long beginNanos = recorder.getNanos();
+    return new RecordedTransaction(
+        this, invocation, database.beginTransaction(invocation.options()), beginNanos);
+  }
+
+  Attempt runOnce(Request request) {
+    return runOnce(request, RecordedTransaction::commit);
+  }
+
+  /** Runs one attempt, and ends it with {@code finisher} unless a read fails. */
+  Attempt runOnce(Request request, Function<RecordedTransaction, CommitResult> finisher) {
+    RecordedTransaction transaction = beginAttempt(request);
+    try {
+      transaction.runBody();
+    } catch (TransactionAbortedException | DatabaseUnavailableException readFailure) {
+      transaction.rollback();
+      return recordAttempt(transaction.createAttempt(Status.ABORTED, 0));
+    }
+    return recordAttempt(
+        switch (finisher.apply(transaction)) {
+          case CommitResult.Committed(long version) ->
+              transaction.createAttempt(Status.COMMITTED, version);
+          case CommitResult.NoWrites _ -> transaction.createAttempt(Status.NO_WRITES, 0);
+          case CommitResult.Unknown _ -> transaction.createAttempt(Status.UNKNOWN, 0);
+          default -> transaction.createAttempt(Status.ABORTED, 0);
+        });
+  }
+
+  /** Calls {@code runTransaction}, which claims that every attempt but the last one aborted. */
+  void runWithRetries(Request request) {
+    Invocation invocation = createInvocation(request, createId());
+    RetriedBody body = new RetriedBody(invocation);
+    try {
+      TransactionResult<Long> result =
+          recorder.timeCall(
+              "runTransaction",
+              request.timeout(),
+              () -> database.runTransactionForResult(invocation.options(), body::runAttempt));
+      if (result.value() != body.getLastAttemptId() || result.attemptCount() != body.attemptCount) {
+        recorder.recordAnomaly(
+            ViolationKind.UNDOCUMENTED_BEHAVIOR,
+            "runTransaction returned %s after %d attempts, the last with id %d"
+                .formatted(result, body.attemptCount, body.getLastAttemptId()));
+      }
+      body.finishAttempt(
+          result.commitVersion().isPresent() ? Status.COMMITTED : Status.NO_WRITES,
+          result.commitVersion().orElse(0));
+    } catch (TransactionAbortedException | DatabaseUnavailableException failure) {
+      body.finishAttempt(Status.ABORTED, 0);
+    } catch (OutcomeUnknownException unknown) {
+      body.finishAttempt(Status.UNKNOWN, 0);
+    }
+  }
+
+  Attempt recordAttempt(Attempt attempt) {
+    recorder.record(attempt);
+    attemptListener.accept(attempt);
+    return attempt;
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  /** The body of one {@code runTransaction} call. */
+  private final class RetriedBody {
+    private final Invocation invocation;
+
+    /**
+     * An attempt begins before its body is called, so this is the latest time known to precede it.
+     */
+    private long previousEndNanos = recorder.getNanos();
+
+    private @Nullable RecordedTransaction current;
+    private int attemptCount;
+
+    RetriedBody(Invocation invocation) {
+      this.invocation = invocation;
+    }
+
+    long runAttempt(Transaction transaction) {
+      finishAttempt(Status.ABORTED, 0);
+      RecordedTransaction attempt =
+          new RecordedTransaction(Session.this, invocation, transaction, previousEndNanos);
+      current = attempt;
+      attemptCount++;
+      try {
+        attempt.runBody();
+        return attempt.getId();
+      } finally {
+        previousEndNanos = recorder.getNanos();
+      }
+    }
+
+    long getLastAttemptId() {
+      return current == null ? 0 : current.getId();
+    }
+
+    void finishAttempt(Status status, long version) {
+      if (current != null) {
+        recordAttempt(current.createAttempt(status, version));
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.intervalkv.verification.load;
+
+import java.time.Duration;
+import java.util.List;
+
+/** Starts and awaits the threads of a run. Nothing interrupts them. */
+public final class Threads {
+  private Threads() {}
+
+  public static void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException exception) {
+      throw convertInterrupt(exception);
+    }
+  }
+
+  /** Starts a virtual thread whose uncaught exception fails the run. */
+  public static Thread startThread(Recorder recorder, Runnable task) {
+    return Thread.ofVirtual()
+        .uncaughtExceptionHandler((_, exception) -> recorder.recordUnexpected(exception))
+        .start(task);
+  }
+
+  /** Waits for {@code threads}, for at most {@code timeout} in total. */
+  public static void joinAll(List<Thread> threads, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      for (Thread thread : threads) {
+        thread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      }
+    } catch (InterruptedException exception) {
+      throw convertInterrupt(exception);
+    }
+  }
+
+  static IllegalStateException convertInterrupt(InterruptedException exception) {
+    Thread.currentThread().interrupt();
+    return new IllegalStateException("the verification was interrupted", exception);
+  }
+}

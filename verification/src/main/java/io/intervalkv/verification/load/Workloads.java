@@ -1,0 +1,149 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.KeyNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The transaction bodies. Each uses few keys, so that transactions conflict. */
+final class Workloads {
+  private static final int GROUP_COUNT = 6;
+  private static final int CHAIN_WINDOW_KEY_COUNT = 40;
+  private static final long CHAIN_ROTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int REGISTER_COUNT = 16;
+
+  /** A transaction body. It must take all its choices from {@code random}. */
+  interface Body {
+    void run(RecordedTransaction transaction, SplittableRandom random, long timeNanos);
+  }
+
+  /** A body, and its relative frequency. */
+  record Workload(String name, int weight, Body body) {}
+
+  private static final List<Workload> WEIGHTED_WORKLOADS =
+      Stream.of(
+              new Workload("chain-update", 5, Workloads::updateChains),
+              new Workload(
+                  "chain-read",
+                  3,
+                  (transaction, random, timeNanos) ->
+                      readKeys(transaction, random, pickChainKeys(random, timeNanos))),
+              new Workload(
+                  "transfer", 3, (transaction, random, _) -> transferAmount(transaction, random)),
+              new Workload(
+                  "audit",
+                  2,
+                  (transaction, random, _) -> readKeys(transaction, random, pickAccounts(random))),
+              new Workload(
+                  "booking", 3, (transaction, random, _) -> bookOrRelease(transaction, random)),
+              new Workload(
+                  "register", 3, (transaction, random, _) -> accessRegisters(transaction, random)),
+              new Workload("insert", 1, (transaction, _, _) -> insertUniqueKeys(transaction)))
+          .flatMap(workload -> Collections.nCopies(workload.weight(), workload).stream())
+          .toList();
+
+  private Workloads() {}
+
+  static Workload pickWorkload(SplittableRandom random) {
+    return pickElement(random, WEIGHTED_WORKLOADS);
+  }
+
+  static <T> T pickElement(SplittableRandom random, List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Picks from a sliding window, so that keys are created, contended, and then left unchanged. */
+  private static List<String> pickChainKeys(SplittableRandom random, long timeNanos) {
+    long firstIndex = timeNanos / CHAIN_ROTATION_NANOS;
+    return random
+        .longs(firstIndex, firstIndex + CHAIN_WINDOW_KEY_COUNT)
+        .distinct()
+        .limit(random.nextInt(1, 7))
+        .mapToObj(index -> "chain/" + index)
+        .toList();
+  }
+
+  private static List<String> pickAccounts(SplittableRandom random) {
+    return shuffleKeys(random, KeyNames.ACCOUNT_PREFIX + random.nextInt(GROUP_COUNT) + "/");
+  }
+
+  private static List<String> shuffleKeys(SplittableRandom random, String group) {
+    List<String> keys = new ArrayList<>(KeyNames.listKeys(group));
+    Collections.shuffle(keys, random);
+    return keys;
+  }
+
+  /** Reads in one call or in several, which lets other transactions commit in between. */
+  private static List<Read> readKeys(
+      RecordedTransaction transaction, SplittableRandom random, List<String> keys) {
+    List<Read> reads = new ArrayList<>();
+    while (reads.size() < keys.size()) {
+      int endIndex = random.nextBoolean() ? keys.size() : reads.size() + 1;
+      reads.addAll(transaction.readAll(keys.subList(reads.size(), endIndex)));
+      if (random.nextInt(20) == 0) {
+        Threads.sleep(Duration.ofMillis(random.nextInt(30)));
+      }
+    }
+    return reads;
+  }
+
+  /** Overwrites only some of the keys that it reads, which invites write skew. */
+  private static void updateChains(
+      RecordedTransaction transaction, SplittableRandom random, long timeNanos) {
+    List<String> keys = pickChainKeys(random, timeNanos);
+    List<Read> reads = readKeys(transaction, random, keys);
+    for (Read read : reads.subList(0, 1 + random.nextInt(reads.size()))) {
+      transaction.put(read.key(), read.amount() + 1);
+    }
+    if (random.nextInt(5) == 0) {
+      transaction.readAll(keys);
+    }
+  }
+
+  private static void transferAmount(RecordedTransaction transaction, SplittableRandom random) {
+    List<String> accounts = pickAccounts(random);
+    List<Read> reads =
+        readKeys(transaction, random, random.nextBoolean() ? accounts : accounts.subList(0, 2));
+    long amount = random.nextLong(1, 1000);
+    transaction.put(reads.get(0).key(), reads.get(0).amount() - amount);
+    transaction.put(reads.get(1).key(), reads.get(1).amount() + amount);
+  }
+
+  /**
+   * Two bookings of one group write different keys, so only their reads of absent keys conflict.
+   */
+  private static void bookOrRelease(RecordedTransaction transaction, SplittableRandom random) {
+    String group = KeyNames.SLOT_PREFIX + random.nextInt(GROUP_COUNT) + "/";
+    List<Read> slots = readKeys(transaction, random, shuffleKeys(random, group));
+    List<Read> booked = slots.stream().filter(Read::isPresent).toList();
+    if (booked.size() < KeyNames.BOOKING_CAPACITY) {
+      transaction.put(
+          slots.stream().filter(slot -> !slot.isPresent()).findFirst().orElseThrow().key(), 1);
+    } else if (random.nextBoolean()) {
+      transaction.delete(booked.getFirst().key());
+    }
+  }
+
+  /** Mixes reads with blind puts and blind deletes, in any order. */
+  private static void accessRegisters(RecordedTransaction transaction, SplittableRandom random) {
+    for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+      String key = "register/" + random.nextInt(REGISTER_COUNT);
+      switch (random.nextInt(5)) {
+        case 0 -> transaction.delete(key);
+        case 1, 2 -> transaction.put(key, random.nextInt(1000));
+        default -> transaction.read(key);
+      }
+    }
+  }
+
+  /** Nothing reads these keys before the final phase, so no reader helps to finish the commit. */
+  private static void insertUniqueKeys(RecordedTransaction transaction) {
+    transaction.put("unique/" + transaction.getId() + "/0", 0);
+    transaction.put("unique/" + transaction.getId() + "/1", 1);
+  }
+}

@@ -1,0 +1,313 @@
+package io.intervalkv.verification.check;
+
+import static io.intervalkv.verification.history.ViolationKind.ABORTED_READ;
+import static io.intervalkv.verification.history.ViolationKind.CORRUPT_VALUE;
+import static io.intervalkv.verification.history.ViolationKind.DEPENDENCY_CYCLE;
+import static io.intervalkv.verification.history.ViolationKind.DOUBLE_BOOKING;
+import static io.intervalkv.verification.history.ViolationKind.DUPLICATE_COMMIT;
+import static io.intervalkv.verification.history.ViolationKind.INCONSISTENT_READ;
+import static io.intervalkv.verification.history.ViolationKind.LOST_UPDATE;
+import static io.intervalkv.verification.history.ViolationKind.LOST_WRITE;
+import static io.intervalkv.verification.history.ViolationKind.NODE_FAILURE;
+import static io.intervalkv.verification.history.ViolationKind.OUTCOME_CHANGED;
+import static io.intervalkv.verification.history.ViolationKind.OUTCOME_EXPIRED;
+import static io.intervalkv.verification.history.ViolationKind.OWN_WRITE_MISSED;
+import static io.intervalkv.verification.history.ViolationKind.SERVED_WITHOUT_MAJORITY;
+import static io.intervalkv.verification.history.ViolationKind.SESSION_ORDER;
+import static io.intervalkv.verification.history.ViolationKind.SLOW_RECOVERY;
+import static io.intervalkv.verification.history.ViolationKind.STALE_READ;
+import static io.intervalkv.verification.history.ViolationKind.TIMEOUT_EXCEEDED;
+import static io.intervalkv.verification.history.ViolationKind.UNDOCUMENTED_BEHAVIOR;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_TOTAL;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.verification.Verification;
+import io.intervalkv.verification.check.RecordBuilder.AttemptBuilder;
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.KeyNames;
+import io.intervalkv.verification.history.RecordFormat;
+import io.intervalkv.verification.history.ViolationKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryCheckerTest {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  private final RecordBuilder record = new RecordBuilder();
+
+  private void assertViolations(ViolationKind... expectedKinds) {
+    Report report = record.checkRecord();
+    assertThat(report.violationCounts().keySet())
+        .as("%s", report.examples())
+        .containsExactlyInAnyOrder(expectedKinds);
+  }
+
+  /** Returns the last of 200 consecutive updates of the key {@code x} in one session. */
+  private AttemptBuilder addSerialUpdates() {
+    AttemptBuilder previous = record.addCommit(1).addInitialRead("x").addPut("x", 1).setTimes(0, 1);
+    for (int index = 2; index <= 200; index++) {
+      previous =
+          record
+              .addCommit(index)
+              .setSession(1)
+              .setTimes(10L * index, 10L * index + 5)
+              .addRead("x", previous)
+              .addPut("x", index);
+    }
+    return previous;
+  }
+
+  private AttemptBuilder addFinalReader() {
+    return record.addReader().setWorkload(Attempt.FINAL_READ).setTimes(9000, 9001);
+  }
+
+  @Test
+  void acceptsCompleteRecordAfterRoundTripThroughFile(@TempDir Path directory) throws IOException {
+    AttemptBuilder last = addSerialUpdates();
+    addFinalReader().addRead("x", last).setToken(1, 8000);
+    record.addEvent(new Event.RunEnd(1));
+    Path file = directory.resolve("record.jsonl.gz");
+    try (var writer = RecordFormat.createWriter(file)) {
+      for (Event event : record.buildEvents()) {
+        writer.write(RecordFormat.formatEvent(event) + "\n");
+      }
+    }
+    assertThat(RecordFormat.readEvents(file)).isEqualTo(record.buildEvents());
+    assertThat(Verification.checkRecord(file).isPassed()).isTrue();
+
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+    assertThat(Verification.checkRecord(file).gaps()).anyMatch(gap -> gap.contains("truncated"));
+  }
+
+  @Test
+  void reportsEachGapOfVacuousRecord() {
+    record.addAttempt(Status.UNKNOWN, 0).addPut("x", 1);
+    Report report = record.checkRecord();
+    assertThat(report.isPassed()).isFalse();
+    assertThat(String.join("\n", report.gaps()))
+        .contains(
+            "truncated", "committed_count=0", "still unknown", "no final read", "workload test");
+  }
+
+  @Test
+  void rejectsLostAcknowledgedWrite() {
+    AttemptBuilder last = addSerialUpdates();
+    record.addCommit(300).addRead("x", last).addPut("x", 0).setTimes(3000, 3001);
+    addFinalReader().addRead("x", last);
+    assertViolations(LOST_WRITE);
+  }
+
+  @Test
+  void rejectsCommittedOutcomeWithoutData() {
+    AttemptBuilder unknown = record.addAttempt(Status.UNKNOWN, 0).addPut("x", 1);
+    record.addEvent(new Event.OutcomeQuery(unknown.id, 1, 2000, true, 10));
+    addFinalReader().addInitialRead("x");
+    assertViolations(LOST_WRITE);
+  }
+
+  @Test
+  void rejectsLostUpdate() {
+    record.addCommit(10).addInitialRead("x").addPut("x", 1);
+    record.addCommit(20).addInitialRead("x").addPut("x", 1);
+    assertViolations(LOST_UPDATE, WRONG_VERSION, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsWriteSkewEvenAtEqualVersions() {
+    record.addCommit(10).addInitialRead("x").addPut("y", 1);
+    record.addCommit(10).addInitialRead("y").addPut("x", 1);
+    assertViolations(DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsPartialVisibilityInAbortedAttempt() {
+    AttemptBuilder writer = record.addCommit(10).addPut("x", 1).addPut("y", 1);
+    record.addAttempt(Status.ABORTED, 0).addRead("x", writer).addInitialRead("y");
+    assertViolations(INCONSISTENT_READ, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsReadOfAbortedWrite() {
+    AttemptBuilder unknown = record.addAttempt(Status.UNKNOWN, 0).addPut("x", 1);
+    record.addEvent(new Event.OutcomeQuery(unknown.id, 1, 2000, false, 0));
+    record.addReader().addRead("x", unknown);
+    assertViolations(ABORTED_READ);
+  }
+
+  @Test
+  void rejectsValueThatNoAttemptWrote() {
+    record.addReader().addRead("x", Read.CORRUPT, 0, 1, 1);
+    assertViolations(CORRUPT_VALUE);
+  }
+
+  @Test
+  void rejectsCommitVersionsAgainstDataOrder() {
+    AttemptBuilder first = record.addCommit(20).addInitialRead("x").addPut("x", 1);
+    record.addCommit(10).addRead("x", first).addPut("x", 2);
+    assertThat(record.checkRecord().examples())
+        .anyMatch(example -> example.endsWith("overwrote version 20 of x"));
+  }
+
+  @Test
+  void rejectsCommitVersionAfterOverwriteOfItsRead() {
+    record.addCommit(10).addPut("x", 1);
+    record.addCommit(20).addInitialRead("x").addPut("y", 1);
+    assertViolations(WRONG_VERSION);
+  }
+
+  @Test
+  void rejectsValidityRangeThatContainsWrite() {
+    record.addCommit(10).addPut("x", 1);
+    record.addReader().addRead("x", Read.ABSENT, 0, 0, 10);
+    assertViolations(WRONG_VERSION);
+  }
+
+  @Test
+  void rejectsWrongTotal() {
+    AttemptBuilder writer = record.addCommit(10);
+    AttemptBuilder reader = record.addReader();
+    KeyNames.listKeys("account/0/").forEach(key -> reader.addRead(key, writer.addPut(key, 1)));
+    assertViolations(WRONG_TOTAL);
+  }
+
+  @Test
+  void rejectsDoubleBooking() {
+    AttemptBuilder reader = record.addReader();
+    for (String key : KeyNames.listKeys("slot/0#").subList(0, KeyNames.BOOKING_CAPACITY + 1)) {
+      reader.addRead(key, record.addCommit(10).addPut(key, 1));
+    }
+    assertViolations(DOUBLE_BOOKING);
+  }
+
+  @Test
+  void rejectsStaleReadAfterAcknowledgementInOtherSession() {
+    record.addCommit(10).addPut("x", 1).setTimes(0, 5);
+    record.addReader().addInitialRead("x").setTimes(4, 9);
+    assertViolations();
+    record.addReader().addInitialRead("x").setTimes(6, 9);
+    assertViolations(STALE_READ);
+  }
+
+  @Test
+  void rejectsReadOlderThanEarlierRead() {
+    AttemptBuilder writer = record.addCommit(10).addPut("x", 1);
+    record.addReader().addRead("x", writer).setTimes(0, 5);
+    record.addReader().addInitialRead("x").setTimes(6, 9);
+    assertViolations(STALE_READ);
+  }
+
+  @Test
+  void rejectsResurrectionOfDeletedKey() {
+    AttemptBuilder writer = record.addCommit(10).addPut("x", 1);
+    record.addCommit(20).addDelete("x").setTimes(0, 5);
+    record.addReader().addRead("x", writer).setTimes(6, 9);
+    assertViolations(STALE_READ);
+  }
+
+  /** The returned reader misses a write to {@code y} that precedes a commit of session 1. */
+  private AttemptBuilder addReaderBehindSession() {
+    record.addCommit(10).addInitialRead("x").addPut("y", 1);
+    record.addCommit(20).addPut("x", 1).setSession(1).setTimes(0, 5);
+    return record.addReader().addInitialRead("y").setTimes(7, 9);
+  }
+
+  @Test
+  void acceptsUnrelatedSessionsAgainstRealTime() {
+    addReaderBehindSession();
+    assertViolations();
+  }
+
+  @Test
+  void rejectsReadBehindOwnSession() {
+    addReaderBehindSession().setSession(1);
+    assertViolations(SESSION_ORDER, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsReadBehindSessionToken() {
+    addReaderBehindSession().setToken(1, 6);
+    assertViolations(SESSION_ORDER, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsAbsenceThatFitsNoVersion() {
+    record.addCommit(10).addPut("x", 1);
+    AttemptBuilder first = record.addCommit(20).addPut("y", 1);
+    AttemptBuilder second = record.addCommit(30).addPut("y", 2);
+    record.addCommit(40).addDelete("x");
+    record.addReader().addRead("y", second).addUnversionedAbsence("x");
+    assertViolations();
+    record.addReader().addRead("y", first).addUnversionedAbsence("x");
+    assertViolations(INCONSISTENT_READ);
+  }
+
+  @Test
+  void rejectsChangedOutcome() {
+    AttemptBuilder unknown = record.addAttempt(Status.UNKNOWN, 0).addPut("x", 1);
+    record.addEvent(new Event.OutcomeQuery(unknown.id, 1, 2000, false, 0));
+    record.addEvent(new Event.OutcomeQuery(unknown.id, 2, 3000, true, 10));
+    assertViolations(OUTCOME_CHANGED);
+  }
+
+  @Test
+  void rejectsOutcomeWithOtherVersion() {
+    record.addEvent(
+        new Event.OutcomeQuery(record.addCommit(10).addPut("x", 1).id, 1, 2000, true, 11));
+    assertViolations(OUTCOME_CHANGED);
+  }
+
+  @Test
+  void rejectsSecondCommitOfRequest() {
+    record.addCommit(10).addPut("x", 1).setRequestId(7);
+    record.addCommit(20).addPut("x", 1).setRequestId(7);
+    assertViolations(DUPLICATE_COMMIT);
+  }
+
+  @Test
+  void rejectsReadAndCommitWithoutMajority() {
+    record.addEvent(new Event.Outage(100, 200, Set.of(RecordBuilder.SHARD_ID)));
+    record.addCommit(10).addPut("x", 1).setTimes(99, 150);
+    record.addCommit(20).addPut("x", 1).setTimes(150, 201);
+    assertViolations();
+    record.addCommit(30).addPut("x", 1).setTimes(110, 190);
+    record.addReader().addInitialRead("y").setTimes(110, 190);
+    assertThat(record.checkRecord().violationCounts())
+        .isEqualTo(Map.of(SERVED_WITHOUT_MAJORITY, 2L));
+  }
+
+  @Test
+  void rejectsSlowRecovery() {
+    record.addEvent(new Event.ClientDeath("SIGKILL", 1, 0, 5 * SECOND_NANOS));
+    assertViolations();
+    record.addEvent(new Event.ClientDeath("SIGKILL", 2, 0, 5 * SECOND_NANOS + 1));
+    assertViolations(SLOW_RECOVERY);
+  }
+
+  @Test
+  void rejectsLateCallUnlessRecorderStalled() {
+    record.addEvent(new Event.LateCall("commit", 0, 5 * SECOND_NANOS, 3 * SECOND_NANOS));
+    assertViolations(TIMEOUT_EXCEEDED);
+    record.addEvent(new Event.Stall(2 * SECOND_NANOS, 4 * SECOND_NANOS));
+    assertViolations();
+  }
+
+  @Test
+  void reportsRecordedAnomalies() {
+    ViolationKind[] kinds = {
+      OWN_WRITE_MISSED, OUTCOME_EXPIRED, UNDOCUMENTED_BEHAVIOR, NODE_FAILURE
+    };
+    Arrays.stream(kinds).forEach(kind -> record.addEvent(new Event.Anomaly(0, kind, "detail")));
+    assertViolations(kinds);
+  }
+}
