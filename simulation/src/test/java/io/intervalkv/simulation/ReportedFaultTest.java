@@ -126,20 +126,46 @@ class ReportedFaultTest extends ScriptedClusterFixture {
             .getNetwork()
             .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(2));
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
-    // Longer than the prepare retention plus the creation time that one range deletion covers.
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(100));
+    expireRecordsOfSecondShard();
     assertThat(cluster.getServerEventCount("recovery_rejections")).isEqualTo(1);
-    // The next leader has only the records that are in the store.
-    SimulatedNode leader = cluster.findLeader(2).orElseThrow();
-    leader.kill();
-    cluster.waitUntil("a new leader", () -> cluster.findLeader(2).isPresent());
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
     prepares.releaseFrames();
     cluster.waitUntil("a forgotten id", () -> cluster.getServerEventCount("forgotten_ids") > 0);
 
     assertThat(cluster.waitForResult(result).getStatus())
         .isNotEqualTo(CommitResult.Status.COMMITTED);
     assertThat(readWriteVersionsInNewSession()).containsExactly(0L, 0L);
+  }
+
+  /** The late request is a client's duplicate prepare, or that of a slow resolver. */
+  @ParameterizedTest
+  @ValueSource(classes = {Request.Prepare.class, Request.Resolve.class})
+  void rejectsNoLateRequestForCommittedIdThatIsForgotten(Class<? extends Request> lateRequestType) {
+    FrameRule votes =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isReplyTo(Request.Prepare.class) && frame.hasShard(2));
+    CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
+    cluster.waitUntil("the vote of shard 2", () -> !votes.getHeldFrames().isEmpty());
+    FrameRule lateRequests =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isRequest(lateRequestType) && frame.hasShard(2));
+    expireRecordsOfSecondShard();
+    votes.remove();
+    lateRequests.releaseFrames();
+    cluster.waitUntil("a forgotten id", () -> cluster.getServerEventCount("forgotten_ids") > 0);
+
+    assertThat(cluster.waitForResult(result).getStatus()).isNotEqualTo(CommitResult.Status.ABORTED);
+    assertThat(readWriteVersionsInNewSession()).doesNotContain(0L);
+  }
+
+  private void expireRecordsOfSecondShard() {
+    // Longer than the prepare retention plus the creation time that one range deletion covers.
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(100));
+    // The next leader has only the records that are in the store.
+    cluster.findLeader(2).orElseThrow().kill();
+    cluster.waitUntil("a new leader", () -> cluster.findLeader(2).isPresent());
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
   }
 
   @Test

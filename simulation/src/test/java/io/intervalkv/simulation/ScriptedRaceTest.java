@@ -80,6 +80,24 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void keepsAcknowledgedCommitWhileResolversTimeOut() {
+    FrameRule requests =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.isRequest(Request.Decide.class)
+                        || frame.isRequest(Request.Resolve.class));
+    long version =
+        ((CommitResult.Committed) cluster.waitForResult(beginWriteOfBothKeys().commitAsync()))
+            .version();
+    cluster.waitUntil("repeated resolutions", () -> cluster.getServerEventCount("resolutions") > 4);
+    requests.remove();
+
+    assertThat(readWriteVersionsInNewSession()).containsExactly(version, version);
+  }
+
+  @Test
   void holdsKeyForReaderThatVotedBelowAbortedWriter() {
     Key contendedKey = keys.getFirst();
     Transaction reader = database.beginTransaction();

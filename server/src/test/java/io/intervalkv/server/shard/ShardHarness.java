@@ -116,6 +116,9 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   /** While true, the metadata shard answers each report with the reported time. */
   boolean isWatermarkAdvancing;
 
+  /** The highest time that the shard has reported to the metadata shard. */
+  long reportedResolvedMicros;
+
   private final ClusterMap map =
       new ClusterMap(
           1,
@@ -299,7 +302,10 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
     if (!(request instanceof Request.ReportResolved report)) {
       sentRequests.add(new SentRequest(shardId, request, handler));
-    } else if (isWatermarkAdvancing) {
+      return;
+    }
+    reportedResolvedMicros = Math.max(reportedResolvedMicros, report.resolvedBeforeMicros());
+    if (isWatermarkAdvancing) {
       loop.execute(
           () -> handler.handleReply(new Reply.WatermarkReply(report.resolvedBeforeMicros())));
     }

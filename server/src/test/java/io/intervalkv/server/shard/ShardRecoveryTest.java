@@ -139,6 +139,18 @@ class ShardRecoveryTest {
   }
 
   @Test
+  void reportsNoHorizonThatTheNextLeaderLacks() {
+    AttemptId id = shard.createForeignId();
+    shard.advanceMillis(ShardSettings.DEFAULT.prepareRetention().toMillis() - 1000);
+    shard.isCommitting = false;
+    shard.advanceMillis(3000);
+    assertThat(shard.reportedResolvedMicros).isPositive().isLessThan(id.creationMicros());
+    shard.resumeCommitting();
+    shard.advanceMillis(3000);
+    assertThat(shard.reportedResolvedMicros).isGreaterThan(id.creationMicros());
+  }
+
+  @Test
   void rejectsIdBelowThePrepareHorizon() {
     AttemptId id = shard.createForeignId();
     shard.advanceMillis(65_000);
