@@ -60,7 +60,10 @@ public final class History {
     pins.add(new Pin(sessionId, startTime, version));
   }
 
-  /** Declares that all reads and scans of a transaction are at the version of a pin. */
+  /**
+   * Declares that all reads and scans of a transaction are at {@code version}. Unless it is a
+   * snapshot transaction, it has no session order, because it reads an earlier pin.
+   */
   public void markPinnedTransaction(long transactionId, long version) {
     pinnedVersionsByTransaction.put(transactionId, version);
   }

@@ -93,15 +93,16 @@ public final class HistoryChecker {
 
   private void checkTransaction(PackedTransaction transaction) {
     List<MatchedRead> reads = matchReads(transaction);
+    boolean isSnapshot = history.snapshotTransactionIds.contains(transaction.id);
     Long pinnedVersion = history.pinnedVersionsByTransaction.get(transaction.id);
     if (pinnedVersion != null) {
       checkPinnedReads(transaction, reads, pinnedVersion);
-      return;
+      if (!isSnapshot) {
+        return;
+      }
     }
     long freshVersion =
-        options.hasGlobalClock && !history.snapshotTransactionIds.contains(transaction.id)
-            ? checkFreshness(transaction, reads)
-            : 0;
+        options.hasGlobalClock && !isSnapshot ? checkFreshness(transaction, reads) : 0;
     Bound bound = getSessionBound(transaction);
     Add failedAdd = history.failedAddsByTransaction.get(transaction.id);
     if (failedAdd != null) {

@@ -66,7 +66,7 @@ public record TransactionRecord(
 
   /** An add to a counter, whose result must be from {@code min} through {@code max}. */
   public record Add(long key, long delta, long min, long max) {
-    boolean isAllowedAt(BigInteger value) {
+    public boolean isAllowedAt(BigInteger value) {
       BigInteger result = value.add(BigInteger.valueOf(delta));
       return result.bitLength() < Long.SIZE
           && result.longValue() >= min

@@ -1,45 +1,91 @@
 package io.intervalkv.simulation.workload;
 
 import io.intervalkv.bench.history.TransactionRecord;
+import io.intervalkv.bench.history.TransactionRecord.Add;
+import io.intervalkv.bench.history.TransactionRecord.Write;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** The keys of a workload, and the mapping between value ids and the bytes of values. */
 final class DataSet {
   private static final long EMPTY_VALUE_ID = 0;
   private static final int LARGE_VALUE_INTERVAL = 12;
+  private static final int COUNTER_SPAN = 10;
 
-  private final List<Key> keys = new ArrayList<>();
+  static final List<String> SORT_KEYS = List.of("", "a", "a\0", "aa", "b", "c", "d", "\u00e9");
+
+  /** Ascending, so that each range and each namespace is contiguous. */
+  private final List<Key> keys;
+
+  private final List<Key> counterKeys;
+  private final long counterBase;
   private final int maxCachedValueBytes;
   private long lastValueId;
 
   DataSet(int keyCount, int maxCachedValueBytes, RandomGenerator random) {
     this.maxCachedValueBytes = maxCachedValueBytes;
     // Some keys share a partition, and some differ only in their namespace.
-    Set<Key> distinctKeys = new LinkedHashSet<>();
+    int partitionCount = (int) Draws.drawLogUniform(random, 1 + keyCount / 6, 2L * keyCount);
+    Set<Key> distinctKeys = new TreeSet<>();
     while (distinctKeys.size() < keyCount) {
-      Key key =
-          Key.of(
-              "p" + random.nextInt(2 * keyCount),
-              Draws.drawElement(random, List.of("", "", "a", "aa")));
+      Key key = Key.of("p" + random.nextInt(partitionCount), Draws.drawElement(random, SORT_KEYS));
       distinctKeys.add(random.nextInt(8) == 0 ? key.withNamespace("other") : key);
     }
-    keys.addAll(distinctKeys);
+    this.keys = List.copyOf(distinctKeys);
+    this.counterKeys = Draws.drawSubset(random, keys, random.nextInt(1, 4));
+    this.counterBase =
+        Draws.drawElement(
+            random, List.of(0L, 0L, -5L, Long.MIN_VALUE, Long.MAX_VALUE - COUNTER_SPAN));
   }
 
   List<Key> getKeys() {
     return keys;
+  }
+
+  /**
+   * Returns the keys that receive adds. Other writes sometimes delete them or change their type.
+   */
+  List<Key> getCounterKeys() {
+    return counterKeys;
+  }
+
+  /** Returns the number of {@code key} in the history. */
+  int getKeyNumber(Key key) {
+    int index = Collections.binarySearch(keys, key);
+    if (index < 0) {
+      throw new SimulationFailure("a read returned key " + key + ", which nobody wrote");
+    }
+    return index;
+  }
+
+  long drawCounterValue(RandomGenerator random) {
+    return counterBase + random.nextInt(COUNTER_SPAN + 1);
+  }
+
+  /** Draws an add whose bounds are near the counter's value, or only those of the type. */
+  Add drawAdd(Key key, RandomGenerator random) {
+    long delta =
+        random.nextInt(100) == 0
+            ? Draws.drawElement(random, List.of(Long.MIN_VALUE, Long.MAX_VALUE))
+            : random.nextInt(-4, 5);
+    return new Add(
+        getKeyNumber(key),
+        delta,
+        random.nextInt(5) == 0 ? Long.MIN_VALUE : counterBase + random.nextInt(2),
+        random.nextInt(5) == 0 ? Long.MAX_VALUE : counterBase + COUNTER_SPAN - random.nextInt(2));
   }
 
   /** Returns an id that no other write has or, rarely, the id of the empty value. */
@@ -62,8 +108,15 @@ final class DataSet {
     return ByteBuffer.wrap(value).putLong(valueId).array();
   }
 
+  /** Returns the write that results in {@code value}. */
+  Write decodeValue(VersionedValue value) {
+    return value.typedValue() instanceof Value.Counter(long counter)
+        ? new Write(getKeyNumber(value.key()), counter, true)
+        : new Write(getKeyNumber(value.key()), decodeBytes(value.value()));
+  }
+
   /** Returns the id of {@code value} after checking all its bytes. */
-  long decodeValue(Optional<byte[]> value) {
+  private long decodeBytes(Optional<byte[]> value) {
     if (value.isEmpty()) {
       return TransactionRecord.ABSENT;
     }

@@ -5,15 +5,21 @@ import io.intervalkv.bench.history.HistoryChecker;
 import io.intervalkv.bench.history.TransactionRecord;
 import io.intervalkv.bench.history.Violation;
 import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.Transaction;
+import io.intervalkv.client.ReadView;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.simulation.check.ProtocolObserver;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Collects the attempts of all clients on one logical clock, and checks them at the end. */
@@ -22,15 +28,23 @@ final class HistoryRecorder {
   private final Trace trace;
   private final History history = new History();
   private final List<RecordedAttempt> attempts = new ArrayList<>();
+  private final Map<Long, IdempotentRequest> requestsByAttempt = new TreeMap<>();
+  private final Map<Long, Long> commitVersionsByAttempt = new HashMap<>();
+  private final long idempotencyRetentionMicros;
   private long time;
 
-  HistoryRecorder(DataSet dataSet, Trace trace) {
+  HistoryRecorder(DataSet dataSet, Duration idempotencyRetention, Trace trace) {
+    this.idempotencyRetentionMicros = TimeUnit.MICROSECONDS.convert(idempotencyRetention);
     this.dataSet = dataSet;
     this.trace = trace;
   }
 
   DataSet getDataSet() {
     return dataSet;
+  }
+
+  History getHistory() {
+    return history;
   }
 
   List<RecordedAttempt> getAttempts() {
@@ -46,9 +60,9 @@ final class HistoryRecorder {
     trace.printLine(line);
   }
 
-  RecordedAttempt recordAttempt(Transaction transaction, int sessionId) {
+  RecordedAttempt recordAttempt(ReadView view, int sessionId, long startTime) {
     RecordedAttempt attempt =
-        new RecordedAttempt(this, transaction, attempts.size() + 1L, sessionId);
+        new RecordedAttempt(this, view, attempts.size() + 1L, sessionId, startTime);
     attempts.add(attempt);
     return attempt;
   }
@@ -57,8 +71,67 @@ final class HistoryRecorder {
     history.addSessionToken(attempt.getNumber(), sourceSessionId, tokenTime);
   }
 
+  void recordRequest(RecordedAttempt attempt, IdempotentRequest request) {
+    requestsByAttempt.put(attempt.getNumber(), request);
+    attempt.useIdempotencyRow(getRowKeyNumber(request));
+  }
+
+  private long getRowKeyNumber(IdempotentRequest request) {
+    return dataSet.getKeys().size() + request.nameIndex();
+  }
+
+  /** A replayed result claims that the attempt which computed it committed {@code request}. */
+  void recordReplay(IdempotentRequest request, long attemptNumber, long commitVersion) {
+    if (!request.equals(requestsByAttempt.get(attemptNumber))) {
+      throw new SimulationFailure(
+          request
+              + " got the result of transaction "
+              + attemptNumber
+              + ", which ran another request");
+    }
+    recordOutcomeReport(attemptNumber, commitVersion);
+  }
+
+  void verifyMismatch(IdempotentRequest request) {
+    if (requestsByAttempt.values().stream()
+        .noneMatch(other -> other.nameIndex() == request.nameIndex() && !other.equals(request))) {
+      throw new SimulationFailure(request + " got a mismatch, but no other request has its key");
+    }
+  }
+
+  private void recordOutcomeReport(long attemptNumber, long commitVersion) {
+    history.addOutcomeReport(attemptNumber, commitVersion);
+    commitVersionsByAttempt.merge(attemptNumber, commitVersion, Math::max);
+  }
+
+  /** Adds a delete of the attempt's idempotency row at the earliest version that is allowed. */
+  private void addRowExpiry(long attemptNumber, IdempotentRequest request) {
+    long commitVersion = commitVersionsByAttempt.getOrDefault(attemptNumber, 0L);
+    if (commitVersion > 0) {
+      history.addTransaction(
+          new TransactionRecord(
+              -attemptNumber,
+              -1,
+              0,
+              TransactionRecord.NEVER,
+              TransactionRecord.Outcome.COMMITTED,
+              commitVersion + idempotencyRetentionMicros,
+              List.of(),
+              List.of(
+                  new TransactionRecord.Write(
+                      getRowKeyNumber(request), TransactionRecord.ABSENT))));
+    }
+  }
+
+  private String describeKey(long keyNumber) {
+    List<Key> keys = dataSet.getKeys();
+    return keyNumber
+        + " "
+        + (keyNumber < keys.size() ? keys.get((int) keyNumber) : "(an idempotency row)");
+  }
+
   void recordQueryResult(RecordedAttempt attempt, CommitResult result) {
-    history.addOutcomeReport(
+    recordOutcomeReport(
         attempt.getNumber(),
         switch (result) {
           case CommitResult.Committed committed -> committed.version();
@@ -78,23 +151,24 @@ final class HistoryRecorder {
    */
   void verifyHistory(ProtocolObserver observer) {
     for (RecordedAttempt attempt : attempts) {
-      history.addTransaction(attempt.createRecord());
+      TransactionRecord record = attempt.createRecord();
+      history.addTransaction(record);
+      commitVersionsByAttempt.merge(record.id(), record.commitVersion(), Math::max);
       TransactionId id = attempt.findId();
       Decision decision = id == null ? null : observer.findFinalDecision(id.attemptId());
       if (decision != null) {
-        history.addOutcomeReport(
+        recordOutcomeReport(
             attempt.getNumber(),
             decision instanceof ParticipantState.Committed committed ? committed.version() : 0);
       } else if (attempt.getOutcome() == TransactionRecord.Outcome.UNKNOWN) {
         trace.addCount("check.unsettled_attempts", 1);
       }
     }
+    requestsByAttempt.forEach(this::addRowExpiry);
     trace.addCount("check.attempts", attempts.size());
     List<Violation> violations =
         HistoryChecker.findViolations(
-            history,
-            new HistoryChecker.Options(
-                true, 0, key -> key + " " + dataSet.getKeys().get((int) key)));
+            history, new HistoryChecker.Options(true, 0, this::describeKey));
     if (!violations.isEmpty()) {
       throw new SimulationFailure(
           violations.getFirst() + " (the first of " + violations.size() + " violations)");

@@ -1,46 +1,51 @@
 package io.intervalkv.simulation.workload;
 
 import io.intervalkv.bench.history.TransactionRecord;
+import io.intervalkv.bench.history.TransactionRecord.Add;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.bench.history.TransactionRecord.Read;
 import io.intervalkv.bench.history.TransactionRecord.Write;
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes calls to one {@link Transaction}, and records what the application sees. */
+/** Passes calls to one transaction or snapshot, and records what the application sees. */
 final class RecordedAttempt {
   private final HistoryRecorder recorder;
   private final DataSet dataSet;
-  private final Transaction transaction;
+  private final ReadView view;
   private final long number;
   private final int sessionId;
   private final long startTime;
-  private final List<Read> reads = new ArrayList<>();
-  private final Map<Key, Long> firstReadTimes = new HashMap<>();
-  private final Map<Key, Long> writtenValueIds = new LinkedHashMap<>();
+  private final ReadRecorder readRecorder;
+  private final Map<Key, OwnWrite> ownWrites = new LinkedHashMap<>();
+  private @Nullable Write idempotencyWrite;
   private @Nullable TransactionId id;
   private long endTime = TransactionRecord.NEVER;
   private Outcome outcome = Outcome.NOT_COMMITTED;
   private long commitVersion;
 
-  RecordedAttempt(HistoryRecorder recorder, Transaction transaction, long number, int sessionId) {
+  RecordedAttempt(
+      HistoryRecorder recorder, ReadView view, long number, int sessionId, long startTime) {
     this.recorder = recorder;
     this.dataSet = recorder.getDataSet();
-    this.transaction = transaction;
+    this.view = view;
     this.number = number;
     this.sessionId = sessionId;
-    this.startTime = recorder.advanceTime();
+    this.startTime = startTime;
+    this.readRecorder = new ReadRecorder(dataSet, number);
   }
 
   long getNumber() {
@@ -51,9 +56,13 @@ final class RecordedAttempt {
     return outcome;
   }
 
+  private Transaction getTransaction() {
+    return (Transaction) view;
+  }
+
   /** Fixes the id, and with it the home shard and the creation time. */
   TransactionId getId() {
-    id = transaction.getId();
+    id = getTransaction().getId();
     return id;
   }
 
@@ -62,38 +71,109 @@ final class RecordedAttempt {
     return id;
   }
 
-  CompletableFuture<Void> readKeys(List<Key> keys) {
-    long time = recorder.advanceTime();
-    // A repeated read is answered by the client, so it is only as fresh as the first one.
-    keys.forEach(key -> firstReadTimes.putIfAbsent(key, time));
-    Map<Key, Long> earlierWrites = new HashMap<>(writtenValueIds);
-    return transaction
-        .getAllVersionedAsync(keys)
+  CompletableFuture<Void> readKeys(List<Key> updateKeys, List<Key> plainKeys) {
+    List<Key> keys = Stream.concat(updateKeys.stream(), plainKeys.stream()).toList();
+    readRecorder.beginRead(keys, recorder.advanceTime());
+    Map<Key, OwnWrite> earlierWrites = Map.copyOf(ownWrites);
+    return (updateKeys.isEmpty()
+            ? view.getAllVersionedAsync(keys)
+            : getTransaction().getAllVersionedForUpdateAsync(updateKeys, plainKeys))
         .thenAccept(
             values -> {
               for (int index = 0; index < keys.size(); index++) {
-                addRead(keys.get(index), values.get(index), earlierWrites.get(keys.get(index)));
+                readRecorder.addValue(
+                    keys.get(index), values.get(index), earlierWrites.get(keys.get(index)));
               }
             });
   }
 
-  void writeKey(Key key, long valueId) {
-    writtenValueIds.put(key, valueId);
-    if (valueId == TransactionRecord.ABSENT) {
-      transaction.delete(key);
-    } else {
-      transaction.put(key, dataSet.encodeValue(valueId));
+  /** Scans until the end of the range, or for {@code pageCount} pages. */
+  CompletableFuture<Void> scanRange(ScanQuery query, int pageCount) {
+    readRecorder.beginRead(
+        dataSet.getKeys().stream().filter(query.range()::contains).toList(),
+        recorder.advanceTime());
+    Map<Key, OwnWrite> earlierWrites = Map.copyOf(ownWrites);
+    return view.scanAsync(query)
+        .thenCompose(
+            page -> {
+              readRecorder.addPage(query, page, earlierWrites);
+              return page.continuation()
+                  .filter(_ -> pageCount > 1)
+                  .map(rest -> scanRange(rest, pageCount - 1))
+                  .orElseGet(CompletableFuture::allOf);
+            });
+  }
+
+  /** Records that {@code enumeration} returns each row of {@code namespace} once. */
+  CompletableFuture<Void> recordEnumeration(
+      String namespace, Supplier<CompletableFuture<List<VersionedValue>>> enumeration) {
+    readRecorder.beginRead(dataSet.getKeys(), recorder.advanceTime());
+    return enumeration
+        .get()
+        .thenAccept(
+            rows ->
+                readRecorder.addRows(key -> key.getNamespace().equals(namespace), rows, Map.of()));
+  }
+
+  /** Skips a key with an add: a failure of an overwritten add could not be attributed. */
+  void writeKey(Key key, long valueId, boolean isCounter) {
+    if (ownWrites.getOrDefault(key, OwnWrite.NONE).add() != null) {
+      return;
     }
+    ownWrites.put(
+        key, new OwnWrite(new Write(dataSet.getKeyNumber(key), valueId, isCounter), null));
+    if (isCounter) {
+      getTransaction().putCounter(key, valueId);
+    } else if (valueId == TransactionRecord.ABSENT) {
+      getTransaction().delete(key);
+    } else {
+      getTransaction().put(key, dataSet.encodeValue(valueId));
+    }
+  }
+
+  /** Skips an add whose sum with the earlier ones overflows. */
+  void addToCounter(Key key, Add add) {
+    OwnWrite combined = ownWrites.getOrDefault(key, OwnWrite.NONE).withAdd(add);
+    if (combined != null) {
+      ownWrites.put(key, combined);
+      getTransaction().add(key, add.delta(), add.min(), add.max());
+    }
+  }
+
+  /** Records the client's answer that the add to {@code key} cannot be applied. */
+  void recordFailedAdd(Key key) {
+    OwnWrite ownWrite = ownWrites.getOrDefault(key, OwnWrite.NONE);
+    Add add = ownWrite.add();
+    if (add != null && ownWrite.overwrite() == null) {
+      recorder.getHistory().addFailedAdd(number, add);
+    } else if (!ownWrite.hasLocalFailure()) {
+      throw new SimulationFailure("transaction " + number + " reported the failure of " + ownWrite);
+    }
+  }
+
+  /** The body runs only if the row of its idempotency key is absent, and its commit writes that. */
+  void useIdempotencyRow(long keyNumber) {
+    readRecorder.reads.add(new Read(keyNumber, 0, TransactionRecord.ABSENT));
+    idempotencyWrite = new Write(keyNumber, number);
+  }
+
+  private boolean hasWrites() {
+    return !ownWrites.isEmpty() || idempotencyWrite != null;
   }
 
   /** From now on the attempt may commit, also if its client dies. */
   void beginCommit() {
     getId();
-    outcome = writtenValueIds.isEmpty() ? Outcome.NOT_COMMITTED : Outcome.UNKNOWN;
+    outcome = hasWrites() ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED;
   }
 
   /** Records what the client reported. Has no effect if the attempt has finished. */
   void finish(Outcome reportedOutcome, long reportedVersion) {
+    if (reportedOutcome == Outcome.COMMITTED
+        && ownWrites.values().stream().anyMatch(OwnWrite::hasLocalFailure)) {
+      throw new SimulationFailure(
+          "transaction " + number + " committed a failing add: " + ownWrites);
+    }
     if (endTime == TransactionRecord.NEVER) {
       outcome = reportedOutcome;
       commitVersion = reportedVersion;
@@ -103,7 +183,7 @@ final class RecordedAttempt {
   }
 
   void finishWithoutWrites() {
-    if (!writtenValueIds.isEmpty()) {
+    if (hasWrites()) {
       throw new SimulationFailure(
           "transaction " + number + " has writes, but its commit reported none");
     }
@@ -111,29 +191,29 @@ final class RecordedAttempt {
   }
 
   TransactionRecord createRecord() {
-    List<Write> writes =
-        writtenValueIds.entrySet().stream()
-            .map(write -> new Write(dataSet.getKeys().indexOf(write.getKey()), write.getValue()))
-            .toList();
+    List<Write> writes = new ArrayList<>();
+    List<Add> adds = new ArrayList<>();
+    for (OwnWrite ownWrite : ownWrites.values()) {
+      Write result = ownWrite.computeResult();
+      if (result != null) {
+        writes.add(result);
+      } else if (ownWrite.add() != null) {
+        adds.add(ownWrite.add());
+      }
+    }
+    if (idempotencyWrite != null) {
+      writes.add(idempotencyWrite);
+    }
     return new TransactionRecord(
-        number, sessionId, startTime, endTime, outcome, commitVersion, reads, writes);
-  }
-
-  private void addRead(Key key, VersionedValue value, @Nullable Long ownValueId) {
-    long valueId = dataSet.decodeValue(value.value());
-    if (value.isOwnWrite() != (ownValueId != null)
-        || (ownValueId != null && ownValueId != valueId)) {
-      throw new SimulationFailure(
-          "transaction %d wrote valueId=%s to key %s, and then read valueId=%d with writeVersion=%d"
-              .formatted(number, ownValueId, key, valueId, value.writeVersion()));
-    }
-    if (ownValueId == null) {
-      reads.add(
-          new Read(
-              dataSet.getKeys().indexOf(key),
-              value.writeVersion(),
-              valueId,
-              Objects.requireNonNull(firstReadTimes.get(key))));
-    }
+        number,
+        sessionId,
+        startTime,
+        endTime,
+        outcome,
+        commitVersion,
+        readRecorder.reads,
+        writes,
+        adds,
+        readRecorder.scans);
   }
 }

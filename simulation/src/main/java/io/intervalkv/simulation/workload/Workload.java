@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
 public final class Workload {
   private static final Duration REPLACEMENT_INTERVAL = Duration.ofMillis(100);
   private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_FINAL_READ_COUNT = 5;
+  private static final Duration FINAL_WRITE_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_FINAL_ATTEMPT_COUNT = 5;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -47,6 +48,7 @@ public final class Workload {
                 keyCount,
                 cluster.getConfiguration().tuning().shard().maxCachedValueBytes(),
                 random),
+            cluster.getConfiguration().tuning().shard().idempotencyRetention(),
             scheduler.getTrace());
     for (Pattern pattern : Pattern.values()) {
       weightedPatterns.addAll(
@@ -84,7 +86,10 @@ public final class Workload {
         "all calls to return", () -> sessions.stream().allMatch(WorkloadSession::isIdle));
   }
 
-  /** From a new session, queries the outcome of each unknown attempt, and then reads all keys. */
+  /**
+   * From a new session, queries the outcome of each unknown attempt, then reads and writes all
+   * keys.
+   */
   public void runAudit() {
     WorkloadSession auditor = startSession(AUDIT_TIMEOUT, 0);
     cluster.waitUntil("the final session to connect", auditor::isConnected);
@@ -97,9 +102,20 @@ public final class Workload {
     cluster.waitUntil("the final outcome queries to return", auditor::isIdle);
     // A leadership transfer can delay a read beyond a short retention period.
     for (int readCount = 1; !cluster.waitForResult(auditor.readAllKeys()); readCount++) {
-      if (readCount == MAX_FINAL_READ_COUNT) {
+      if (readCount == MAX_FINAL_ATTEMPT_COUNT) {
         throw new SimulationFailure("the final read of all keys failed " + readCount + " times");
       }
+    }
+    verifyKeysAreWritable(auditor);
+  }
+
+  /** A hold, a range hold or a waiter that a leader has leaked makes each of these writes abort. */
+  private void verifyKeysAreWritable(WorkloadSession auditor) {
+    for (int writeCount = 1; !cluster.waitForResult(auditor.writeAllKeys()); writeCount++) {
+      if (writeCount == MAX_FINAL_ATTEMPT_COUNT) {
+        throw new SimulationFailure("the final write of all keys failed " + writeCount + " times");
+      }
+      scheduler.advanceTime(FINAL_WRITE_INTERVAL);
     }
   }
 
@@ -126,6 +142,14 @@ public final class Workload {
         recorder.getDataSet(),
         deleteProbability,
         sessionRandom);
+  }
+
+  /** Most requests share a recent key. Some repeat an old one, whose row may have expired. */
+  IdempotentRequest drawRequest(RandomGenerator sessionRandom) {
+    long newestIndex = scheduler.getNowNanos() / (4 * meanThinkTimeNanos);
+    return new IdempotentRequest(
+        drawChance(sessionRandom, 0.2) ? sessionRandom.nextLong(newestIndex + 1) : newestIndex,
+        (byte) (drawChance(sessionRandom, 0.1) ? 1 : 0));
   }
 
   Optional<WorkloadSession> drawSession(RandomGenerator sessionRandom) {

@@ -3,27 +3,40 @@ package io.intervalkv.simulation.workload;
 import static io.intervalkv.simulation.runtime.Draws.drawChance;
 import static io.intervalkv.simulation.runtime.Draws.drawDuration;
 
+import io.intervalkv.bench.history.TransactionRecord;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.TransactionResult;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -35,6 +48,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Each chain ends in trackCall, which sees all errors.
 final class WorkloadSession {
+  private static final Set<AbortReason> ADD_FAILURES =
+      EnumSet.of(AbortReason.BOUND_VIOLATED, AbortReason.COUNTER_ABSENT, AbortReason.NOT_A_COUNTER);
+  private static final ResultCodec<Long> NUMBER_CODEC =
+      new ResultCodec<>(
+          number -> ByteBuffer.allocate(Long.BYTES).putLong(number).array(),
+          bytes -> ByteBuffer.wrap(bytes).getLong());
+
   private final Workload workload;
   private final SimulatedClient client;
   private final HistoryRecorder recorder;
@@ -116,10 +136,30 @@ final class WorkloadSession {
   /** Reads all keys in one transaction. The result is whether that succeeded. */
   CompletableFuture<Boolean> readAllKeys() {
     Transaction transaction = getDatabase().beginTransaction();
-    RecordedAttempt attempt = recorder.recordAttempt(transaction, client.getClientId());
-    CompletableFuture<Void> reads = attempt.readKeys(recorder.getDataSet().getKeys());
+    RecordedAttempt attempt =
+        recorder.recordAttempt(transaction, client.getClientId(), recorder.advanceTime());
+    CompletableFuture<Void> reads = attempt.readKeys(List.of(), recorder.getDataSet().getKeys());
     trackCall("finalRead", reads, () -> attempt.finish(Outcome.NOT_COMMITTED, 0));
     return reads.handle((_, error) -> error == null);
+  }
+
+  /** Deletes all keys in one attempt. The result is whether that committed. */
+  CompletableFuture<Boolean> writeAllKeys() {
+    Transaction transaction = getDatabase().beginTransaction();
+    RecordedAttempt attempt =
+        recorder.recordAttempt(transaction, client.getClientId(), recorder.advanceTime());
+    recorder
+        .getDataSet()
+        .getKeys()
+        .forEach(key -> attempt.writeKey(key, TransactionRecord.ABSENT, /* isCounter= */ false));
+    attempt.beginCommit();
+    return transaction
+        .commitAsync()
+        .thenApply(
+            result -> {
+              finishAttempt(attempt, result, scheduler.getNowNanos());
+              return result instanceof CommitResult.Committed;
+            });
   }
 
   private Database getDatabase() {
@@ -136,8 +176,11 @@ final class WorkloadSession {
                 return;
               }
               TransactionPlan plan = workload.drawPlan(random);
-              if (drawChance(random, 0.25)) {
-                runWithRetries(plan, drawOrigin());
+              if (plan.isSnapshot()) {
+                runSnapshotTransaction(plan, drawOrigin());
+              } else if (drawChance(random, 0.35)) {
+                runWithRetries(
+                    plan, drawOrigin(), random.nextBoolean() ? workload.drawRequest(random) : null);
               } else {
                 runOneAttempt(plan, drawOrigin());
               }
@@ -161,7 +204,7 @@ final class WorkloadSession {
   private void runOneAttempt(TransactionPlan plan, Origin origin) {
     long startNanos = scheduler.getNowNanos();
     Transaction transaction = getDatabase().beginTransaction(origin.options);
-    RecordedAttempt attempt = beginAttempt(transaction, origin);
+    RecordedAttempt attempt = beginAttempt(transaction, origin, recorder.advanceTime());
     boolean isRollback = drawChance(random, 0.02);
     CompletableFuture<Void> result =
         plan.runSteps(attempt, client.getLoop())
@@ -177,7 +220,7 @@ final class WorkloadSession {
                 });
     trackCall(
         "transaction",
-        result,
+        result.exceptionallyCompose(error -> recordError(attempt, error)),
         () -> {
           transaction.rollback();
           attempt.finish(Outcome.NOT_COMMITTED, 0);
@@ -185,56 +228,122 @@ final class WorkloadSession {
         });
   }
 
-  private void runWithRetries(TransactionPlan plan, Origin origin) {
+  private void runSnapshotTransaction(TransactionPlan plan, Origin origin) {
+    long startTime = recorder.advanceTime();
+    SnapshotTransaction snapshot = getDatabase().beginSnapshotTransaction(origin.options);
+    RecordedAttempt attempt = recordAttempt(snapshot, origin, startTime);
+    recorder.getHistory().markSnapshotTransaction(attempt.getNumber());
+    trackCall(
+        "snapshot",
+        forbidAborts(plan.runSteps(attempt, client.getLoop())),
+        () -> {
+          snapshot
+              .getVersion()
+              .ifPresent(
+                  version ->
+                      recorder.getHistory().markPinnedTransaction(attempt.getNumber(), version));
+          attempt.finish(Outcome.NOT_COMMITTED, 0);
+          scheduleTransaction();
+        });
+  }
+
+  static CompletableFuture<?> forbidAborts(CompletableFuture<?> snapshotReads) {
+    return snapshotReads.exceptionallyCompose(
+        error ->
+            CompletableFuture.failedFuture(
+                unwrapError(error) instanceof TransactionAbortedException abort
+                    ? new SimulationFailure("a snapshot read aborted: " + abort.getMessage())
+                    : error));
+  }
+
+  /** The result of the body is the number of its attempt, so that a replay names its origin. */
+  private void runWithRetries(
+      TransactionPlan plan, Origin origin, @Nullable IdempotentRequest request) {
     long startNanos = scheduler.getNowNanos();
+    long callTime = recorder.advanceTime();
     List<RecordedAttempt> attempts = new ArrayList<>();
-    CompletableFuture<?> result =
+    CompletableFuture<TransactionResult<Long>> result =
         getDatabase()
             .runTransactionForResultAsync(
-                origin.options,
+                request == null ? origin.options : request.addToOptions(origin.options),
+                NUMBER_CODEC,
                 transaction -> {
                   // Running the body again claims that the previous attempt did not commit.
                   attempts.forEach(previous -> previous.finish(Outcome.NOT_COMMITTED, 0));
-                  RecordedAttempt attempt = beginAttempt(transaction, origin);
+                  // An attempt with an idempotency key has begun, and has read, before its body.
+                  RecordedAttempt attempt =
+                      beginAttempt(
+                          transaction, origin, request == null ? recorder.advanceTime() : callTime);
                   attempts.add(attempt);
+                  if (request != null) {
+                    recorder.recordRequest(attempt, request);
+                  }
                   return plan.runSteps(attempt, client.getLoop())
                       .thenApply(
                           _ -> {
                             beginCommit(attempt);
-                            return attempt;
+                            return attempt.getNumber();
                           });
-                })
-            .whenComplete(
-                (success, error) -> {
-                  if (success == null) {
-                    attempts
-                        .getLast()
-                        .finish(
-                            unwrapError(error) instanceof OutcomeUnknownException
-                                ? Outcome.UNKNOWN
-                                : Outcome.NOT_COMMITTED,
-                            0);
-                    return;
-                  }
-                  OptionalLong version = success.commitVersion();
-                  scheduler
-                      .getTrace()
-                      .addCount("client.runTransaction.retries", success.attemptCount() - 1);
-                  finishAttempt(
-                      success.value(),
-                      version.isPresent()
-                          ? new CommitResult.Committed(version.getAsLong())
-                          : new CommitResult.NoWrites(),
-                      startNanos);
                 });
-    trackCall("runTransaction", result, this::scheduleTransaction);
+    trackCall(
+        "runTransaction",
+        result
+            .thenAccept(success -> finishRun(success, attempts, request, startNanos))
+            .exceptionallyCompose(
+                error -> {
+                  if (request != null
+                      && unwrapError(error) instanceof IdempotencyMismatchException) {
+                    recorder.verifyMismatch(request);
+                  }
+                  return attempts.isEmpty()
+                      ? CompletableFuture.failedFuture(error)
+                      : recordError(attempts.getLast(), error);
+                }),
+        this::scheduleTransaction);
   }
 
-  private RecordedAttempt beginAttempt(Transaction transaction, Origin origin) {
-    RecordedAttempt attempt = recorder.recordAttempt(transaction, client.getClientId());
+  private void finishRun(
+      TransactionResult<Long> result,
+      List<RecordedAttempt> attempts,
+      @Nullable IdempotentRequest request,
+      long startNanos) {
+    OptionalLong version = result.commitVersion();
+    scheduler.getTrace().addCount("client.runTransaction.retries", result.attemptCount() - 1);
+    if (result.isReplayed()) {
+      scheduler.getTrace().addCount("client.runTransaction.replays", 1);
+      attempts.forEach(attempt -> attempt.finish(Outcome.NOT_COMMITTED, 0));
+      recorder.recordReplay(Objects.requireNonNull(request), result.value(), version.orElseThrow());
+    } else {
+      finishAttempt(
+          attempts.getLast(),
+          version.isPresent()
+              ? new CommitResult.Committed(version.getAsLong())
+              : new CommitResult.NoWrites(),
+          startNanos);
+    }
+  }
+
+  /** Finishes {@code attempt} with {@code error}, and returns a future that has failed with it. */
+  private static CompletableFuture<Void> recordError(RecordedAttempt attempt, Throwable error) {
+    Throwable cause = unwrapError(error);
+    if (cause instanceof CounterException failure) {
+      attempt.recordFailedAdd(failure.getKey());
+    }
+    attempt.finish(
+        cause instanceof OutcomeUnknownException ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED, 0);
+    return CompletableFuture.failedFuture(error);
+  }
+
+  private RecordedAttempt recordAttempt(ReadView view, Origin origin, long startTime) {
+    RecordedAttempt attempt = recorder.recordAttempt(view, client.getClientId(), startTime);
     if (origin.tokenSessionId != 0) {
       recorder.recordToken(attempt, origin.tokenSessionId, origin.tokenTime);
     }
+    return attempt;
+  }
+
+  private RecordedAttempt beginAttempt(Transaction transaction, Origin origin, long startTime) {
+    RecordedAttempt attempt = recordAttempt(transaction, origin, startTime);
     if (drawChance(random, 0.15)) {
       // An early id has an arbitrary home shard, ages during the reads, and can be queried early.
       attempt.getId();
@@ -262,7 +371,12 @@ final class WorkloadSession {
         lastCommitStartNanos = Math.max(lastCommitStartNanos, startNanos);
       }
       case CommitResult.NoWrites _ -> attempt.finishWithoutWrites();
-      case CommitResult.Aborted _ -> attempt.finish(Outcome.NOT_COMMITTED, 0);
+      case CommitResult.Aborted aborted -> {
+        if (ADD_FAILURES.contains(aborted.reason())) {
+          attempt.recordFailedAdd(Objects.requireNonNull(aborted.key()));
+        }
+        attempt.finish(Outcome.NOT_COMMITTED, 0);
+      }
       case CommitResult.Unknown _ -> {
         attempt.finish(Outcome.UNKNOWN, 0);
         workload.drawOutcomeQueries(attempt, 0.5);
@@ -292,7 +406,11 @@ final class WorkloadSession {
     String description =
         switch (error) {
           case TransactionAbortedException abort -> abort.getReason().name();
+          case CounterException failure -> failure.getReason().name();
           case DatabaseUnavailableException _,
+              KeyOverloadedException _,
+              IdempotencyMismatchException _,
+              SnapshotTooOldException _,
               OutcomeUnknownException _,
               OutcomeExpiredException _ ->
               error.getClass().getSimpleName();

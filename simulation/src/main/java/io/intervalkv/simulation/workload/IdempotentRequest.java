@@ -1,0 +1,15 @@
+package io.intervalkv.simulation.workload;
+
+import io.intervalkv.client.TransactionOptions;
+
+/**
+ * A request that several clients may repeat.
+ *
+ * @param nameIndex selects the idempotency key
+ * @param content the request's bytes, from which the client computes the fingerprint
+ */
+record IdempotentRequest(long nameIndex, byte content) {
+  TransactionOptions addToOptions(TransactionOptions options) {
+    return options.withIdempotencyKey("request" + nameIndex, new byte[] {content});
+  }
+}
