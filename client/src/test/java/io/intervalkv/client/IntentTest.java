@@ -1,0 +1,183 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request.Prepare;
+import io.intervalkv.protocol.message.Request.Read;
+import io.intervalkv.protocol.message.Request.UpdateIntents;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class IntentTest extends ScriptedSessionFixture {
+  private static final ParticipantState CONFLICT =
+      new ParticipantState.Aborted(AbortReason.STALE_READ, KEY_1);
+
+  private final Transaction transaction = database.beginTransaction();
+
+  @Test
+  void claimsInOneRoundAndLeavesTheReleaseToTheVotes() {
+    var values = transaction.getAllForUpdateAsync(List.of(OTHER_KEY_1), List.of(KEY_1, KEY_2));
+    Read claimed = answerRead(1, createRead(1, 9), createRead(2, 9));
+    assertThat(claimed.keys()).containsExactly(OTHER_KEY_1, KEY_1);
+    assertThat(claimed.claimedKeyCount()).isEqualTo(1);
+    assertThat(answerRead(2, createRead(20, 29)).claim()).isNull();
+    assertThat(answerRead(1, createRead(1, 20), createRead(2, 20)).claim()).isNull();
+    assertThat(getResult(values))
+        .map(value -> (int) value.orElseThrow()[0])
+        .containsExactly(1, 2, 20);
+    transaction.put(OTHER_KEY_1, VALUE);
+    var result = transaction.commitAsync();
+    assertThat(answerState(Prepare.class, 1, createVote(30)).intentOwnerId())
+        .isEqualTo(getClaim(claimed).ownerId());
+    answerState(Prepare.class, 2, createVote(30));
+    assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(30));
+    assertThat(cluster.getCalls(UpdateIntents.class)).isEmpty();
+  }
+
+  @Test
+  void releasesOnEveryEndingWithoutAVote() {
+    List<Consumer<Transaction>> endings =
+        List.of(Transaction::rollback, attempt -> getResult(attempt.commitAsync()));
+    for (Consumer<Transaction> ending : endings) {
+      Transaction attempt = database.beginTransaction();
+      var value = attempt.getForUpdateAsync(KEY_1);
+      Read read = answerRead(1, createRead(1, 9));
+      getResult(value);
+      ending.accept(attempt);
+      assertReleased(1, read);
+    }
+    var failed =
+        database.runTransactionAsync(
+            attempt ->
+                attempt
+                    .getForUpdateAsync(KEY_1)
+                    .thenCompose(value -> CompletableFuture.failedFuture(new IOException("body"))));
+    assertReleased(1, answerRead(1, createRead(1, 9)));
+    assertThat(failed).isCompletedExceptionally();
+
+    transaction.put(KEY_1, VALUE);
+    var abandoned = transaction.getForUpdateAsync(KEY_2);
+    Read pending = (Read) takeCall(Read.class, 2).getRequest();
+    var result = transaction.commitAsync();
+    assertThat(answerState(Prepare.class, 1, createVote(30)).participants()).containsExactly(1);
+    assertReleased(2, pending);
+    assertThat(abandoned).isCompletedExceptionally();
+    assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(30));
+  }
+
+  @Test
+  void queuesAloneForARefusedKeyAndRemembersIt() {
+    var values = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
+    Read first = answerRead(1, createRead(1, 9));
+    assertThat(getClaim(first).maxWaitMicros()).isEqualTo(20_000);
+    takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));
+    assertReleased(1, first);
+    Call queued = takeCall(Read.class, 2);
+    IntentClaim claim = getClaim((Read) queued.getRequest());
+    assertThat(claim.maxWaitMicros()).isBetween(4_900_000, 5_000_000);
+    assertThat(claim.ownerId()).isNotEqualTo(getClaim(first).ownerId());
+    assertThat(cluster.getCalls(Read.class)).isEmpty();
+    queued.sendReply(new Reply.ReadReply(List.of(createRead(5, 19))));
+    assertThat(getClaim(answerRead(1, createRead(6, 19))).maxWaitMicros()).isEqualTo(20_000);
+    assertThat(getResult(values)).map(value -> (int) value.orElseThrow()[0]).containsExactly(6, 5);
+
+    var later =
+        database.runTransactionAsync(
+            attempt -> attempt.getAllForUpdateAsync(List.of(KEY_1, KEY_2)));
+    takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 9_000_000));
+    assertThatThrownBy(() -> getResult(later))
+        .cause()
+        .isInstanceOfSatisfying(
+            KeyOverloadedException.class, error -> assertThat(error.getKey()).isEqualTo(KEY_2));
+    loop.advanceMillis(100);
+    assertThat(cluster.getCalls(Read.class)).isEmpty();
+  }
+
+  @Test
+  void doesNotRepeatAQueuedReadAtTheLeader() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() != 1) {
+            call.sendReply(
+                new Reply.Failure(ErrorCode.NOT_LEADER, ScriptedCluster.getEndpoint(1), ""));
+          } else if (call.getRequest() instanceof Read read && read.claim() == null) {
+            call.sendReply(new Reply.ReadReply(List.of(createRead(1, 9))));
+          }
+        };
+    var value = transaction.getForUpdateAsync(KEY_1);
+    loop.advanceMillis(4000);
+    assertThat(value).isNotDone();
+    assertThat(cluster.calls)
+        .filteredOn(call -> call.nodeId() == 1 && ((Read) call.getRequest()).claim() != null)
+        .hasSize(1);
+    assertThat(cluster.countCalls(2)).isLessThan(60);
+  }
+
+  @Test
+  void retriesClaimTheWrittenKeysAndThenAllKeysWithRenewals() {
+    var result =
+        database.runTransactionAsync(
+            attempt ->
+                attempt
+                    .getAllAsync(List.of(KEY_1, OTHER_KEY_1))
+                    .thenRun(() -> attempt.put(KEY_1, VALUE)));
+    for (int claimedKeyCount = 0; claimedKeyCount < 2; claimedKeyCount++) {
+      Read read = answerRead(1, createRead(1, 9), createRead(1, 9));
+      assertThat(read.claimedKeyCount()).isEqualTo(claimedKeyCount);
+      answerState(Prepare.class, 1, CONFLICT);
+      loop.advanceMillis(2);
+    }
+    Call third = takeCall(Read.class, 1);
+    Read read = (Read) third.getRequest();
+    assertThat(read.claimedKeyCount()).isEqualTo(2);
+    assertThat(getClaim(read).isRenewed()).isTrue();
+    loop.advanceMillis(60);
+    assertThat(takeCall(UpdateIntents.class, 1).getRequest())
+        .isEqualTo(new UpdateIntents(getClaim(read).ownerId(), false));
+    third.sendReply(new Reply.ReadReply(List.of(createRead(1, 9), createRead(1, 9))));
+    answerState(Prepare.class, 1, createVote(10));
+    getResult(result);
+    loop.advanceMillis(200);
+    assertThat(cluster.getCalls(UpdateIntents.class)).isEmpty();
+  }
+
+  @Test
+  void boundsTheRetriesOfASession() {
+    cluster.script = call -> call.sendReply(new Reply.StateReply(CONFLICT));
+    List<CompletableFuture<String>> results = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      results.add(
+          database.runTransactionAsync(
+              attempt -> {
+                attempt.put(KEY_1, VALUE);
+                return CompletableFuture.completedFuture("");
+              }));
+    }
+    loop.advanceMillis(10_100);
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    // Backoff alone would allow about 90 attempts per transaction.
+    assertThat(cluster.getCalls(Prepare.class).size()).isBetween(2000, 2300);
+  }
+
+  private void assertReleased(int shardId, Read read) {
+    assertThat(takeCall(UpdateIntents.class, shardId).getRequest())
+        .isEqualTo(new UpdateIntents(getClaim(read).ownerId(), true));
+  }
+
+  private static IntentClaim getClaim(Read read) {
+    return Objects.requireNonNull(read.claim());
+  }
+}

@@ -1,0 +1,95 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.protocol.message.ScannedRow;
+import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ScanAndSnapshotTest extends ScriptedSessionFixture {
+  private static final ScanQuery QUERY = ScanQuery.of(KEY_1);
+
+  private final Transaction transaction = database.beginTransaction();
+
+  @Test
+  void validatesEachPageIncludingAnEmptyOne() {
+    var page = transaction.scanAsync(QUERY.withLimit(1));
+    answerScan(List.of(), createKey(3), 5, 20);
+    assertThat(answerScan(List.of(createRow(7, 6)), createKey(7), 6, 20).atVersion()).isEqualTo(20);
+    assertThat(getResult(page).rows()).map(VersionedValue::key).containsExactly(createKey(7));
+    transaction.put(KEY_2, VALUE);
+    var result = transaction.commitAsync();
+    List<ScanAccess> scans = answerState(Request.Prepare.class, 1, createVote(30)).scans();
+    answerState(Request.Prepare.class, 2, createVote(30));
+    assertThat(scans)
+        .map(scan -> scan.range().endSort())
+        .containsExactly(new byte[] {3, 0}, new byte[] {7, 0});
+    assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(30));
+  }
+
+  @Test
+  void extendsAnUnchangedRangeAndAbortsOnAPhantom() {
+    var page = transaction.scanAsync(QUERY);
+    answerScan(List.of(createRow(7, 6)), null, 6, 20);
+    getResult(page);
+    var first = transaction.getAsync(KEY_2);
+    answerRead(2, createRead(30, 60));
+    assertThat(answerScan(List.of(createRow(7, 6)), null, 6, 30).atVersion()).isEqualTo(30);
+    assertThat(getResult(first)).isPresent();
+    var second = transaction.getAsync(OTHER_KEY_1);
+    answerRead(1, createRead(50, 60));
+    answerScan(List.of(createRow(2, 40), createRow(7, 6)), createKey(7), 40, 50);
+    assertThatThrownBy(() -> getResult(second))
+        .cause()
+        .isInstanceOfSatisfying(
+            TransactionAbortedException.class,
+            error -> assertThat(error.getKey()).isEqualTo(createKey(2)));
+  }
+
+  @Test
+  void aPrefixEndsAfterItsLastPossibleKey() {
+    assertThat(QUERY.withPrefix(new byte[] {1, -1}).range().endSort()).containsExactly(2);
+    assertThat(QUERY.withPrefix(new byte[] {-1}).range().endSort()).isNull();
+  }
+
+  @Test
+  void aSnapshotKeepsTheVersionOfItsFirstReads() {
+    SnapshotTransaction snapshot = database.beginSnapshotTransaction();
+    var first = snapshot.getAllAsync(List.of(KEY_1, KEY_2));
+    var second = snapshot.getAsync(OTHER_KEY_1);
+    answerRead(1, createRead(10, 20));
+    answerRead(2, createRead(30, 40));
+    Call refused = takeCall(Request.Read.class, 1);
+    assertThat(refused.getRequest()).isEqualTo(new Request.Read(0, 30, List.of(OTHER_KEY_1)));
+    assertThat(answerRead(1, createRead(25, 30)).atVersion()).isEqualTo(30);
+    refused.sendReply(new Reply.Failure(ErrorCode.SNAPSHOT_TOO_OLD, "collected"));
+    assertThat(getResult(first)).map(value -> (int) value.orElseThrow()[0]).containsExactly(25, 30);
+    assertThatThrownBy(() -> getResult(second)).hasCauseInstanceOf(SnapshotTooOldException.class);
+    assertThat(snapshot.getVersion()).hasValue(30);
+    assertThat(database.getSessionToken().version()).isEqualTo(30);
+  }
+
+  private Request.Scan answerScan(
+      List<ScannedRow> rows, @Nullable Key lastKey, long validFrom, long validThrough) {
+    Call call = takeCall(Request.Scan.class, 1);
+    call.sendReply(new Reply.ScanReply(rows, lastKey, validFrom, validThrough));
+    return (Request.Scan) call.getRequest();
+  }
+
+  private static ScannedRow createRow(int sort, long writeVersion) {
+    return new ScannedRow(createKey(sort), writeVersion, TaggedValues.encodeByteString(VALUE));
+  }
+
+  private static Key createKey(int sort) {
+    return KEY_1.withSort(new byte[] {(byte) sort});
+  }
+}
