@@ -13,6 +13,7 @@ import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.server.shard.ProposalScheduler;
 import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.server.shard.ShardStateMachine;
 import io.intervalkv.server.statemachine.StateMachine;
@@ -43,6 +44,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   private final Map<String, long[]> counters = new HashMap<>();
   private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
   private final RowCache rowCache;
+  private final ProposalScheduler proposalScheduler;
 
   LoopRuntime(
       Node node,
@@ -66,6 +68,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
             map,
             endpoint,
             this::routeFrame);
+    this.proposalScheduler = ProposalScheduler.createPaced(loop, this::getRoundTripNanos);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler = new SnapshotScheduler(tuning.snapshot());
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
@@ -169,6 +172,11 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   @Override
   public RowCache getRowCache() {
     return rowCache;
+  }
+
+  @Override
+  public ProposalScheduler getProposalScheduler() {
+    return proposalScheduler;
   }
 
   @Override

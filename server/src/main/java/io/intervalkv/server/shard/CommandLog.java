@@ -2,7 +2,6 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayDeque;
@@ -12,12 +11,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Packs the commands of one event loop iteration into one log entry, and reports its fate. */
+/**
+ * Packs the commands of one round of the {@link ProposalScheduler} into one log entry, and reports
+ * its fate.
+ */
 final class CommandLog {
   private static final int TARGET_ENTRY_BYTES = 256 * 1024;
   private static final int INITIAL_BUFFER_BYTES = 4096;
 
-  private final EventLoop eventLoop;
+  private final ProposalScheduler scheduler;
   private final Proposer proposer;
   private final ShardState state;
   private final Deque<Batch> proposedBatches = new ArrayDeque<>();
@@ -40,6 +42,9 @@ final class CommandLog {
         callback.run();
       } else {
         callbacks.add(callback);
+        if (equals(openBatch)) {
+          scheduler.requestRound();
+        }
       }
     }
 
@@ -59,8 +64,8 @@ final class CommandLog {
     }
   }
 
-  CommandLog(EventLoop eventLoop, Proposer proposer, ShardState state, long appliedIndex) {
-    this.eventLoop = eventLoop;
+  CommandLog(ProposalScheduler scheduler, Proposer proposer, ShardState state, long appliedIndex) {
+    this.scheduler = scheduler;
     this.proposer = proposer;
     this.state = state;
     lastBatch = new Batch();
@@ -118,7 +123,7 @@ final class CommandLog {
     if (openBatch == null) {
       openBatch = new Batch();
       lastBatch = openBatch;
-      eventLoop.execute(this::proposeOpenBatch);
+      scheduler.addProposal(this::proposeOpenBatch);
     }
     return openBatch;
   }

@@ -64,7 +64,8 @@ final class LeaderContext {
     this.shard = shard;
     this.state = state;
     this.applied = applied;
-    this.log = new CommandLog(eventLoop, proposer, state, applied.getLastCommandIndex());
+    this.log =
+        new CommandLog(loop.getProposalScheduler(), proposer, state, applied.getLastCommandIndex());
     this.inheritedBatch = log.getLastBatch();
     this.proposedBounds = applied.getBounds();
     this.proposedPins = applied.getPins();

@@ -2,6 +2,7 @@ package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.ProposalScheduler;
 import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.transport.routing.ShardRequester;
 
@@ -29,6 +30,8 @@ public interface LoopContext {
   long getRoundTripNanos();
 
   RowCache getRowCache();
+
+  ProposalScheduler getProposalScheduler();
 
   /** Counts an event, for the node's status and the simulator's coverage report. */
   void countEvent(String counterName);

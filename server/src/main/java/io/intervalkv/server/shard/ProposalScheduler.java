@@ -1,0 +1,84 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the leaders of one event loop propose their pending commands. They all do so at the
+ * same moment, so that their entries share one packet per peer and one sync per replica. Those two
+ * costs, not the commands, dominate the CPU time of a node that is not saturated.
+ */
+public final class ProposalScheduler {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
+
+  private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final EventLoop eventLoop;
+  private final LongSupplier intervalNanos;
+  private final long lazyDelayNanos;
+  private final Deque<Runnable> pendingProposals = new ArrayDeque<>();
+  private long nextRoundNanos;
+  private boolean isRoundScheduled;
+  private boolean isLazyTimerScheduled;
+
+  /**
+   * @param intervalNanos the minimum time between two rounds
+   * @param lazyDelayNanos how long commands that no request waits for, such as decisions, may wait
+   *     for others
+   */
+  ProposalScheduler(EventLoop eventLoop, LongSupplier intervalNanos, long lazyDelayNanos) {
+    this.eventLoop = eventLoop;
+    this.intervalNanos = intervalNanos;
+    this.lazyDelayNanos = lazyDelayNanos;
+  }
+
+  /** Creates a scheduler whose rounds are about half a network round trip apart. */
+  public static ProposalScheduler createPaced(EventLoop eventLoop, LongSupplier roundTripNanos) {
+    return new ProposalScheduler(
+        eventLoop,
+        () -> Math.clamp(roundTripNanos.getAsLong() / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS),
+        LAZY_DELAY_NANOS);
+  }
+
+  /** Runs {@code proposal} in the next round, which starts within the lazy delay. */
+  void addProposal(Runnable proposal) {
+    pendingProposals.add(proposal);
+    if (!isLazyTimerScheduled) {
+      isLazyTimerScheduled = true;
+      eventLoop.schedule(
+          lazyDelayNanos,
+          () -> {
+            isLazyTimerScheduled = false;
+            if (!pendingProposals.isEmpty()) {
+              requestRound();
+            }
+          });
+    }
+  }
+
+  /** Starts a round after this loop iteration, or one interval after the previous round. */
+  void requestRound() {
+    if (isRoundScheduled) {
+      return;
+    }
+    isRoundScheduled = true;
+    long delayNanos = nextRoundNanos - eventLoop.getMonotonicNanos();
+    if (delayNanos > 0) {
+      eventLoop.schedule(delayNanos, this::runRound);
+    } else {
+      eventLoop.execute(this::runRound);
+    }
+  }
+
+  private void runRound() {
+    isRoundScheduled = false;
+    nextRoundNanos = eventLoop.getMonotonicNanos() + intervalNanos.getAsLong();
+    while (!pendingProposals.isEmpty()) {
+      pendingProposals.removeFirst().run();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.intervalkv.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.server.testing.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProposalSchedulerTest {
+  private final ManualEventLoop loop = new ManualEventLoop(1);
+  private final ProposalScheduler scheduler = ProposalScheduler.createPaced(loop, () -> 2_000_000);
+  private final long startNanos = loop.getMonotonicNanos();
+  private final List<Long> proposalMicros = new ArrayList<>();
+
+  private void addProposal() {
+    scheduler.addProposal(() -> proposalMicros.add((loop.getMonotonicNanos() - startNanos) / 1000));
+  }
+
+  @Test
+  void startsFirstRoundAtOnceAndSpacesTheNext() {
+    for (int index = 0; index < 3; index++) {
+      addProposal();
+      scheduler.requestRound();
+      loop.advanceTime(Duration.ofNanos(400_000));
+    }
+    assertThat(proposalMicros).containsExactly(0L, 1000L, 1000L);
+  }
+
+  @Test
+  void runsLazyProposalWithNextRoundOrAfterItsDelay() {
+    addProposal();
+    loop.advanceTime(Duration.ofMillis(3));
+    scheduler.requestRound();
+    loop.advanceTime(Duration.ofMillis(17));
+    addProposal();
+    loop.advanceTime(Duration.ofMillis(20));
+    assertThat(proposalMicros).containsExactly(3000L, 30_000L);
+  }
+}
