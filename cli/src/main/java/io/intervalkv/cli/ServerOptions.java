@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.server.runtime.NodeServer;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +77,13 @@ final class ServerOptions {
       description = "Cache memory, half of it on the heap. Default: half of the maximum heap size.")
   @Nullable Integer memoryMebibytes;
 
+  @Option(
+      names = "--restart-quorum",
+      paramLabel = "majority|all",
+      description =
+          "Replicas that must answer before a restarted one votes. 'all' also detects volume rollbacks that no reachable node witnessed, but one dead node and one restart then stop a shard. Default: ${DEFAULT-VALUE}.")
+  String restartQuorum = "majority";
+
   Path getDataDirectory() {
     if (dataDirectory == null || dataDirectory.toString().isEmpty()) {
       throw new IllegalArgumentException("server needs --data-directory");
@@ -108,6 +116,15 @@ final class ServerOptions {
           "--memory-mib is %d, but the maximum heap size is %d MiB; set -Xmx in INTERVALKV_JAVA_OPTIONS"
               .formatted(memoryMebibytes, heapMebibytes));
     }
-    return config.withAvoidsLeadership(avoidsLeadership);
+    return config
+        .withAvoidsLeadership(avoidsLeadership)
+        .withRestartQuorum(
+            switch (restartQuorum) {
+              case "majority" -> RestartQuorum.MAJORITY;
+              case "all" -> RestartQuorum.ALL;
+              default ->
+                  throw new IllegalArgumentException(
+                      "--restart-quorum is '" + restartQuorum + "'; expected 'majority' or 'all'");
+            });
   }
 }

@@ -3,4 +3,11 @@ package io.intervalkv.raft;
 /** Identifies a log entry. Indexes start at 1; {@link #START} precedes the first entry. */
 public record LogPosition(long index, long term) {
   public static final LogPosition START = new LogPosition(0, 0);
+
+  /**
+   * Returns whether a log that ends here loses an election against one that ends at {@code other}.
+   */
+  public boolean isBehind(LogPosition other) {
+    return term != other.term ? term < other.term : index < other.index;
+  }
 }

@@ -50,6 +50,10 @@ final class RaftLog {
     return entries.getLastIndex();
   }
 
+  LogPosition getLastPosition() {
+    return new LogPosition(entries.getLastIndex(), entries.getLastTerm());
+  }
+
   long getCommitIndex() {
     return commitIndex;
   }

@@ -137,8 +137,7 @@ public final class RaftReplica {
 
   /** Reports that the transfer to {@code memberId} failed, or that the member declined it. */
   public void failSnapshotTransfer(int memberId) {
-    finishSnapshotTransfer(
-        memberId, new LogPosition(log.getLastIndex(), log.getEntries().getLastTerm()));
+    finishSnapshotTransfer(memberId, log.getLastPosition());
   }
 
   /**
@@ -186,10 +185,26 @@ public final class RaftReplica {
 
   /**
    * Leaves recovery mode because the host has proved that the disk holds every vote and
-   * acknowledgement that this member ever sent. No notification follows.
+   * acknowledgement that this member ever sent, or has covered the rest with {@link #forfeitVote}
+   * and {@link #setVoteFloor}. No notification follows.
    */
   public void finishRecovery() {
     context.recoveryToken = 0;
+  }
+
+  /**
+   * Casts no further vote in {@code term} or below, because one may have been lost with the disk.
+   */
+  public void forfeitVote(long term) {
+    roles.forfeitVote(term);
+  }
+
+  /**
+   * Votes only for logs that are not behind {@code floor}, which includes this replica's own log.
+   * The floor stands in for acknowledged entries that the disk may have lost. It is not durable.
+   */
+  public void setVoteFloor(LogPosition floor) {
+    context.voteFloor = floor;
   }
 
   /** Stops all activity. No further message is sent and no further notification is delivered. */
@@ -225,6 +240,10 @@ public final class RaftReplica {
 
   public long getLastIndex() {
     return log.getLastIndex();
+  }
+
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
   }
 
   public long getDurableIndex() {

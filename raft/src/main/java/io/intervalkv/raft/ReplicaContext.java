@@ -16,6 +16,9 @@ final class ReplicaContext {
   /** Random and nonzero in recovery mode, otherwise 0. */
   long recoveryToken;
 
+  /** See {@link RaftReplica#setVoteFloor}. */
+  LogPosition voteFloor = LogPosition.START;
+
   StateMachineStatus stateMachineStatus;
   boolean isRecoveryNotificationPending;
   boolean isClosed;

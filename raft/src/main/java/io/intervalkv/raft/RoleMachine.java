@@ -128,6 +128,15 @@ final class RoleMachine {
     return term == context.getTerm() ? followLeader(leaderId) : null;
   }
 
+  /** See {@link RaftReplica#forfeitVote}. A vote for this member rules out one for another. */
+  void forfeitVote(long term) {
+    if (term > context.getTerm()) {
+      enterTerm(term, context.memberId);
+    } else if (term > 0 && term == context.getTerm() && !context.termState.hasVoted()) {
+      context.termState.saveState(term, context.memberId);
+    }
+  }
+
   /** Ends a campaign or leadership without changing the term. */
   void abandonRole() {
     if (leader != null) {
@@ -182,16 +191,17 @@ final class RoleMachine {
   /** Votes regardless of the membership, since this log may lack the entry that promoted it. */
   private void handleVoteRequest(int candidateId, VoteRequest request) {
     EntryBuffer entries = context.log.getEntries();
-    boolean isLogCurrent =
-        request.lastTerm() == entries.getLastTerm()
-            ? request.lastIndex() >= entries.getLastIndex()
-            : request.lastTerm() > entries.getLastTerm();
+    LogPosition candidatePosition = new LogPosition(request.lastIndex(), request.lastTerm());
+    boolean isLogCurrent = !candidatePosition.isBehind(context.log.getLastPosition());
     hasRefusedCandidate |= !isLogCurrent;
     boolean isAvailable =
         request.isPreVote()
             ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
             : follower == null && context.termState.canVoteFor(candidateId);
-    if (context.isRecovering() || !isLogCurrent || !isAvailable) {
+    if (context.isRecovering()
+        || candidatePosition.isBehind(context.voteFloor)
+        || !isLogCurrent
+        || !isAvailable) {
       context.host.sendMessage(
           candidateId, new VoteResponse(context.getTerm(), request.isPreVote(), false));
       // Both have lost the leader and only this log can win, so waiting for the rank gains nothing.
@@ -226,6 +236,7 @@ final class RoleMachine {
    */
   private boolean canCampaign() {
     return !context.isRecovering()
+        && !context.log.getLastPosition().isBehind(context.voteFloor)
         && context.isStateMachineUsable()
         && (hasRefusedCandidate || context.isVoter(context.memberId));
   }

@@ -21,6 +21,10 @@ final class TermState {
     return state.votedFor() == 0 || state.votedFor() == candidateId;
   }
 
+  boolean hasVoted() {
+    return state.votedFor() != 0;
+  }
+
   boolean isDurable() {
     return pendingWriteCount == 0;
   }

@@ -38,6 +38,7 @@ final class FailoverRun {
                 oneWayLatency,
                 defaults.diskLatency(),
                 defaults.rowCacheBytes(),
+                defaults.restartQuorum(),
                 defaults.tuning()));
     client = cluster.startClient();
     database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));

@@ -21,6 +21,10 @@ abstract class ScriptedClusterFixture {
   final List<Key> keys = List.of(findKey(1), findKey(2));
 
   Key findKey(int shardId) {
+    return findKey(database, shardId);
+  }
+
+  static Key findKey(Database database, int shardId) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> Key.of("key" + index))
         .filter(

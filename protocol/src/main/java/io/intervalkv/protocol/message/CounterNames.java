@@ -16,5 +16,8 @@ public final class CounterNames {
   /** Elections that a replica of this node won, including leadership transfers. */
   public static final String ELECTIONS_WON = "elections_won";
 
+  /** Not a total: the replicas that have yet to record that their disk is current. */
+  public static final String UNCHECKED_REPLICAS = "unchecked_replicas";
+
   private CounterNames() {}
 }

@@ -145,7 +145,7 @@ public final class ClusterFormation {
 
   private void answerPoll(FormationPoll poll, Connection connection) {
     NodeRecord record = durableRecord;
-    if (record == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (record == null || record.isLostMember() || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       return;
     }
     if (record.founding() == null
@@ -226,7 +226,9 @@ public final class ClusterFormation {
       return;
     }
     source.obstacle = findMismatch(source.address, report);
-    if (report.roundId() == roundId && localNode.nodeId() == FOUNDER_NODE_ID) {
+    if (report.roundId() == roundId
+        && localNode.nodeId() == FOUNDER_NODE_ID
+        && !record.isLostMember()) {
       source.roundReport = source.obstacle == null ? report : null;
       completeRound(record);
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -43,6 +44,19 @@ public record NodeRecord(
       }
     }
     return new NodeRecord(diskId, cluster, memberNodeId, lostShardIds);
+  }
+
+  /**
+   * Returns the record of a member that has lost its data and its record. It lists the metadata
+   * shard as recovering until it learns its shards from another node.
+   */
+  static NodeRecord createLostMember(long diskId) {
+    return new NodeRecord(diskId, null, 0, List.of(ClusterMap.METADATA_SHARD_ID));
+  }
+
+  /** Returns whether this node belonged to a cluster, so that it must not help to create one. */
+  public boolean isLostMember() {
+    return founding == null && !recoveringShardIds.isEmpty();
   }
 
   public NodeRecord completeRecovery(int shardId) {

@@ -2,6 +2,7 @@ package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.file.AtomicFile;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.StorageDirectory;
 import java.util.ArrayDeque;
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
 public final class NodeRecordFile implements NodeRecordStore {
-  private static final String FILE_NAME = "node.meta";
+  public static final String FILE_NAME = "node.meta";
   private static final FileFormat FORMAT = new FileFormat(0x494B564E, 1); // "IKVN"
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
@@ -27,6 +28,31 @@ public final class NodeRecordFile implements NodeRecordStore {
   /** Returns the record in {@code directory}, if there is one. Blocks, and modifies nothing. */
   public static Optional<NodeRecord> readRecord(StorageDirectory directory) {
     return new AtomicFile(directory, FILE_NAME, FORMAT).readContent(NodeRecord::decode);
+  }
+
+  /** Like {@link #readRecord}, but a damaged record counts as absent. */
+  public static Optional<NodeRecord> readIntactRecord(StorageDirectory directory) {
+    try {
+      return readRecord(directory);
+    } catch (CorruptStorageException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Records that all replicas have lost their data. The node keeps its cluster, so that corruption
+   * on all nodes cannot replace that with an empty one. Blocks.
+   *
+   * @param diskId random
+   */
+  public static void recordDataLoss(StorageDirectory directory, long diskId) {
+    NodeRecord lost = NodeRecord.createLostMember(diskId);
+    NodeRecord record =
+        readIntactRecord(directory)
+            .filter(stored -> stored.founding() != null)
+            .map(stored -> lost.joinCluster(stored.requireFounding(), stored.nodeId()))
+            .orElse(lost);
+    new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(record);
   }
 
   @Override

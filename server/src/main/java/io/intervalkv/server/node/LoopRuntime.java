@@ -13,6 +13,7 @@ import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.server.shard.ShardStateMachine;
 import io.intervalkv.server.statemachine.StateMachine;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running event loop: its replicas, and the services that they share. */
-final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
+final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, RequestDispatcher.Host {
   private final Node node;
   private final NodeTuning tuning;
   private final ClusterMap map;
@@ -37,6 +38,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   private final EventLoop loop;
   private final LoopStorage storage;
   private final PeerMonitor peerMonitor;
+  private final RestartCheck restartCheck;
   private final ShardRouter router;
   private final SnapshotScheduler snapshotScheduler;
   private final List<ReplicaDriver> replicas = new ArrayList<>();
@@ -66,20 +68,21 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
             map,
             endpoint,
             this::routeFrame);
+    this.restartCheck =
+        new RestartCheck(this, storage.getLog(), peerMonitor, endpoint, node.getRestartQuorum());
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler = new SnapshotScheduler(tuning.snapshot());
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
 
-  void addReplica(ShardInfo shard, boolean isRecovering) {
+  void addReplica(ShardInfo shard) {
     int shardId = shard.shardId();
     ReplicaDriver replica =
         new ReplicaDriver(
             this,
             new ReplicaDriver.Settings(tuning.raft(), tuning.snapshot(), tuning.failureDetection()),
             shard,
-            storage.takeReplicaStorage(shardId),
-            isRecovering);
+            storage.takeReplicaStorage(shardId));
     replicas.add(replica);
     if (shardId >= replicasByShardId.length) {
       replicasByShardId = Arrays.copyOf(replicasByShardId, shardId + 1);
@@ -87,7 +90,11 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     replicasByShardId[shardId] = replica;
   }
 
-  void start() {
+  /**
+   * @param lostShardIds the shards whose replicas are known to have lost their data
+   */
+  void start(List<Integer> lostShardIds) {
+    restartCheck.start(lostShardIds);
     tick();
   }
 
@@ -99,6 +106,7 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
     peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
     peerMonitor.tick(nowNanos);
 
+    restartCheck.tick(nowNanos);
     for (ReplicaDriver replica : replicas) {
       replica.tick(nowNanos);
     }
@@ -123,14 +131,21 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
         });
   }
 
-  private void routeFrame(Peer sender, PeerFrame.ShardFrame frame) {
-    ReplicaDriver replica = findReplica(frame.shardId());
-    if (replica != null) {
-      replica.handleFrame(sender, frame);
+  private void routeFrame(Peer sender, PeerFrame frame) {
+    // First, so that no vote or acknowledgement counts before its position is remembered.
+    restartCheck.handleFrame(sender, frame);
+    if (frame instanceof PeerFrame.ShardFrame shardFrame) {
+      ReplicaDriver replica = findReplica(shardFrame.shardId());
+      if (replica != null) {
+        replica.handleFrame(sender, shardFrame);
+      }
     }
   }
 
   void addStatus(NodeStatus status) {
+    status
+        .counters()
+        .merge(CounterNames.UNCHECKED_REPLICAS, (long) restartCheck.getUncheckedCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
     counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));
     status.counters().merge(CounterNames.LOG_SYNCS, storage.getLog().getSyncCount(), Long::sum);
@@ -205,8 +220,13 @@ final class LoopRuntime implements ReplicaEnvironment, RequestDispatcher.Host {
   }
 
   @Override
-  public void completeRecovery(int shardId) {
-    node.completeRecovery(shardId);
+  public RestartCheck getRestartCheck() {
+    return restartCheck;
+  }
+
+  @Override
+  public void completeRecovery(int shardId, Runnable onDurable) {
+    node.completeRecovery(shardId, () -> loop.execute(onDurable));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -126,17 +127,21 @@ public final class Node {
 
   /**
    * Records that a replica has left recovery mode. A crash before the record is durable only
-   * repeats the recovery. Called on any loop.
+   * repeats the recovery. Called on any loop; {@code onDurable} runs on loop 0.
    */
-  void completeRecovery(int shardId) {
+  void completeRecovery(int shardId, Runnable onDurable) {
     loops
         .getFirst()
         .getEventLoop()
         .execute(
             () -> {
               record = Objects.requireNonNull(record).completeRecovery(shardId);
-              recordStore.saveRecord(record, () -> {});
+              recordStore.saveRecord(record, onDurable);
             });
+  }
+
+  RestartQuorum getRestartQuorum() {
+    return config.restartQuorum();
   }
 
   long getRowCacheBytesPerLoop() {

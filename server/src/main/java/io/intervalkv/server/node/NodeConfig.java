@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.restart.RestartQuorum;
 
 /**
  * The configuration of one node.
@@ -23,6 +24,7 @@ public record NodeConfig(
     int loopCount,
     long memoryBudgetBytes,
     long rowCacheBytes,
+    RestartQuorum restartQuorum,
     NodeTuning tuning,
     boolean avoidsLeadership) {
   /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
@@ -68,6 +70,7 @@ public record NodeConfig(
         loopCount,
         memoryBudgetBytes,
         memoryBudgetBytes / 2,
+        RestartQuorum.MAJORITY,
         tuning,
         false);
   }
@@ -80,8 +83,22 @@ public record NodeConfig(
         loopCount,
         memoryBudgetBytes,
         rowCacheBytes,
+        restartQuorum,
         tuning,
         newValue);
+  }
+
+  public NodeConfig withRestartQuorum(RestartQuorum quorum) {
+    return new NodeConfig(
+        advertisedAddress,
+        zone,
+        cluster,
+        loopCount,
+        memoryBudgetBytes,
+        rowCacheBytes,
+        quorum,
+        tuning,
+        avoidsLeadership);
   }
 
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */

@@ -68,9 +68,9 @@ final class NodeLoop implements Acceptor {
             storage -> {
               runtime = new LoopRuntime(node, tuning, founding.map(), endpoint, resources, storage);
               for (ShardInfo shard : shards) {
-                runtime.addReplica(shard, isRecoveryRequired(record, shard));
+                runtime.addReplica(shard);
               }
-              runtime.start();
+              runtime.start(record.recoveringShardIds());
               dispatcher.startServing(runtime);
               LOGGER.info(
                   "{} of cluster {} has started with {} replicas",
@@ -78,11 +78,6 @@ final class NodeLoop implements Acceptor {
                   HexFormat.of().toHexDigits(clusterId),
                   shards.size());
             });
-  }
-
-  /** Decides whether this disk may lack votes or entries that the replica has acknowledged. */
-  private static boolean isRecoveryRequired(NodeRecord record, ShardInfo shard) {
-    return record.recoveringShardIds().contains(shard.shardId());
   }
 
   @Override

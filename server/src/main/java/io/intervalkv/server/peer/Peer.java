@@ -70,8 +70,8 @@ public final class Peer {
         new PeerChannel.Listener() {
           @Override
           public void handleFrame(PeerFrame frame) {
-            if (frame instanceof PeerFrame.ShardFrame shardFrame) {
-              monitor.deliverFrame(Peer.this, shardFrame);
+            if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
+              monitor.deliverFrame(Peer.this, frame);
             } else if (isControl && frame instanceof PeerFrame.Ping ping) {
               handlePing(ping);
             }
@@ -97,6 +97,12 @@ public final class Peer {
     PeerChannel channel = isControl ? control : replication;
     if (channel.isEstablished()) {
       channel.sendFrame(frame);
+    }
+  }
+
+  public void sendFrame(PeerFrame.DiskFrame frame) {
+    if (control.isEstablished()) {
+      control.sendFrame(frame);
     }
   }
 

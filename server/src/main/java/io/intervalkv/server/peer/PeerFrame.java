@@ -10,6 +10,8 @@ import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.storage.state.SnapshotChunk;
+import io.intervalkv.storage.wal.DurablePosition;
+import java.util.List;
 
 /** A frame on a replication or control connection. */
 public sealed interface PeerFrame extends Encodable {
@@ -48,12 +50,18 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** Carries a Raft message. */
-  record RaftFrame(int shardId, RaftMessage message) implements ShardFrame {
+  /**
+   * Carries a Raft message.
+   *
+   * @param senderPosition covers the votes and entries that {@code message} reports as durable
+   */
+  record RaftFrame(int shardId, DurablePosition senderPosition, RaftMessage message)
+      implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(1);
       writer.writeVarLong(shardId);
+      senderPosition.encode(writer);
       RaftMessageCodec.encodeMessage(message, writer);
     }
   }
@@ -128,6 +136,47 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** A frame of the check for old disks. It travels on the control connection. */
+  sealed interface DiskFrame extends PeerFrame {}
+
+  /** Makes witnesses of the peers that exchange no Raft messages with the sender. */
+  record DiskPosition(DurablePosition senderPosition) implements DiskFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(16);
+      senderPosition.encode(writer);
+    }
+  }
+
+  /** Asks for a {@link DiskReport} after a restart. */
+  record DiskQuery(long roundId) implements DiskFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(17);
+      writer.writeLong(roundId);
+    }
+  }
+
+  /**
+   * Answers a {@link DiskQuery}.
+   *
+   * @param processId random; changes when the sender restarts
+   * @param witnessedPosition the highest position of the receiver that the sender remembers
+   * @param replicas the sender's replicas of the shards that the receiver is a member of
+   */
+  record DiskReport(
+      long roundId, long processId, DurablePosition witnessedPosition, List<ReplicaReport> replicas)
+      implements DiskFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(18);
+      writer.writeLong(roundId);
+      writer.writeLong(processId);
+      witnessedPosition.encode(writer);
+      writer.writeList(replicas);
+    }
+  }
+
   private static void writeSnapshotHeader(
       int type, int shardId, long term, long transferId, BinaryWriter writer) {
     writer.writeByte(type);
@@ -148,7 +197,11 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readLong(),
                   reader.readVarLong(),
                   reader.readBoolean());
-          case 1 -> new RaftFrame(reader.readVarInt(), RaftMessageCodec.decodeMessage(reader));
+          case 1 ->
+              new RaftFrame(
+                  reader.readVarInt(),
+                  DurablePosition.decode(reader),
+                  RaftMessageCodec.decodeMessage(reader));
           case 2 -> new ForwardedDecision(RequestFrame.decode(reader));
           case 3 ->
               new SnapshotOffer(
@@ -170,6 +223,14 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarLong(),
                   reader.readEnum(SnapshotAck.Status.values()),
                   reader.readVarInt());
+          case 16 -> new DiskPosition(DurablePosition.decode(reader));
+          case 17 -> new DiskQuery(reader.readLong());
+          case 18 ->
+              new DiskReport(
+                  reader.readLong(),
+                  reader.readLong(),
+                  DurablePosition.decode(reader),
+                  reader.readList(ReplicaReport::decode));
           default -> throw new MalformedDataException("unknown peer frame type " + type);
         };
     reader.requireEnd();

@@ -23,7 +23,7 @@ public final class PeerMonitor {
   private final FailureDetectionSettings settings;
   private final ClusterMap map;
   private final int localEndpoint;
-  private final BiConsumer<Peer, PeerFrame.ShardFrame> frameHandler;
+  private final BiConsumer<Peer, PeerFrame> frameHandler;
   private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
@@ -41,7 +41,7 @@ public final class PeerMonitor {
       FailureDetectionSettings settings,
       ClusterMap map,
       int localEndpoint,
-      BiConsumer<Peer, PeerFrame.ShardFrame> frameHandler) {
+      BiConsumer<Peer, PeerFrame> frameHandler) {
     this.loop = loop;
     this.connector = connector;
     this.settings = settings;
@@ -159,7 +159,7 @@ public final class PeerMonitor {
     return listener -> connector.connect(address, handshake, listener);
   }
 
-  void deliverFrame(Peer sender, PeerFrame.ShardFrame frame) {
+  void deliverFrame(Peer sender, PeerFrame frame) {
     frameHandler.accept(sender, frame);
   }
 

@@ -44,6 +44,8 @@ public final class ReplicaDriver implements RequestTarget {
   /** A replica yields to the loop after applying this much, so that a replay delays no ping. */
   private static final int APPLY_QUANTUM_BYTES = 256 << 10;
 
+  private static final int RESTART_CAMPAIGN_DELAY_FACTOR = 4;
+
   /** The settings that a replica uses. */
   public record Settings(
       RaftSettings raft, SnapshotSettings snapshot, FailureDetectionSettings failureDetection) {}
@@ -72,15 +74,9 @@ public final class ReplicaDriver implements RequestTarget {
   private boolean isComputingChecksum;
   private long quantumBytes;
 
-  /**
-   * @param isRecovering whether the disk may lack votes or entries that this member has confirmed
-   */
+  /** Starts in recovery mode, which a leader or the {@link RestartCheck} ends. */
   public ReplicaDriver(
-      ReplicaEnvironment environment,
-      Settings settings,
-      ShardInfo shard,
-      Storage storage,
-      boolean isRecovering) {
+      ReplicaEnvironment environment, Settings settings, ShardInfo shard, Storage storage) {
     this.environment = environment;
     this.loop = environment.getEventLoop();
     this.shard = shard;
@@ -106,9 +102,13 @@ public final class ReplicaDriver implements RequestTarget {
             storage.logStore(),
             loop.getRandom(),
             new StartupState(
-                applied, storage.log(), isRecovering, recovered.isInstallInterrupted()));
+                applied,
+                storage.log(),
+                /* isRecovering= */ true,
+                recovered.isInstallInterrupted()));
     int shardId = shard.shardId();
     leaderFilter = new ExcludedLeaderFilter(raft);
+    environment.getRestartCheck().addReplica(shardId, raft);
     gate = new RequestGate(environment, raft, peers);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
@@ -275,7 +275,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final class Host implements RaftHost {
     @Override
     public void sendMessage(int memberId, RaftMessage message) {
-      peers.getPeer(memberId).sendFrame(new PeerFrame.RaftFrame(shard.shardId(), message));
+      environment.getRestartCheck().sendMessage(memberId, shard.shardId(), message);
     }
 
     @Override
@@ -291,8 +291,12 @@ public final class ReplicaDriver implements RequestTarget {
       }
       // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
       // cannot disturb an existing leader.
-      return shard.replicas().getFirst() == raft.getMemberId() && peer.isResponsive()
-          ? peer.getShortTimeoutNanos()
+      if (peer.isResponsive() && shard.replicas().getFirst() == raft.getMemberId()) {
+        return peer.getShortTimeoutNanos();
+      }
+      // After a restart it may be unable to win, because its log is short or its disk is old.
+      return peer.isResponsive() && raft.getLastIndex() > 0
+          ? RESTART_CAMPAIGN_DELAY_FACTOR * peer.getShortTimeoutNanos()
           : Math.max(startupTimeoutNanos, peer.getElectionTimeoutNanos());
     }
 
@@ -357,7 +361,6 @@ public final class ReplicaDriver implements RequestTarget {
     public void onRecoveryFinished() {
       environment.countEvent("recoveries_finished");
       LOGGER.info("Shard {} has recovered and votes again", shard.shardId());
-      environment.completeRecovery(shard.shardId());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.PeerMonitor;
+import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
@@ -24,6 +25,5 @@ public interface ReplicaEnvironment extends LoopContext {
    */
   boolean admitEntry(int payloadBytes);
 
-  /** Records that the replica of {@code shardId} need not start in recovery mode again. */
-  void completeRecovery(int shardId);
+  RestartCheck getRestartCheck();
 }

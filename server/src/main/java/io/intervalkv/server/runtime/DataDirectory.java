@@ -7,7 +7,10 @@ import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,6 +33,10 @@ final class DataDirectory implements AutoCloseable {
    * process's POSIX lock on it, so a second attempt must fail before it opens the file.
    */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  static final String LOOP_PREFIX = "loop-";
+  private static final String PROBE_NAME = "probe.tmp";
+  private static final int PROBE_BYTES = 4096;
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -82,17 +89,23 @@ final class DataDirectory implements AutoCloseable {
    * Checks the directory against {@code config} without modifying it.
    *
    * @return the loop count that the node must run with
+   * @throws CorruptStorageException if a part of the directory is missing or damaged
    */
   int verifyContent(NodeConfig config, int defaultLoopCount) {
-    Optional<NodeRecord> joinedRecord =
-        NodeRecordFile.readRecord(openNodeDirectory()).filter(record -> record.founding() != null);
+    Optional<NodeRecord> storedRecord = NodeRecordFile.readRecord(openNodeDirectory());
+    Optional<NodeRecord> joinedRecord = storedRecord.filter(record -> record.founding() != null);
     boolean isAutomatic = config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT;
     if (joinedRecord.isEmpty()) {
       // The log is first written after the node has joined a cluster.
       if (Files.isDirectory(getLogPath(0)) && !openLogDirectory(0).listFiles().isEmpty()) {
         throw createIncompleteException("it has a log, but no record of its cluster");
       }
-      return isAutomatic ? defaultLoopCount : config.loopCount();
+      int formerLoopCount =
+          storedRecord.filter(NodeRecord::isLostMember).isPresent()
+              ? countLoopDirectories(path)
+              : 0;
+      int automaticLoopCount = formerLoopCount > 0 ? formerLoopCount : defaultLoopCount;
+      return isAutomatic ? automaticLoopCount : config.loopCount();
     }
     NodeRecord record = joinedRecord.get();
     int storedLoopCount = record.requireFounding().map().getNode(record.nodeId()).loopCount();
@@ -108,11 +121,57 @@ final class DataDirectory implements AutoCloseable {
     return loopCount;
   }
 
-  private NodeStartupException createIncompleteException(String problem) {
-    return new NodeStartupException(
-        ("data directory %s is incomplete: %s. To rebuild this node from the other replicas, start"
-                + " it on an empty directory")
-            .formatted(path, problem));
+  private CorruptStorageException createIncompleteException(String problem) {
+    return new CorruptStorageException("data directory " + path, problem);
+  }
+
+  /** Returns the count of consecutive loop directories in {@code parent}. */
+  static int countLoopDirectories(Path parent) {
+    int loopCount = 0;
+    while (Files.isDirectory(parent.resolve(LOOP_PREFIX + loopCount))) {
+      loopCount++;
+    }
+    return loopCount;
+  }
+
+  void createLoopDirectories(int loopCount) {
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      LocalDirectory.openDirectory(getLogPath(loopIndex));
+      LocalDirectory.openDirectory(getStatePath(loopIndex));
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  long getFreeBytes() {
+    try {
+      return Files.getFileStore(path).getUsableSpace();
+    } catch (IOException exception) {
+      throw new StorageIoException(
+          "cannot get the free space of " + path + ": " + exception, exception);
+    }
+  }
+
+  /** Returns why the disk cannot take {@code requiredBytes}, or null after a synced test write. */
+  @Nullable String findWriteObstacle(long requiredBytes) {
+    try {
+      long freeBytes = getFreeBytes();
+      if (freeBytes < requiredBytes) {
+        return "the disk of %s is full: %d MiB are free, and the node needs %d MiB"
+            .formatted(path, freeBytes >> 20, requiredBytes >> 20);
+      }
+      StorageDirectory directory = openNodeDirectory();
+      try (StorageFile file = directory.createFile(PROBE_NAME)) {
+        file.writeBytes(0, new byte[PROBE_BYTES], 0, PROBE_BYTES);
+        file.syncData();
+      }
+      directory.deleteFile(PROBE_NAME);
+      return null;
+    } catch (StorageIoException exception) {
+      return "the disk of " + path + " is failing: " + exception.getMessage();
+    }
   }
 
   StorageDirectory openNodeDirectory() {
@@ -129,11 +188,11 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private Path getLogPath(int loopIndex) {
-    return path.resolve("loop-" + loopIndex, "log");
+    return path.resolve(LOOP_PREFIX + loopIndex, "log");
   }
 
   private Path getStatePath(int loopIndex) {
-    return path.resolve("loop-" + loopIndex, "state");
+    return path.resolve(LOOP_PREFIX + loopIndex, "state");
   }
 
   @Override

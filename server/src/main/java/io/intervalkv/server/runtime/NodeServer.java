@@ -2,65 +2,90 @@ package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.NodeStartupException;
-import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
-import io.intervalkv.storage.engine.StorageEngine;
-import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Node} on real sockets, threads and files, until it is closed or fails. */
+/**
+ * Runs a {@link Node} on real sockets, threads and files, until it is closed or fails.
+ *
+ * <p>A disk error closes the node and all of its files, so that no failed write or sync is repeated
+ * on its descriptor. The server then refuses connections with the reason until the disk accepts
+ * writes, and starts the node again, after corruption on empty directories.
+ */
 public final class NodeServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int CORES_PER_LOOP = 4;
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
 
-  private static final long MAX_DRAIN_MILLIS = 1000;
+  /** A recovering replica does not count, so the others must form a majority without it. */
+  private static final int MIN_REBUILD_REPLICATION_FACTOR = 3;
 
-  private final StopSignal stopSignal = new StopSignal();
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+
+  /** Limits the delay of a node that fails again although the disk passes the probe. */
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(8);
+
+  private static final Duration STABLE_RUN_DURATION = Duration.ofMinutes(1);
+  private static final long STATE_RESERVE_BYTES = 16 << 20;
+
+  private final NodeConfig config;
+  private final NodeAddress listenAddress;
+  private final DataDirectory directory;
+  private final DamagedFiles damagedFiles;
+  private final StopSignal closeSignal = new StopSignal();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
+  private volatile @Nullable NodeRun run;
 
-  /** Closed from first to last. */
-  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  // Confined to the thread that calls start, and then to the supervisor thread.
+  private String diskError = "";
+  private boolean isRebuildRequired;
+  private Duration restartDelay = PROBE_INTERVAL;
 
-  private @Nullable Node startedNode;
-
-  private NodeServer() {}
+  private NodeServer(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+    this.config = config;
+    this.listenAddress = listenAddress;
+    this.directory = directory;
+    this.damagedFiles = new DamagedFiles(directory);
+  }
 
   /**
-   * Starts a node, and returns once it listens. It serves once its cluster has formed and its log
-   * is open; {@link #awaitTermination} reports the errors of those steps.
+   * Starts a node, and returns once it listens or waits for its disk. It serves once its cluster
+   * has formed and its log is open; {@link #awaitTermination} reports the errors of those steps.
    *
    * @param dataDirectory created if it does not exist
    * @throws NodeStartupException if the port or the directory is in use, or if the directory is
    *     unreadable or contradicts {@code config}
    */
   public static NodeServer start(NodeConfig config, NodeAddress listenAddress, Path dataDirectory) {
-    NodeServer server = new NodeServer();
-    boolean isStarted = false;
     try {
-      server.startNode(config, listenAddress, dataDirectory);
-      isStarted = true;
-    } catch (StorageIoException
-        | CorruptStorageException
-        | UnknownFormatVersionException exception) {
-      throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
-    } finally {
-      if (!isStarted) {
-        server.releaseResources();
+      NodeServer server =
+          new NodeServer(config, listenAddress, DataDirectory.lockDirectory(dataDirectory));
+      boolean isStarted = false;
+      try {
+        server.startFirstRun();
+        isStarted = true;
+      } finally {
+        if (!isStarted) {
+          server.terminate();
+        }
       }
+      Thread.ofPlatform().name("node-supervisor").start(server::superviseRuns);
+      return server;
+    } catch (StorageIoException | UnknownFormatVersionException exception) {
+      throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
     }
-    Thread.ofPlatform().name("node-shutdown").start(server::releaseResourcesAfterStop);
-    return server;
   }
 
   /** Returns the loop count of a new data directory on this machine. */
@@ -72,32 +97,6 @@ public final class NodeServer implements AutoCloseable {
   /** Returns a {@link NodeConfig#memoryBudgetBytes} whose row caches fit into this JVM's heap. */
   public static long getDefaultMemoryBudgetBytes() {
     return Math.max(NodeConfig.MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 2);
-  }
-
-  private void startNode(NodeConfig config, NodeAddress listenAddress, Path dataDirectory) {
-    DataDirectory directory = DataDirectory.lockDirectory(dataDirectory);
-    resources.push(directory);
-    int loopCount = directory.verifyContent(config, getDefaultLoopCount());
-    RocksDbResources engineResources = new RocksDbResources(config.getEngineCacheBytes());
-    resources.push(engineResources);
-    List<StorageEngine> engines = new ArrayList<>();
-    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-      engines.add(directory.openEngine(loopIndex, engineResources));
-      resources.push(engines.getLast());
-    }
-    LocalEnvironment environment = new LocalEnvironment(listenAddress, directory, stopSignal);
-    Node node;
-    try {
-      engines.forEach(environment::addLoop);
-      // The first call loads classes for longer than a loop may stall.
-      environment.getProcessCounters();
-      node = new Node(config, environment);
-      resources.push(node::close);
-    } finally {
-      resources.push(environment::stopThreads);
-    }
-    node.start();
-    startedNode = node;
   }
 
   /**
@@ -115,34 +114,133 @@ public final class NodeServer implements AutoCloseable {
    */
   @Override
   public void close() {
-    if (startedNode != null && !stopSignal.isStopping()) {
-      startedNode
-          .drainLeaderships()
-          .completeOnTimeout(null, MAX_DRAIN_MILLIS, TimeUnit.MILLISECONDS)
-          .join();
+    NodeRun currentRun = run;
+    if (currentRun != null) {
+      currentRun.drainLeaderships();
     }
-    stopSignal.requestStop();
+    closeSignal.requestStop();
+    stopRunIfClosing();
     awaitTermination();
   }
 
-  private void releaseResourcesAfterStop() {
+  private void startFirstRun() {
     try {
-      stopSignal.awaitStop();
-    } catch (InterruptedException exception) {
-      stopSignal.reportFailure(exception);
+      startRun();
+    } catch (CorruptStorageException exception) {
+      recordFailure(exception);
+    } catch (StorageIoException exception) {
+      // Any other cause, such as a permission, is a mistake that the operator should see at once.
+      if (directory.getFreeBytes() >= computeRequiredBytes()) {
+        throw exception;
+      }
+      recordFailure(exception);
     }
-    releaseResources();
   }
 
-  private void releaseResources() {
-    stopSignal.requestStop();
-    for (AutoCloseable resource : resources) {
-      try {
-        resource.close();
-      } catch (Throwable error) {
-        stopSignal.reportFailure(error);
-      }
+  private void startRun() {
+    if (isRebuildRequired || damagedFiles.isMoveInterrupted()) {
+      damagedFiles.moveFiles();
+      isRebuildRequired = false;
     }
-    termination.complete(stopSignal.getFailure());
+    run = NodeRun.startRun(config, listenAddress, directory);
+    stopRunIfClosing();
+  }
+
+  private void stopRunIfClosing() {
+    NodeRun currentRun = run;
+    if (currentRun != null && closeSignal.isStopping()) {
+      currentRun.requestStop();
+    }
+  }
+
+  private void superviseRuns() {
+    try {
+      while (run != null || !closeSignal.isStopping()) {
+        NodeRun currentRun = run;
+        if (currentRun != null) {
+          awaitRun(currentRun);
+        } else if (awaitWritableDisk()) {
+          restartNode();
+        }
+      }
+    } catch (Throwable error) {
+      closeSignal.reportFailure(error);
+    }
+    terminate();
+  }
+
+  private void awaitRun(NodeRun currentRun) {
+    long startNanos = System.nanoTime();
+    Optional<Throwable> failure = currentRun.awaitTermination();
+    run = null;
+    if (System.nanoTime() - startNanos > STABLE_RUN_DURATION.toNanos()) {
+      restartDelay = PROBE_INTERVAL;
+    }
+    failure.ifPresent(this::recordFailure);
+  }
+
+  private void restartNode() {
+    LOGGER.info("The disk accepts writes; restarting the node");
+    try {
+      startRun();
+    } catch (StorageIoException | CorruptStorageException exception) {
+      recordFailure(exception);
+    }
+  }
+
+  /** Prepares a restart after a disk error. Any other error ends the server. */
+  private void recordFailure(Throwable failure) {
+    if (failure instanceof CorruptStorageException) {
+      int replicationFactor = config.cluster().replicationFactor();
+      if (replicationFactor < MIN_REBUILD_REPLICATION_FACTOR) {
+        throw new NodeStartupException(
+            "%s. With replication factor %d, the node cannot be rebuilt from other replicas. Its files were left as they are"
+                .formatted(failure.getMessage(), replicationFactor),
+            failure);
+      }
+      isRebuildRequired = true;
+    } else if (!(failure instanceof StorageIoException)) {
+      closeSignal.reportFailure(failure);
+      return;
+    }
+    diskError = "disk error: " + failure.getMessage();
+    LOGGER.error("The node has stopped after a {}", diskError);
+  }
+
+  /** Returns false if the server was closed first. */
+  private boolean awaitWritableDisk() throws InterruptedException {
+    long requiredBytes = computeRequiredBytes();
+    long restartNanos = System.nanoTime() + restartDelay.toNanos();
+    restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
+    boolean isObstacleLogged = false;
+    try (RefusingListener listener = new RefusingListener(listenAddress, diskError)) {
+      do {
+        String obstacle = directory.findWriteObstacle(requiredBytes);
+        if (obstacle == null && System.nanoTime() - restartNanos >= 0) {
+          return true;
+        }
+        listener.setReason(obstacle == null ? diskError : obstacle);
+        if (obstacle != null && !isObstacleLogged) {
+          isObstacleLogged = true;
+          LOGGER.error("The node refuses connections while {}", obstacle);
+        }
+      } while (!closeSignal.awaitStop(PROBE_INTERVAL));
+    }
+    return false;
+  }
+
+  /** Returns the free space with which each loop can add a log segment and flush its state. */
+  private long computeRequiredBytes() {
+    return Math.max(1, DataDirectory.countLoopDirectories(directory.getPath()))
+        * (config.tuning().log().segmentBytes() + STATE_RESERVE_BYTES);
+  }
+
+  private void terminate() {
+    try {
+      directory.close();
+    } catch (IOException exception) {
+      closeSignal.reportFailure(exception);
+    }
+    termination.complete(closeSignal.getFailure());
   }
 }

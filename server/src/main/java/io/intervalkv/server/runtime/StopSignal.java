@@ -1,7 +1,9 @@
 package io.intervalkv.server.runtime;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class StopSignal {
 
   void awaitStop() throws InterruptedException {
     latch.await();
+  }
+
+  /** Returns whether a stop was requested within {@code timeout}. */
+  boolean awaitStop(Duration timeout) throws InterruptedException {
+    return latch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   Optional<Throwable> getFailure() {

@@ -15,6 +15,7 @@ import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.storage.state.SnapshotChunk;
+import io.intervalkv.storage.wal.DurablePosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,8 +39,16 @@ class PeerFrameTest {
             new RaftMessage.VoteRequest(6, 302, 5, true),
             new RaftMessage.VoteResponse(6, false, true),
             new RaftMessage.TimeoutNow(5))) {
-      frames.add(new PeerFrame.RaftFrame(130, message));
+      frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), message));
     }
+    frames.add(new PeerFrame.DiskPosition(new DurablePosition(3, 400)));
+    frames.add(new PeerFrame.DiskQuery(7));
+    frames.add(
+        new PeerFrame.DiskReport(
+            7,
+            8,
+            new DurablePosition(3, 400),
+            List.of(new ReplicaReport(130, 5, new LogPosition(900, 4)))));
     Request decide =
         new Request.Decide(new AttemptId(1, 2, 3), new ParticipantState.Committed(4), true);
     AppliedPosition position =

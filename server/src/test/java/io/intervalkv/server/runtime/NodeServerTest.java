@@ -94,15 +94,18 @@ class NodeServerTest {
     NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
     Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
     Path segment =
-        logDirectory.resolve(LocalDirectory.openDirectory(logDirectory).listFiles().getFirst());
+        logDirectory.resolve(LocalDirectory.openDirectory(logDirectory).listFiles().getLast());
     byte[] bytes = Files.readAllBytes(segment);
     bytes[9] ^= 1;
     Files.write(segment, bytes);
 
     try (NodeServer server =
         NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1))) {
-      assertThat(server.awaitTermination()).containsInstanceOf(CorruptStorageException.class);
+      assertThat(server.awaitTermination().orElseThrow())
+          .hasCauseInstanceOf(CorruptStorageException.class)
+          .hasMessageContaining("replication factor 1");
     }
+    assertThat(segment).hasBinaryContent(bytes);
   }
 
   private void verifyStartFails(NodeConfig config, Path dataDirectory, String expectedMessage) {

@@ -113,6 +113,38 @@ class ThreeNodeClusterTest {
     verifyValues();
   }
 
+  @Test
+  void keepsOneCopyOfDamagedFilesAndFinishesInterruptedMove()
+      throws IOException, InterruptedException {
+    Path dataDirectory = cluster.getDirectory(1);
+    for (String marker : List.of("first", "second")) {
+      cluster.stopNodes(1);
+      Files.createFile(dataDirectory.resolve("loop-0").resolve(marker));
+      Path staging = Files.createDirectory(dataDirectory.resolve("damaged.tmp"));
+      Files.move(dataDirectory.resolve("loop-0"), staging.resolve("loop-0"));
+      cluster.startNodes(1);
+      waitUntil(
+          () ->
+              Long.valueOf(0)
+                      .equals(client.getStatus(1).counters().get(CounterNames.UNCHECKED_REPLICAS))
+                  && getRoles(1).size() == TestCluster.SHARD_COUNT + 1);
+      assertThat(dataDirectory.resolve("damaged/loop-0").resolve(marker)).exists();
+    }
+    assertThat(dataDirectory.resolve("damaged/loop-0/first")).doesNotExist();
+
+    // Without peers, the second rebuild interrupts the first, whose files it must not replace.
+    cluster.stopNodes(1, 2, 3);
+    Files.createFile(dataDirectory.resolve("loop-0/third"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Files.createDirectory(dataDirectory.resolve("damaged.tmp"));
+      cluster.startNodes(1);
+      cluster.stopNodes(1);
+    }
+    assertThat(dataDirectory.resolve("damaged/loop-0/third")).exists();
+    cluster.startNodes(1, 2, 3);
+    verifyValues();
+  }
+
   private void commitTransactions(int transactionCount, int valueBytes) {
     for (int transaction = 0; transaction < transactionCount; transaction++) {
       Map<Key, byte[]> values = new LinkedHashMap<>();

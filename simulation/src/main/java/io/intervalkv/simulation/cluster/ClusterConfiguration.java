@@ -11,6 +11,7 @@ import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.server.request.RequestLimits;
+import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
@@ -33,6 +34,7 @@ public record ClusterConfiguration(
     Duration networkLatency,
     Duration diskLatency,
     long rowCacheBytes,
+    RestartQuorum restartQuorum,
     NodeTuning tuning) {
   /** For scripted tests: three nodes and three shards, with production timeouts and retention. */
   public static final ClusterConfiguration DEFAULT =
@@ -43,6 +45,7 @@ public record ClusterConfiguration(
           Duration.ofMillis(1),
           Duration.ofMillis(1),
           1 << 20,
+          RestartQuorum.MAJORITY,
           createTuning(ShardSettings.DEFAULT));
 
   public ClusterConfiguration withShardSettings(ShardSettings settings) {
@@ -53,7 +56,20 @@ public record ClusterConfiguration(
         networkLatency,
         diskLatency,
         rowCacheBytes,
+        restartQuorum,
         createTuning(settings));
+  }
+
+  public ClusterConfiguration withRestartQuorum(RestartQuorum quorum) {
+    return new ClusterConfiguration(
+        loopCounts,
+        shardCount,
+        replicationFactor,
+        networkLatency,
+        diskLatency,
+        rowCacheBytes,
+        quorum,
+        tuning);
   }
 
   /**
@@ -70,6 +86,7 @@ public record ClusterConfiguration(
         Duration.ofNanos(drawLogUniform(random, 200_000, 5_000_000)),
         Duration.ofNanos(drawLogUniform(random, 100_000, 5_000_000)),
         drawLogUniform(random, 256, 256 << 10),
+        random.nextBoolean() ? RestartQuorum.MAJORITY : RestartQuorum.ALL,
         drawTuning(random));
   }
 
@@ -161,6 +178,7 @@ public record ClusterConfiguration(
         loopCounts.get(nodeId - 1),
         NodeConfig.MIN_MEMORY_BUDGET_BYTES,
         rowCacheBytes,
+        restartQuorum,
         tuning,
         false);
   }

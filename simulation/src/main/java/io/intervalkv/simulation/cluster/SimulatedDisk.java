@@ -3,11 +3,12 @@ package io.intervalkv.simulation.cluster;
 import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The files and storage engines of one node, across restarts. */
-record SimulatedDisk(
+public record SimulatedDisk(
     InMemoryDirectory nodeDirectory,
     List<InMemoryDirectory> logDirectories,
     List<MemoryEngine> engines) {
@@ -18,7 +19,24 @@ record SimulatedDisk(
         Stream.generate(MemoryEngine::new).limit(loopCount).toList());
   }
 
-  List<InMemoryDirectory> listDirectories() {
+  /** Returns what restoring a file-level backup of this instant would leave. */
+  public SimulatedDisk copyFiles() {
+    return copyDisk(InMemoryDirectory::copyDirectory);
+  }
+
+  /** Returns what rolling the volume back to this instant would leave. */
+  public SimulatedDisk copyBlocks() {
+    return copyDisk(InMemoryDirectory::copyBlocks);
+  }
+
+  private SimulatedDisk copyDisk(UnaryOperator<InMemoryDirectory> copier) {
+    return new SimulatedDisk(
+        copier.apply(nodeDirectory),
+        logDirectories.stream().map(copier).toList(),
+        engines.stream().map(MemoryEngine::copy).toList());
+  }
+
+  public List<InMemoryDirectory> listDirectories() {
     return Stream.concat(Stream.of(nodeDirectory), logDirectories.stream()).toList();
   }
 }

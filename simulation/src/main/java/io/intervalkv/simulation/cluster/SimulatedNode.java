@@ -1,7 +1,9 @@
 package io.intervalkv.simulation.cluster;
 
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
@@ -13,6 +15,7 @@ import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.simulation.runtime.SimulatedExecutor;
 import io.intervalkv.simulation.runtime.SimulatedProcess;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageIoException;
@@ -40,7 +43,8 @@ public final class SimulatedNode {
   private SimulatedDisk disk;
   private @Nullable RunningNode running;
   private boolean isPowerLossPending;
-  private boolean isWiped;
+  private boolean isDiskFailing;
+  private boolean isDamaged;
 
   private record RunningNode(SimulatedProcess process, Node node) {}
 
@@ -75,6 +79,7 @@ public final class SimulatedNode {
   /** Starts a process, unless one runs. Cancels a power loss that has not happened yet. */
   public void start() {
     isPowerLossPending = false;
+    isDiskFailing = false;
     disk.listDirectories().forEach(InMemoryDirectory::clearFault);
     if (running != null) {
       return;
@@ -123,9 +128,25 @@ public final class SimulatedNode {
   /** Ends the process, and replaces the disk with an empty one. */
   public void wipeDisk() {
     trace.recordEvent("node.wiped_disk", machine);
+    replaceDisk(SimulatedDisk.createEmpty(config.loopCount(), random));
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Ends the process, and gives the node a disk that may be old or corrupt. */
+  public void replaceDisk(SimulatedDisk damagedDisk) {
     kill();
-    disk = SimulatedDisk.createEmpty(config.loopCount(), random);
-    isWiped = true;
+    disk = damagedDisk;
+    disk.engines().forEach(engine -> engine.crash(random));
+    isDamaged = true;
+  }
+
+  /** Fails file operations until {@link #start}. The first failure ends the process. */
+  public void failDisk(InMemoryDirectory.Fault fault, int successCount) {
+    isDiskFailing = true;
+    disk.listDirectories().forEach(directory -> directory.injectFault(fault, successCount));
   }
 
   /** Returns the state of each replica that has started. */
@@ -138,15 +159,16 @@ public final class SimulatedNode {
     NodeStatus status = createEmptyStatus();
     boolean isRecovered =
         addLoopStatuses(status)
+            && status.counters().getOrDefault(CounterNames.UNCHECKED_REPLICAS, 0L) == 0
             && status.replicas().stream()
                 .noneMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
-    isWiped &= !isRecovered;
+    isDamaged &= !isRecovered;
     return isRecovered;
   }
 
-  /** Returns whether the disk was wiped, and has not been seen with current data since. */
+  /** Returns whether the disk was damaged, and has not been seen with current data since. */
   boolean isMissingData() {
-    return isWiped && !isRecovered();
+    return isDamaged && !isRecovered();
   }
 
   /** Returns the count in the running process. {@link Trace} has those of earlier processes. */
@@ -196,7 +218,27 @@ public final class SimulatedNode {
         return true;
       }
     }
+    if (isDiskFailing && exception instanceof StorageIoException) {
+      trace.recordEvent("node.disk_error", exception);
+      kill();
+      return true;
+    }
+    if (isDamaged && exception instanceof CorruptStorageException) {
+      trace.recordEvent("node.rebuild", exception);
+      rebuildDisk();
+      return true;
+    }
     return false;
+  }
+
+  /** Does what the production server does after corruption. */
+  private void rebuildDisk() {
+    SimulatedDisk empty = SimulatedDisk.createEmpty(config.loopCount(), random);
+    replaceDisk(
+        new SimulatedDisk(
+            disk.nodeDirectory().copyBlocks(), empty.logDirectories(), empty.engines()));
+    NodeRecordFile.recordDataLoss(disk.nodeDirectory(), random.nextLong());
+    machine.getScheduler().schedule(0, this::start);
   }
 
   @Override

@@ -8,6 +8,7 @@ import static io.intervalkv.simulation.runtime.Draws.drawSubset;
 
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameFaults;
 import io.intervalkv.simulation.network.FrameRule;
@@ -15,6 +16,7 @@ import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.storage.file.InMemoryDirectory;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class FaultInjector {
   private final Duration meanInterval;
   private final long maxDurationMillis;
   private final FrameFaults backgroundFaults;
+  private final DiskDamage diskDamage;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private @Nullable Machine machineWithWrongClock;
   private boolean isStopped;
@@ -59,6 +62,7 @@ public final class FaultInjector {
     this.meanInterval = drawDuration(random, 150, 1200);
     this.maxDurationMillis = drawLogUniform(random, 300, 3000);
     this.backgroundFaults = drawFrameFaults(0.02);
+    this.diskDamage = new DiskDamage(cluster);
   }
 
   public void start() {
@@ -108,6 +112,32 @@ public final class FaultInjector {
       case WIPED_DISK -> {
         if (cluster.canWipeDisk(node)) {
           stopNodes(List.of(node), SimulatedNode::wipeDisk, duration);
+        }
+      }
+      case OLD_DISK -> {
+        SimulatedDisk backup = diskDamage.createBackup(node);
+        scheduler.schedule(
+            drawDuration(random, 1, 3000).toNanos(),
+            () -> {
+              if (backup != null && !isStopped && cluster.canWipeDisk(node)) {
+                diskDamage.restoreBackup(node, backup);
+                restartWithCrashes(node, duration);
+              }
+            });
+      }
+      case CORRUPTED_FILE -> {
+        if (cluster.canWipeDisk(node) && diskDamage.corruptFile(node)) {
+          restartWithCrashes(node, duration);
+        }
+      }
+      case FAILING_DISK -> {
+        InMemoryDirectory.Fault fault =
+            random.nextBoolean()
+                ? InMemoryDirectory.Fault.DISK_FULL
+                : InMemoryDirectory.Fault.SYNC_ERROR;
+        for (SimulatedNode failingNode : drawChance(random, 0.3) ? nodes : List.of(node)) {
+          failingNode.failDisk(fault, random.nextInt(8));
+          scheduleRepair(duration, failingNode::start);
         }
       }
       case PAUSE -> node.getLoops().forEach(loop -> loop.pause(duration));
@@ -177,6 +207,23 @@ public final class FaultInjector {
           Duration.ofNanos(random.nextLong(duration.toNanos() / 2, duration.toNanos())),
           node::start);
     }
+  }
+
+  /** Starts {@code node}, and may cut its power repeatedly during its check and its recovery. */
+  private void restartWithCrashes(SimulatedNode node, Duration delay) {
+    scheduleRepair(
+        delay,
+        () -> {
+          node.start();
+          scheduler.schedule(
+              drawDuration(random, 2, 500).toNanos(),
+              () -> {
+                if (!isStopped && random.nextBoolean()) {
+                  node.cutPower();
+                  restartWithCrashes(node, drawDuration(random, 1, 100));
+                }
+              });
+        });
   }
 
   private void splitMachines(List<Machine> side, boolean isSymmetric, Duration duration) {

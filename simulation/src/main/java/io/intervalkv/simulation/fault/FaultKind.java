@@ -13,6 +13,12 @@ enum FaultKind {
   KILL_OF_SEVERAL,
   /** A node restarts with an empty disk. */
   WIPED_DISK,
+  /** A node restarts on an earlier copy of all or some of its files. */
+  OLD_DISK,
+  /** One byte of a log or of the node record changes. */
+  CORRUPTED_FILE,
+  /** A sync fails, or the disk is full. The machine and its page cache survive. */
+  FAILING_DISK,
   PAUSE,
   PAUSE_OF_ONE_LOOP,
   CLIENT_PAUSE,

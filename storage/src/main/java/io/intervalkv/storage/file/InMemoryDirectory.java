@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ public final class InMemoryDirectory implements StorageDirectory {
   private final TreeMap<String, InMemoryInode> files = new TreeMap<>();
   private final TreeMap<String, InMemoryInode> durableFiles = new TreeMap<>();
   private final List<NameChange> unsyncedChanges = new ArrayList<>();
+  private @Nullable InMemoryInode lastWrittenInode;
+  private int lastWriteOffset;
   private int powerLossCount;
   private @Nullable Fault fault;
   private int operationCountUntilFault;
@@ -69,8 +72,18 @@ public final class InMemoryDirectory implements StorageDirectory {
 
   /** Returns an independent, fully durable copy of the visible files, as a backup would hold. */
   public InMemoryDirectory copyDirectory() {
+    return copyFiles(_ -> random.nextLong());
+  }
+
+  /** Like {@link #copyDirectory}, but the files keep their identities, as in a volume snapshot. */
+  public InMemoryDirectory copyBlocks() {
+    return copyFiles(InMemoryInode::getNumber);
+  }
+
+  private InMemoryDirectory copyFiles(ToLongFunction<InMemoryInode> inodeNumbers) {
     InMemoryDirectory copy = new InMemoryDirectory(random.nextLong());
-    files.forEach((name, inode) -> copy.files.put(name, inode.copyInode()));
+    files.forEach(
+        (name, inode) -> copy.files.put(name, inode.copyInode(inodeNumbers.applyAsLong(inode))));
     copy.durableFiles.putAll(copy.files);
     return copy;
   }
@@ -78,6 +91,13 @@ public final class InMemoryDirectory implements StorageDirectory {
   /** Changes one byte, in the page cache and on the disk. */
   public void corruptByte(String name, long fileOffset) {
     getInode(name).corruptByte(Math.toIntExact(fileOffset), random.nextInt(1, 256));
+  }
+
+  /** Changes the first byte of the latest write, unless a power loss has removed it. */
+  public void corruptLastWrite() {
+    if (lastWrittenInode != null && lastWriteOffset < lastWrittenInode.getSizeBytes()) {
+      lastWrittenInode.corruptByte(lastWriteOffset, random.nextInt(1, 256));
+    }
   }
 
   /**
@@ -101,7 +121,7 @@ public final class InMemoryDirectory implements StorageDirectory {
   @Override
   public StorageFile createFile(String name) {
     checkFault(Operation.ALLOCATE, name, () -> {});
-    InMemoryInode inode = new InMemoryInode();
+    InMemoryInode inode = new InMemoryInode(random.nextLong());
     changeName(new NameChange(inode, name));
     return new OpenFile(name, inode);
   }
@@ -129,6 +149,11 @@ public final class InMemoryDirectory implements StorageDirectory {
     unsyncedChanges.clear();
     durableFiles.clear();
     durableFiles.putAll(files);
+  }
+
+  @Override
+  public FileIdentity getFileIdentity(String name) {
+    return new FileIdentity(getInode(name).getNumber(), 0);
   }
 
   @Override
@@ -205,6 +230,8 @@ public final class InMemoryDirectory implements StorageDirectory {
           name,
           () -> inode.writeBytes(startOffset, source, offset, random.nextInt(length + 1)));
       inode.writeBytes(startOffset, source, offset, length);
+      lastWrittenInode = inode;
+      lastWriteOffset = startOffset;
     }
 
     @Override

@@ -144,6 +144,7 @@ final class GroupCommitter {
 
   private void submitBatch() {
     BinaryWriter batch = pendingBatch;
+    LogRecords.writeNewWitnessedPositions(batch, state);
     Segment segment = segments.selectSegment(batch.getSize());
     if (segment.batchBytes == 0) {
       LogRecords.writeCheckpoint(batch, state);

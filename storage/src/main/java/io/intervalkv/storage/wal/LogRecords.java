@@ -17,7 +17,9 @@ final class LogRecords {
     RESET,
     LAST_POSITION,
     REMOVE_GROUP,
-    INCARNATION
+    INCARNATION,
+    WITNESSED_POSITION,
+    CHECK_STATE
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -77,9 +79,33 @@ final class LogRecords {
     writer.writeVarLong(incarnation);
   }
 
+  static void writeCheckState(BinaryWriter writer, byte[] checkState) {
+    writer.writeEnum(RecordType.CHECK_STATE);
+    writer.writeBytes(checkState);
+  }
+
+  /** Writes the positions that have advanced since they were last written. */
+  static void writeNewWitnessedPositions(BinaryWriter writer, LogState state) {
+    for (int index = 0; index < state.witnessedPositions.size(); index++) {
+      WitnessedPosition witnessed = state.witnessedPositions.get(index);
+      if (!witnessed.isLogged) {
+        writeWitnessedPosition(writer, witnessed);
+      }
+    }
+  }
+
+  private static void writeWitnessedPosition(BinaryWriter writer, WitnessedPosition witnessed) {
+    writer.writeEnum(RecordType.WITNESSED_POSITION);
+    writer.writeVarLong(witnessed.peerId);
+    witnessed.getPosition().encode(writer);
+    witnessed.isLogged = true;
+  }
+
   /** Repeats all of {@code state} except the entries, so that earlier segments can be recycled. */
   static void writeCheckpoint(BinaryWriter writer, LogState state) {
     writeIncarnation(writer, state.incarnation);
+    writeCheckState(writer, state.checkState);
+    state.witnessedPositions.forEach(witnessed -> writeWitnessedPosition(writer, witnessed));
     state.groups.forEach(
         (groupId, group) -> {
           writeHardState(writer, groupId, group.hardState);
@@ -109,6 +135,11 @@ final class LogRecords {
         }
         case REMOVE_GROUP -> state.groups.remove(reader.readVarInt());
         case INCARNATION -> state.incarnation = reader.readVarLong();
+        case WITNESSED_POSITION ->
+            state
+                .getOrCreateWitnessedPosition(reader.readVarInt())
+                .advanceTo(DurablePosition.decode(reader));
+        case CHECK_STATE -> state.checkState = reader.readBytes();
       }
     }
   }

@@ -1,11 +1,25 @@
 package io.intervalkv.storage.wal;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 
 /** The state that results from all records of a log, durable or not. */
 final class LogState {
   final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
+  final List<WitnessedPosition> witnessedPositions = new ArrayList<>();
   long incarnation;
+  byte[] checkState = new byte[0];
+
+  WitnessedPosition getOrCreateWitnessedPosition(int peerId) {
+    for (WitnessedPosition witnessed : witnessedPositions) {
+      if (witnessed.peerId == peerId) {
+        return witnessed;
+      }
+    }
+    witnessedPositions.add(new WitnessedPosition(peerId));
+    return witnessedPositions.getLast();
+  }
 
   GroupLog getOrCreateGroup(int groupId) {
     return groups.computeIfAbsent(groupId, _ -> new GroupLog());

@@ -4,8 +4,10 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.storage.file.AtomicFile;
+import io.intervalkv.storage.file.Checksums;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import java.util.ArrayList;
@@ -31,6 +33,10 @@ final class SegmentFiles {
   static final FileFormat SEGMENT_FORMAT = new FileFormat(0x494B5653, 1); // "IKVS"
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("segment-([0-9]{16})\\.log");
+
+  /** An empty file that is never modified, so that only a restore alters its change time. */
+  private static final String ORIGIN_NAME = "origin";
+
   private static final int MAX_FREE_FILE_COUNT = 2;
 
   /** Bounds the dirty data that a concurrent sync of the active segment can queue behind. */
@@ -49,18 +55,16 @@ final class SegmentFiles {
     }
   }
 
-  private record SegmentHeader(long number, long salt) implements Encodable {
+  private record SegmentHeader(long number, long salt, int fingerprint) implements Encodable {
     static SegmentHeader decode(BinaryReader reader) {
-      SegmentHeader header = new SegmentHeader(reader.readLong(), reader.readLong());
-      reader.skipBytes(Integer.BYTES);
-      return header;
+      return new SegmentHeader(reader.readLong(), reader.readLong(), reader.readInt());
     }
 
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeLong(number);
       writer.writeLong(salt);
-      writer.writeInt(0);
+      writer.writeInt(fingerprint);
     }
   }
 
@@ -100,6 +104,11 @@ final class SegmentFiles {
 
   /** Keeps the first {@code retainedCount} segments in the log and frees all other files. */
   void finishRecovery(int retainedCount) {
+    if (!hasOriginFile()) {
+      try (StorageFile file = directory.createFile(ORIGIN_NAME)) {
+        file.syncData();
+      }
+    }
     writeManifest(new Manifest(manifest.firstNumber(), manifest.firstNumber() + retainedCount));
     closeAll(openSegments.tailMap(manifest.endNumber(), true));
     for (String name : directory.listFiles()) {
@@ -133,7 +142,8 @@ final class SegmentFiles {
     long salt = saltGenerator.nextLong() + number;
     Segment segment;
     try {
-      byte[] header = SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt));
+      byte[] header =
+          SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt, computeFingerprint(name)));
       file.writeBytes(0, header, 0, header.length);
       file.syncData();
       if (shouldZeroFill) {
@@ -154,13 +164,38 @@ final class SegmentFiles {
     closeAll(openSegments);
   }
 
+  /** Returns whether {@code segment} is the file that this log wrote, and not a restored copy. */
+  boolean isOriginal(Segment segment) {
+    return hasOriginFile()
+        && readHeader(segment.path, segment.file).fingerprint()
+            == computeFingerprint(formatName(segment.number));
+  }
+
+  private boolean hasOriginFile() {
+    return directory.listFiles().contains(ORIGIN_NAME);
+  }
+
+  /** The segment's inode reveals a restore that skips unchanged files, such as the origin file. */
+  private int computeFingerprint(String segmentName) {
+    FileIdentity origin = directory.getFileIdentity(ORIGIN_NAME);
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeLong(origin.inodeNumber());
+    writer.writeLong(origin.changeTimeNanos());
+    writer.writeLong(directory.getFileIdentity(segmentName).inodeNumber());
+    return Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getSize());
+  }
+
+  private static SegmentHeader readHeader(String path, StorageFile file) {
+    byte[] bytes = new byte[(int) Math.min(Segment.HEADER_BYTES, file.getSizeBytes())];
+    file.readBytes(0, bytes, 0, bytes.length);
+    return SEGMENT_FORMAT.decodeEnvelope(path, bytes, SegmentHeader::decode);
+  }
+
   private Segment openSegment(long number) {
     String path = directory.describeFile(formatName(number));
     StorageFile file = directory.openFile(formatName(number));
     try {
-      byte[] bytes = new byte[(int) Math.min(Segment.HEADER_BYTES, file.getSizeBytes())];
-      file.readBytes(0, bytes, 0, bytes.length);
-      SegmentHeader header = SEGMENT_FORMAT.decodeEnvelope(path, bytes, SegmentHeader::decode);
+      SegmentHeader header = readHeader(path, file);
       if (header.number() != number) {
         throw new CorruptStorageException(path, "its header names segment " + header.number());
       }

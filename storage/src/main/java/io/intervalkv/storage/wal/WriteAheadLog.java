@@ -33,6 +33,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockingExecutor backgroundExecutor;
   private final SegmentChain segments;
   private final GroupCommitter committer;
+  private final boolean hasOriginalFiles;
 
   /**
    * Opens or creates a log. Blocks, may run on any thread, and calls neither the loop nor the
@@ -93,6 +94,7 @@ public final class WriteAheadLog implements AutoCloseable {
           }
         });
 
+    hasOriginalFiles = !usedSegments.isEmpty() && files.isOriginal(usedSegments.getLast());
     recovery.syncLastBatch();
     files.finishRecovery(usedSegments.size());
     // A new segment has a new salt, so later writes cannot complete a torn batch.
@@ -189,6 +191,38 @@ public final class WriteAheadLog implements AutoCloseable {
     }
     LogRecords.writeIncarnation(committer.startRecord(), incarnation);
     state.incarnation = incarnation;
+  }
+
+  /** Returns the highest incarnation, durable or not. */
+  public long getIncarnation() {
+    return state.incarnation;
+  }
+
+  /** Returns what this log remembers of the log of {@code peerId}. The result stays valid. */
+  public WitnessedPosition getWitnessedPosition(int peerId) {
+    return state.getOrCreateWitnessedPosition(peerId);
+  }
+
+  /** Returns the argument of the last {@link #saveCheckState}, or an empty array. */
+  public byte[] getCheckState() {
+    return state.checkState;
+  }
+
+  /**
+   * Logs the progress of the host's check for an old disk. It is kept here so that it becomes
+   * durable, and is rolled back, together with the records that it describes.
+   */
+  public void saveCheckState(byte[] checkState) {
+    LogRecords.writeCheckState(committer.startRecord(), checkState);
+    state.checkState = checkState;
+  }
+
+  /**
+   * Returns false if the log was empty or a restored copy when it was opened. The next batch makes
+   * the files the originals for later openings.
+   */
+  public boolean hasOriginalFiles() {
+    return hasOriginalFiles;
   }
 
   /** Returns the number of batches synced since the log was opened. */

@@ -150,8 +150,8 @@ class WriteAheadLogTest {
   @Test
   void detectsEveryMissingFile() {
     appendEntries(12, 200);
-    assertThat(directory.listFiles()).hasSizeGreaterThan(4);
-    for (String name : directory.listFiles()) {
+    assertThat(listDataFiles(directory)).hasSizeGreaterThan(4);
+    for (String name : listDataFiles(directory)) {
       InMemoryDirectory copy = directory.copyDirectory();
       copy.deleteFile(name);
       assertThatThrownBy(() -> openLog(copy, LogPosition.START))
@@ -175,8 +175,41 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void logsHighestWitnessedPositionWithNextBatch() {
+    appendEntries(1, 10);
+    long syncCount = log.getSyncCount();
+    log.getWitnessedPosition(5).advanceTo(new DurablePosition(2, 1));
+    log.getWitnessedPosition(5).advanceTo(new DurablePosition(1, 9));
+    scheduler.runUntilIdle();
+    assertThat(log.getSyncCount()).isEqualTo(syncCount);
+
+    appendEntries(1, 10);
+    assertThat(
+            openLog(directory.copyBlocks(), LogPosition.START)
+                .getWitnessedPosition(5)
+                .getPosition())
+        .isEqualTo(new DurablePosition(2, 1));
+  }
+
+  @Test
+  void distinguishesOriginalFilesFromCopies() {
+    assertThat(log.hasOriginalFiles()).isFalse();
+    appendEntries(1, 10);
+    assertThat(openLog(directory.copyBlocks(), LogPosition.START).hasOriginalFiles()).isTrue();
+    InMemoryDirectory copy = directory.copyDirectory();
+    assertThat(openLog(copy, LogPosition.START).hasOriginalFiles()).isFalse();
+    assertThat(openLog(copy, LogPosition.START).hasOriginalFiles()).as("after opening").isFalse();
+  }
+
+  private static List<String> listDataFiles(StorageDirectory source) {
+    return source.listFiles().stream().filter(name -> !name.equals("origin")).toList();
+  }
+
+  @Test
   void truncatesOnlyFlushedEntriesAndKeepsTheHardState() {
     log.setIncarnation(3);
+    log.saveCheckState(new byte[] {7});
+    log.getWitnessedPosition(5).advanceTo(new DurablePosition(1, 9));
     log.getLogStore(1).saveHardState(new HardState(9, 2));
     appendEntries(40, 200);
     assertThat(log.isTruncationBlocked()).isTrue();
@@ -188,7 +221,12 @@ class WriteAheadLogTest {
     assertThat(log.isTruncationBlocked()).isFalse();
     assertThat(readEntries(1, 40, 0)).isEmpty();
     assertSameEntries(readEntries(36, 40, 0), appendedEntries.subList(35, 36));
-    assertThat(directory.listFiles()).hasSizeLessThanOrEqualTo(6);
+    WriteAheadLog reopenedLog =
+        openLog(directory.copyBlocks(), appendedEntries.getLast().getPosition());
+    assertThat(reopenedLog.getCheckState()).containsExactly(7);
+    assertThat(reopenedLog.getWitnessedPosition(5).getPosition())
+        .isEqualTo(new DurablePosition(1, 9));
+    assertThat(listDataFiles(directory)).hasSizeLessThanOrEqualTo(6);
 
     assertThatThrownBy(() -> openLog(directory, new LogPosition(5, 1)))
         .isInstanceOf(CorruptStorageException.class)
@@ -299,7 +337,7 @@ class WriteAheadLogTest {
       appendEntries(1, 200);
       log.reportFlushedIndex(GROUP_ID, index);
     }
-    assertThat(localDirectory.listFiles())
+    assertThat(listDataFiles(localDirectory))
         .hasSizeLessThanOrEqualTo(7)
         .doesNotContain(FIRST_SEGMENT);
     appendEntries(1, 17 << 20);

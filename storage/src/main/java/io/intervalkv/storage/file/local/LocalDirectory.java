@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
@@ -12,7 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A directory of the local file system. */
@@ -95,6 +98,18 @@ public final class LocalDirectory implements StorageDirectory {
       channel.force(true);
     } catch (IOException exception) {
       throw createFailure("sync", path, exception);
+    }
+  }
+
+  @Override
+  public FileIdentity getFileIdentity(String name) {
+    Path file = path.resolve(name);
+    try {
+      return new FileIdentity(
+          (Long) Files.getAttribute(file, "unix:ino"),
+          ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS));
+    } catch (IOException exception) {
+      throw createFailure("read the attributes of", file, exception);
     }
   }
 

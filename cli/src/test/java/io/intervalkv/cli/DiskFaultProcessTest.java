@@ -1,0 +1,245 @@
+package io.intervalkv.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.CounterNames;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disk faults of real server processes, on real files. */
+class DiskFaultProcessTest {
+  private static final int SHARD_COUNT = 2;
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final DatabaseOptions SHORT_TIMEOUTS =
+      DatabaseOptions.DEFAULT
+          .withTimeout(Duration.ofSeconds(3))
+          .withConnectTimeout(Duration.ofSeconds(1));
+
+  @TempDir private Path directory;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Key, byte[]> committedValues = new LinkedHashMap<>();
+
+  @Test
+  void withholdsVoteOfRestoredCopyUntilOtherHolderReturns() throws Exception {
+    try (LocalCluster cluster = startCluster();
+        Database database = Database.connect(cluster.getConnectString())) {
+      NodeProcess victim = cluster.getNodes().get(0);
+      NodeProcess holder = cluster.getNodes().get(1);
+      NodeProcess outsider = cluster.getNodes().get(2);
+      commitValues(database, 100);
+      outsider.kill();
+      victim.stop();
+      Path backup = directory.resolve("backup");
+      copyFiles(victim.getDataDirectory(), backup);
+      victim.start();
+      commitValues(database, 100);
+
+      victim.kill();
+      holder.kill();
+      copyFiles(backup, victim.getDataDirectory());
+      victim.start();
+      outsider.start();
+      waitForLogText(outsider, "votes again, although only 1 of its 2");
+      try (Database reader = Database.connect(cluster.getConnectString(), SHORT_TIMEOUTS)) {
+        assertThatThrownBy(() -> verifyValues(reader))
+            .isInstanceOf(DatabaseUnavailableException.class);
+      }
+
+      holder.start();
+      waitForLogText(victim, "is old");
+      verifyRecoveredData(database, holder);
+    }
+  }
+
+  @Test
+  void rebuildsNodeWithCorruptLogAndWithCorruptStateStore() throws Exception {
+    try (LocalCluster cluster = startCluster();
+        Database database = Database.connect(cluster.getConnectString())) {
+      NodeProcess victim = cluster.getNodes().get(0);
+      for (String prefix : List.of("segment-", "MANIFEST-")) {
+        commitValues(database, 100);
+        victim.kill();
+        Path file;
+        try (Stream<Path> files = Files.walk(victim.getDataDirectory().resolve("loop-0"))) {
+          file =
+              files
+                  .filter(path -> path.toFile().getName().startsWith(prefix))
+                  .sorted()
+                  .findFirst()
+                  .orElseThrow();
+        }
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[60] ^= 1;
+        Files.write(file, bytes);
+
+        victim.start();
+        Path keptFile =
+            victim
+                .getDataDirectory()
+                .resolve("damaged")
+                .resolve(victim.getDataDirectory().relativize(file));
+        waitUntil(
+            () -> Files.exists(keptFile) && Arrays.equals(Files.readAllBytes(keptFile), bytes));
+        waitUntilChecked(database);
+      }
+      verifyRecoveredData(database, cluster.getNodes().get(1));
+    }
+  }
+
+  /** The server runs in its own mount namespace, on a file system that ends with the process. */
+  @Test
+  void reportsFullDiskAndResumesWhenSpaceReturns() throws Exception {
+    String mountCommand = "mount -t tmpfs -o size=96m tmpfs \"$0\"";
+    Path mountPoint = Files.createDirectory(directory.resolve("disk"));
+    assumeThat(
+            Commands.runProcess(
+                    new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "unshare -Urm sh -c '" + mountCommand + "' \"$0\"",
+                        mountPoint.toString()))
+                .exitCode())
+        .as("unprivileged mount namespaces are available")
+        .isZero();
+    String address =
+        "127.0.0.1:" + LocalClusterSettings.createWithFreePorts(1, SHARD_COUNT).basePort();
+    ProcessBuilder builder =
+        Commands.createCommand(
+            "server",
+            "--data-directory=" + mountPoint,
+            "--listen=" + address,
+            "--loops=1",
+            "--shards=" + SHARD_COUNT,
+            "--parent-pid=" + ProcessHandle.current().pid());
+    builder
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "unshare",
+                "-Urm",
+                "sh",
+                "-c",
+                mountCommand + " && exec \"$@\"",
+                mountPoint.toString()));
+    Path logFile = directory.resolve("server.log");
+    Process server = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
+    try (Database database =
+        Database.connect(address, SHORT_TIMEOUTS.withConnectTimeout(WAIT_TIMEOUT))) {
+      commitValues(database, 100);
+      Path filler = Path.of("/proc/" + server.pid() + "/root" + mountPoint, "filler");
+      assertThatThrownBy(() -> fillDisk(filler)).isInstanceOf(IOException.class);
+
+      assertThatThrownBy(() -> commitValues(database, 100_000))
+          .isInstanceOf(DatabaseException.class);
+      assertThatThrownBy(() -> verifyValues(database)).hasMessageContaining("is full");
+      Commands.runCommand("status", "--connect=" + address, "--timeout=2")
+          .assertError(ExitCode.UNAVAILABLE, "is full");
+      assertThat(logFile).content().contains("No space left on device", "is full");
+
+      Files.delete(filler);
+      try (Database newDatabase =
+          Database.connect(address, DatabaseOptions.DEFAULT.withConnectTimeout(WAIT_TIMEOUT))) {
+        commitValues(newDatabase, 100_000);
+        verifyValues(newDatabase);
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private static LocalCluster startCluster() {
+    return LocalCluster.startTemporary(
+        LocalClusterSettings.createWithFreePorts(3, SHARD_COUNT).withLoopCount(1));
+  }
+
+  private static void fillDisk(Path file) throws IOException {
+    try (OutputStream output = Files.newOutputStream(file)) {
+      for (int mebibytes = 0; mebibytes < 128; mebibytes++) {
+        output.write(new byte[1 << 20]);
+      }
+    }
+  }
+
+  /** Overwrites existing files in place, so that they keep their inodes. */
+  private static void copyFiles(Path source, Path target) {
+    Commands.runProcess(new ProcessBuilder("cp", "-aT", source.toString(), target.toString()))
+        .assertSuccess();
+  }
+
+  private void commitValues(Database database, int valueBytes) {
+    for (int count = 0; count < 10; count++) {
+      Key key = Key.of("key-" + random.nextLong());
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      database.runTransaction(
+          transaction -> {
+            transaction.put(key, value);
+            return true;
+          });
+      committedValues.put(key, value);
+    }
+  }
+
+  private void verifyValues(Database database) {
+    committedValues.forEach(
+        (key, value) -> assertThat(database.beginTransaction().get(key)).contains(value));
+  }
+
+  /** Without {@code otherNode}, each majority includes the recovered node. */
+  private void verifyRecoveredData(Database database, NodeProcess otherNode) throws Exception {
+    waitUntilChecked(database);
+    otherNode.kill();
+    commitValues(database, 100);
+    verifyValues(database);
+  }
+
+  private static void waitUntilChecked(Database database) throws Exception {
+    waitUntil(
+        () ->
+            database.getClusterStatus().nodes().stream()
+                .map(ClusterStatus.NodeReport::status)
+                .allMatch(
+                    status ->
+                        status != null
+                            && Long.valueOf(0)
+                                .equals(status.counters().get(CounterNames.UNCHECKED_REPLICAS))));
+  }
+
+  private static void waitForLogText(NodeProcess node, String text) throws Exception {
+    waitUntil(() -> Files.readString(node.getLogFile()).contains(text));
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new AssertionError("the condition is still false after " + WAIT_TIMEOUT);
+      }
+      Thread.sleep(50);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.intervalkv.server.restart;
+
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.peer.ReplicaReport;
+import io.intervalkv.storage.wal.DurablePosition;
+import io.intervalkv.storage.wal.WitnessedPosition;
+import org.jspecify.annotations.Nullable;
+
+/** What one loop and one of its peers know about each other's disks. */
+final class Witness {
+  final Peer peer;
+
+  /** What this loop remembers of the peer's log. */
+  final WitnessedPosition peerPosition;
+
+  /** The position to compare with the peer's memory, or null once the peer has answered. */
+  @Nullable DurablePosition uncheckedPosition;
+
+  /**
+   * Whether the result of that comparison is durable. A position sent earlier could replace the
+   * evidence of an old disk, or look like such evidence after another restart.
+   */
+  boolean canSendPositions = true;
+
+  DurablePosition lastSentPosition = DurablePosition.START;
+  long processId;
+
+  /** The peer's latest report in the current round. */
+  PeerFrame.@Nullable DiskReport report;
+
+  long reportNanos;
+
+  Witness(Peer peer, WitnessedPosition peerPosition) {
+    this.peer = peer;
+    this.peerPosition = peerPosition;
+  }
+
+  @Nullable ReplicaReport findReplicaReport(int shardId) {
+    return report == null
+        ? null
+        : report.replicas().stream()
+            .filter(replica -> replica.shardId() == shardId)
+            .findFirst()
+            .orElse(null);
+  }
+}

@@ -1,0 +1,102 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.node.Node;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Node} with its threads, sockets and databases, from its start to its first error. */
+final class NodeRun {
+  private static final long MAX_DRAIN_MILLIS = 1000;
+
+  private final StopSignal stopSignal = new StopSignal();
+
+  /** Closed from first to last. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private @Nullable Node startedNode;
+
+  private NodeRun() {}
+
+  /** Returns once the node listens. A failed call leaves nothing open. */
+  static NodeRun startRun(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+    NodeRun run = new NodeRun();
+    boolean isStarted = false;
+    try {
+      run.startNode(config, listenAddress, directory);
+      isStarted = true;
+    } finally {
+      if (!isStarted) {
+        run.releaseResources();
+      }
+    }
+    return run;
+  }
+
+  void drainLeaderships() {
+    if (startedNode != null && !stopSignal.isStopping()) {
+      startedNode
+          .drainLeaderships()
+          .completeOnTimeout(null, MAX_DRAIN_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
+  void requestStop() {
+    stopSignal.requestStop();
+  }
+
+  /** Waits for an error or a stop request, closes everything, and returns the first error. */
+  Optional<Throwable> awaitTermination() {
+    try {
+      stopSignal.awaitStop();
+    } catch (InterruptedException exception) {
+      stopSignal.reportFailure(exception);
+    }
+    releaseResources();
+    return stopSignal.getFailure();
+  }
+
+  private void startNode(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+    int loopCount = directory.verifyContent(config, NodeServer.getDefaultLoopCount());
+    RocksDbResources engineResources = new RocksDbResources(config.getEngineCacheBytes());
+    resources.push(engineResources);
+    List<StorageEngine> engines = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      engines.add(directory.openEngine(loopIndex, engineResources));
+      resources.push(engines.getLast());
+    }
+    LocalEnvironment environment = new LocalEnvironment(listenAddress, directory, stopSignal);
+    Node node;
+    try {
+      engines.forEach(environment::addLoop);
+      // The first call loads classes for longer than a loop may stall.
+      environment.getProcessCounters();
+      node = new Node(config, environment);
+      resources.push(node::close);
+    } finally {
+      resources.push(environment::stopThreads);
+    }
+    node.start();
+    startedNode = node;
+  }
+
+  private void releaseResources() {
+    stopSignal.requestStop();
+    for (AutoCloseable resource : resources) {
+      try {
+        resource.close();
+      } catch (Throwable error) {
+        stopSignal.reportFailure(error);
+      }
+    }
+  }
+}

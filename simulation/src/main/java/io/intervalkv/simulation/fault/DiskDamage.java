@@ -1,0 +1,94 @@
+package io.intervalkv.simulation.fault;
+
+import io.intervalkv.server.restart.RestartQuorum;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Draws;
+import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rolls disks back and corrupts them, within the guarantee: a loss that leaves the original files
+ * intact in form, which no reachable node may have witnessed, needs {@link RestartQuorum#ALL}.
+ */
+final class DiskDamage {
+  /** Damage to this many bytes at the start of any file is always detected. */
+  private static final int MIN_ENVELOPE_BYTES = 28;
+
+  private final RandomGenerator random;
+  private final Trace trace;
+  private final boolean isSilentLossCovered;
+
+  DiskDamage(SimulatedCluster cluster) {
+    random = cluster.getScheduler().createRandom();
+    trace = cluster.getScheduler().getTrace();
+    isSilentLossCovered = cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL;
+  }
+
+  /** Returns null unless the node runs in a cluster that has formed. */
+  @Nullable SimulatedDisk createBackup(SimulatedNode node) {
+    if (!isInFormedCluster(node)) {
+      return null;
+    }
+    return isSilentLossCovered && random.nextBoolean()
+        ? node.getDisk().copyBlocks()
+        : node.getDisk().copyFiles();
+  }
+
+  /** Stops the node, and restores all of {@code backup} or a random subset of its directories. */
+  void restoreBackup(SimulatedNode node, SimulatedDisk backup) {
+    boolean isPartial = Draws.drawChance(random, 0.3);
+    trace.recordEvent(isPartial ? "node.partly_old_disk" : "node.old_disk", node.getMachine());
+    SimulatedDisk current = node.getDisk();
+    node.kill();
+    node.replaceDisk(
+        isPartial
+            ? new SimulatedDisk(
+                random.nextBoolean() ? backup.nodeDirectory() : current.nodeDirectory(),
+                mixElements(backup.logDirectories(), current.logDirectories()),
+                mixElements(backup.engines(), current.engines()))
+            : backup);
+  }
+
+  /** Stops the node and changes one byte, or returns false unless its cluster has formed. */
+  boolean corruptFile(SimulatedNode node) {
+    if (!isInFormedCluster(node)) {
+      return false;
+    }
+    node.replaceDisk(node.getDisk());
+    if (isSilentLossCovered && random.nextBoolean()) {
+      trace.recordEvent("node.corrupted_last_write", node.getMachine());
+      Draws.drawElement(random, node.getDisk().logDirectories()).corruptLastWrite();
+      return true;
+    }
+    InMemoryDirectory directory = Draws.drawElement(random, node.getDisk().listDirectories());
+    for (String name : Draws.drawSubset(random, directory.listFiles(), 1)) {
+      try (StorageFile file = directory.openFile(name)) {
+        long sizeBytes =
+            Math.min(
+                file.getSizeBytes(), isSilentLossCovered ? Long.MAX_VALUE : MIN_ENVELOPE_BYTES);
+        if (sizeBytes > 0) {
+          trace.recordEvent("node.corrupted_byte", node.getMachine() + " " + name);
+          directory.corruptByte(name, random.nextLong(sizeBytes));
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean isInFormedCluster(SimulatedNode node) {
+    return node.getReplicas().stream().anyMatch(replica -> replica.term() > 0);
+  }
+
+  private <T> List<T> mixElements(List<T> first, List<T> second) {
+    return IntStream.range(0, first.size())
+        .mapToObj(index -> (random.nextBoolean() ? first : second).get(index))
+        .toList();
+  }
+}

@@ -1,0 +1,408 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.restart.RestartQuorum;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.file.InMemoryDirectory.Fault;
+import io.intervalkv.storage.wal.DurablePosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Disk faults on three nodes. A commit on shard 1 reaches only {@code victim}, whose disk then
+ * loses it, and {@code holder}. {@code outsider} lacks it, and could elect a leader together with
+ * the victim.
+ */
+class DiskFaultTest {
+  private static final int SHARD_ID = 1;
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(5);
+
+  enum Damage {
+    NONE,
+    EMPTY_DISK,
+    FILE_COPY,
+    VOLUME_ROLLBACK,
+    CORRUPT_MANIFEST,
+    CORRUPT_NODE_RECORD
+  }
+
+  private SimulatedCluster cluster;
+  private Database database;
+  private Key key;
+  private SimulatedNode victim;
+  private SimulatedNode holder;
+  private SimulatedNode outsider;
+  private SimulatedDisk fileCopy;
+  private SimulatedDisk volumeSnapshot;
+  private DurablePosition victimPosition = DurablePosition.START;
+  private byte committedValue;
+
+  @BeforeEach
+  void startDefaultCluster() {
+    startCluster(RestartQuorum.MAJORITY);
+  }
+
+  private void startCluster(RestartQuorum quorum) {
+    cluster =
+        SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withRestartQuorum(quorum));
+    database = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    key = ScriptedClusterFixture.findKey(database, SHARD_ID);
+    victim = cluster.findLeader(SHARD_ID).orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(victim)).toList();
+    holder = followers.getFirst();
+    outsider = followers.getLast();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.source().equals(victim.getMachine())) {
+                victimPosition = findSenderPosition(frame).orElse(victimPosition);
+              }
+            });
+    commitNextValue();
+    advanceTime(Duration.ofMillis(100));
+    backUpVictim();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void servesAllCommitsSoonAfterRepeatedPowerLossOfAllNodes(Damage damage) {
+    for (int round = 0; round < 4; round++) {
+      backUpVictim();
+      commitNextValue();
+      cluster.getNodes().forEach(SimulatedNode::cutPower);
+      damageVictim(damage);
+      cluster.getNodes().forEach(SimulatedNode::start);
+      advanceTime(Duration.ofSeconds(1));
+      for (int shardId = 0; shardId <= cluster.getConfiguration().shardCount(); shardId++) {
+        assertThat(cluster.findLeader(shardId)).as("the leader of shard %d", shardId).isPresent();
+      }
+      verifyRecovery();
+    }
+    if (damage == Damage.NONE) {
+      assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+      assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Damage.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void withholdsVoteOfDamagedDiskWhileOtherHolderIsDown(Damage damage) {
+    commitWithOutsiderAsWitness();
+    holder.cutPower();
+    damageVictim(damage);
+    victim.start();
+    verifyShardWaitsForHolder();
+  }
+
+  @Test
+  void detectsRollbackAfterWitnessHasRestartedToo() {
+    commitWithOutsiderAsWitness();
+    // The witnessed position becomes durable with a batch of another shard.
+    FrameRule appends = holdAppendsToOutsider();
+    Transaction transaction = database.beginTransaction();
+    transaction.put(ScriptedClusterFixture.findKey(database, 2), new byte[1]);
+    cluster.waitForResult(transaction.commitAsync());
+    advanceTime(Duration.ofMillis(20));
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    appends.remove();
+    damageVictim(Damage.VOLUME_ROLLBACK);
+    victim.start();
+    outsider.start();
+    verifyShardWaitsForHolder();
+  }
+
+  @Test
+  void detectsDamagedLastBatchThatLooksLikeTornWrite() {
+    commitWithOutsiderAsWitness();
+    holder.cutPower();
+    victim.replaceDisk(victim.getDisk());
+    victim.getDisk().logDirectories().getFirst().corruptLastWrite();
+    victim.start();
+    verifyShardWaitsForHolder();
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isPositive();
+    assertThat(cluster.getScheduler().getTrace().getCount("node.rebuild")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(RestartQuorum.class)
+  void withholdsVoteAfterUnwitnessedRestoreAlsoAfterSecondRestart(RestartQuorum quorum) {
+    startCluster(quorum);
+    outsider.cutPower();
+    commitNextValue();
+    holder.cutPower();
+    damageVictim(quorum == RestartQuorum.ALL ? Damage.VOLUME_ROLLBACK : Damage.FILE_COPY);
+    victim.start();
+    advanceTime(Duration.ofMillis(100));
+    restartVictim(Duration.ofMillis(100));
+    outsider.start();
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+    verifyShardWaitsForHolder();
+  }
+
+  @Test
+  void servesWithOneDeadNodeAndOneRestart() {
+    holder.cutPower();
+    commitNextValue();
+    restartVictim(Duration.ofSeconds(2));
+    assertThat(cluster.findLeader(SHARD_ID)).isPresent();
+    assertThat(cluster.getServerEventCount("restart_checks_by_majority")).isPositive();
+    verifyValue();
+  }
+
+  /** A leader counts its own disk without telling anybody, so no position reveals this rollback. */
+  @Test
+  void keepsCommitThatRolledBackLeaderCountedWithoutWitness() {
+    DurablePosition backupPosition = victimPosition;
+    FrameRule laterPositions =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.source().equals(victim.getMachine())
+                        && findSenderPosition(frame)
+                            .filter(position -> position.compareTo(backupPosition) > 0)
+                            .isPresent());
+    FrameRule appends = holdAppendsToOutsider();
+    commitNextValue();
+    damageVictim(Damage.VOLUME_ROLLBACK);
+    laterPositions.remove();
+    appends.remove();
+    FrameRule holderMessages =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.source().equals(holder.getMachine())
+                        && frame.message() instanceof PeerFrame.RaftFrame);
+    victim.start();
+    advanceTime(OBSERVATION_PERIOD);
+
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+    assertThat(findVictimRole()).isEqualTo(Optional.of(ReplicaStatus.Role.CANDIDATE));
+    assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
+    holderMessages.remove();
+    verifyRecovery();
+  }
+
+  /** Each restart writes to the log, and the verdict raises the incarnation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysOldAfterCrashesDuringCheck(boolean isVerdictReached) {
+    commitWithOutsiderAsWitness();
+    DurablePosition witnessedPosition = victimPosition;
+    holder.cutPower();
+    damageVictim(Damage.VOLUME_ROLLBACK);
+    FrameRule reports =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame -> !isVerdictReached && frame.message() instanceof PeerFrame.DiskReport);
+    for (long restartCount = 0; restartCount <= witnessedPosition.batchSequence(); restartCount++) {
+      restartVictim(Duration.ofMillis(400));
+    }
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isEqualTo(isVerdictReached ? 1 : 0);
+    reports.remove();
+    verifyShardWaitsForHolder();
+  }
+
+  @Test
+  void doesNotRecoverFromDeposedLeader() {
+    SimulatedNode deposedLeader = victim;
+    victim = outsider;
+    outsider = deposedLeader;
+    backUpVictim();
+    long deposedTerm = findReplica(outsider).orElseThrow().term();
+    // The pause hides the next term, and does not count toward the leader's own timeouts.
+    FrameRule messages =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.target().equals(outsider.getMachine())
+                        && frame.message() instanceof PeerFrame.RaftFrame);
+    outsider.getLoops().forEach(loop -> loop.pause(Duration.ofSeconds(2)));
+    commitNextValue();
+    holder.cutPower();
+    damageVictim(Damage.FILE_COPY);
+    messages.remove();
+    List<RaftMessage> acknowledgements = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.source().equals(victim.getMachine())
+                  && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                  && raftFrame.shardId() == SHARD_ID
+                  && raftFrame.message() instanceof RaftMessage.AppendResponse response) {
+                acknowledgements.add(response);
+              }
+            });
+    victim.start();
+    verifyShardWaitsForHolder();
+    assertThat(acknowledgements.getFirst().term()).isEqualTo(deposedTerm);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Fault.class,
+      names = {"DISK_FULL", "SYNC_ERROR"})
+  void continuesWithOneFailingDiskAndAcknowledgesNothingWithAll(Fault fault) {
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    // A new segment is not preallocated, so its next write needs space.
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntilHealthy();
+    victim.failDisk(fault, 0);
+    commitNextValue();
+    cluster.waitUntil("the disk error", () -> !victim.isRunning());
+
+    holder.failDisk(fault, 0);
+    outsider.failDisk(fault, 0);
+    Transaction transaction = database.beginTransaction();
+    transaction.put(ScriptedClusterFixture.findKey(database, 2), new byte[100_000]);
+    assertThat(cluster.waitForResult(transaction.commitAsync()).getStatus())
+        .isNotEqualTo(CommitResult.Status.COMMITTED);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntilHealthy();
+    commitNextValue();
+    // The pages of a failed sync are readable but not durable, unless recovery has rewritten them.
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    verifyRecovery();
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+  }
+
+  @Test
+  void formsNoSecondClusterAfterAllNodeRecordsAreCorrupt() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.replaceDisk(node.getDisk());
+      node.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(cluster.getScheduler().getTrace().getCount("node.rebuild")).isEqualTo(3);
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.isRunning() && node.getReplicas().isEmpty());
+  }
+
+  private void backUpVictim() {
+    fileCopy = victim.getDisk().copyFiles();
+    volumeSnapshot = victim.getDisk().copyBlocks();
+  }
+
+  private void damageVictim(Damage damage) {
+    switch (damage) {
+      case NONE -> {}
+      case EMPTY_DISK -> victim.wipeDisk();
+      case FILE_COPY -> victim.replaceDisk(fileCopy);
+      case VOLUME_ROLLBACK -> victim.replaceDisk(volumeSnapshot);
+      case CORRUPT_MANIFEST -> {
+        victim.replaceDisk(victim.getDisk());
+        victim.getDisk().logDirectories().getFirst().corruptByte("manifest", 10);
+      }
+      case CORRUPT_NODE_RECORD -> {
+        victim.replaceDisk(victim.getDisk());
+        victim.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
+      }
+    }
+  }
+
+  private void restartVictim(Duration runDuration) {
+    victim.cutPower();
+    victim.start();
+    advanceTime(runDuration);
+  }
+
+  private FrameRule holdAppendsToOutsider() {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.target().equals(outsider.getMachine())
+                    && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.shardId() == SHARD_ID
+                    && raftFrame.message() instanceof RaftMessage.AppendRequest);
+  }
+
+  private void commitWithOutsiderAsWitness() {
+    FrameRule appends = holdAppendsToOutsider();
+    commitNextValue();
+    advanceTime(Duration.ofMillis(40));
+    appends.remove();
+  }
+
+  private void commitNextValue() {
+    byte[] value = {++committedValue};
+    cluster.waitForResult(
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(key, value);
+              return CompletableFuture.completedFuture(true);
+            }));
+  }
+
+  private void verifyShardWaitsForHolder() {
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(findVictimRole()).contains(ReplicaStatus.Role.RECOVERING);
+    assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
+    holder.start();
+    verifyRecovery();
+  }
+
+  private void verifyRecovery() {
+    cluster.waitUntilHealthy();
+    verifyValue();
+  }
+
+  private void verifyValue() {
+    Database reader = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    assertThat(cluster.waitForResult(reader.beginTransaction().getAsync(key)))
+        .contains(new byte[] {committedValue});
+  }
+
+  private Optional<ReplicaStatus.Role> findVictimRole() {
+    return findReplica(victim).map(ReplicaStatus::role);
+  }
+
+  private static Optional<ReplicaStatus> findReplica(SimulatedNode node) {
+    return node.getReplicas().stream().filter(replica -> replica.shardId() == SHARD_ID).findFirst();
+  }
+
+  private static Optional<DurablePosition> findSenderPosition(Frame frame) {
+    return switch (frame.message()) {
+      case PeerFrame.RaftFrame raftFrame -> Optional.of(raftFrame.senderPosition());
+      case PeerFrame.DiskPosition update -> Optional.of(update.senderPosition());
+      default -> Optional.empty();
+    };
+  }
+
+  private void advanceTime(Duration duration) {
+    cluster.getScheduler().advanceTime(duration);
+  }
+}
