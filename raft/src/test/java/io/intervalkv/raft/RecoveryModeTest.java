@@ -78,6 +78,20 @@ class RecoveryModeTest {
     cluster.waitUntilApplied(restarted, cluster.proposeCommands(cluster.waitForLeader(), 1, 4));
   }
 
+  @Test
+  void castsNoVoteInForfeitedTerm() {
+    long term = follower.replica.getTerm() + 3;
+    follower.replica.forfeitVote(term);
+    for (long requestTerm : new long[] {term, term + 1}) {
+      follower.replica.handleMessage(8, new RaftMessage.VoteRequest(requestTerm, 100, term, false));
+      follower.store.completeOperations(follower.store.getPendingCount());
+    }
+    assertThat(cluster.listSentMessages(8, RaftMessage.VoteResponse.class))
+        .containsExactly(
+            new RaftMessage.VoteResponse(term, false, false),
+            new RaftMessage.VoteResponse(term + 1, false, true));
+  }
+
   private SimulatedMember wipeFollower() {
     return cluster.restartInRecoveryMode(follower, cluster.createEmptyDisk(follower.id));
   }
