@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -143,6 +144,19 @@ public interface Database extends AutoCloseable {
 
   /** Returns a token that orders another session's transactions after this session's. */
   SessionToken getSessionToken();
+
+  /**
+   * Pins a version that includes every commit acknowledged before this call. All shards keep it
+   * readable for {@code duration}, which is at most 24 hours, or until the snapshot is closed.
+   *
+   * @throws DatabaseUnavailableException if a shard did not answer; nothing stays pinned
+   */
+  PinnedSnapshot pinSnapshot(Duration duration);
+
+  CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration);
+
+  /** Opens a snapshot that any session has pinned. Sends no request. */
+  PinnedSnapshot openSnapshot(SnapshotToken token);
 
   /** Asks all nodes for their status. A node that does not answer is reported with an error. */
   ClusterStatus getClusterStatus();

@@ -32,7 +32,7 @@ final class Attempt implements Transaction {
           + TimeUnit.NANOSECONDS.toSeconds(Limits.MAX_TRANSACTION_NANOS)
           + " s";
 
-  private static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
+  static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
 
   private final Session session;
   private final AttemptContext context;

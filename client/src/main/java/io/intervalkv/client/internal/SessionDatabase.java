@@ -5,14 +5,17 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -126,6 +129,23 @@ final class SessionDatabase implements Database {
   @Override
   public SessionToken getSessionToken() {
     return new SessionToken(session.getClusterId(), session.getVersion());
+  }
+
+  @Override
+  public PinnedSnapshot pinSnapshot(Duration duration) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(pinSnapshotAsync(duration));
+  }
+
+  @Override
+  public CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration) {
+    return PinCall.createPin(session, duration)
+        .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true));
+  }
+
+  @Override
+  public PinnedSnapshot openSnapshot(SnapshotToken token) {
+    return new PinnedSnapshotHandle(session, token, /* isCreator= */ false);
   }
 
   @Override
