@@ -47,8 +47,24 @@ final class ChunkFormat {
             "snapshot chunk has a %s key that does not belong to shardId=%d with %s"
                 .formatted(keySpace, keys.shardId(), keys.hashRange()));
       }
-      batch.put(keySpace, key, reader.readBytes());
+      byte[] value = reader.readBytes();
+      if (keySpace == KeySpace.METADATA) {
+        checkMetadata(key, value);
+      }
+      batch.put(keySpace, key, value);
     }
     return batch;
+  }
+
+  /** An installed entry that cannot be loaded would stop the node at every start. */
+  private static void checkMetadata(byte[] key, byte[] value) {
+    int type = ReplicaKeys.getType(key);
+    if (key.length != ReplicaKeys.getKeyBytes(type)) {
+      throw new MalformedDataException(
+          "snapshot chunk has a metadata key of type " + type + " with " + key.length + " bytes");
+    }
+    if (type == ReplicaKeys.BOUNDS) {
+      RetentionBounds.decode(new BinaryReader(value));
+    }
   }
 }

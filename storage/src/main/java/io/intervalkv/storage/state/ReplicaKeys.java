@@ -45,6 +45,17 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     return key[Integer.BYTES];
   }
 
+  /** Returns the size of the metadata keys of {@code type}. */
+  static int getKeyBytes(int type) {
+    int fieldCount =
+        switch (type) {
+          case VOTE -> 3;
+          case GC_QUEUE -> 1;
+          default -> 0;
+        };
+    return Integer.BYTES + 1 + fieldCount * Long.BYTES;
+  }
+
   static long getFirstField(byte[] key) {
     return ByteBuffer.wrap(key).getLong(Integer.BYTES + 1);
   }

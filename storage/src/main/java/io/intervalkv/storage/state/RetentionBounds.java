@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +43,11 @@ record RetentionBounds(long gcVersion, List<Long> outcomeMicros) implements Enco
   }
 
   static RetentionBounds decode(BinaryReader reader) {
-    return new RetentionBounds(reader.readLong(), reader.readList(BinaryReader::readLong));
+    RetentionBounds bounds =
+        new RetentionBounds(reader.readLong(), reader.readList(BinaryReader::readLong));
+    if (bounds.outcomeMicros.size() != INITIAL.outcomeMicros.size()) {
+      throw new MalformedDataException(bounds + " does not have one time per outcome class");
+    }
+    return bounds;
   }
 }
