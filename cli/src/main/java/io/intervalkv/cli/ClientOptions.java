@@ -32,7 +32,7 @@ final class ClientOptions {
       description = "Timeout for connecting, and then for the request. Default: 10.")
   double timeoutSeconds = 10;
 
-  @Option(names = "--json", description = "Print one JSON object.")
+  @Option(names = "--json", description = "Print one JSON object per result.")
   boolean isJson;
 
   Database connect() {

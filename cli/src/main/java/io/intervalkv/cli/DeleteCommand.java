@@ -16,7 +16,7 @@ final class DeleteCommand implements Callable<Integer> {
     boolean isDeleted =
         clientOptions.commitWrites(
             transaction -> {
-              if (transaction.get(key).isPresent()) {
+              if (transaction.getVersioned(key).typedValue() != null) {
                 transaction.delete(key);
               }
             });

@@ -1,6 +1,8 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.protocol.AbortReason;
@@ -36,7 +38,9 @@ final class ErrorReporter {
     return switch (failure) {
       case LimitExceededException _ -> ExitCode.FAILURE;
       case IllegalArgumentException _ -> ExitCode.USAGE_ERROR;
-      case DatabaseUnavailableException _ -> ExitCode.UNAVAILABLE;
+      case CounterException refused when refused.getReason() == AbortReason.BOUND_VIOLATED ->
+          ExitCode.BOUND_VIOLATED;
+      case DatabaseUnavailableException _, KeyOverloadedException _ -> ExitCode.UNAVAILABLE;
       case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
       case TransactionAbortedException aborted
           when aborted.getReason() == AbortReason.SHARD_UNAVAILABLE ->

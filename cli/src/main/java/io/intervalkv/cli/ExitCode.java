@@ -11,7 +11,7 @@ public final class ExitCode {
   /** Any error that has no code of its own. */
   public static final int FAILURE = 3;
 
-  /** The cluster or a shard did not answer before the timeout. Nothing was written. */
+  /** The cluster or a shard did not answer in time, or a key is overloaded. Nothing was written. */
   public static final int UNAVAILABLE = 4;
 
   /** A write may or may not have committed. The {@code outcome} command resolves it. */
@@ -19,6 +19,9 @@ public final class ExitCode {
 
   /** A benchmark, a simulation or a comparison of replicas found a violation. */
   public static final int VIOLATION = 6;
+
+  /** An add would have left its bounds. Nothing was written. */
+  public static final int BOUND_VIOLATED = 7;
 
   private ExitCode() {}
 }

@@ -2,6 +2,7 @@ package io.intervalkv.cli;
 
 import com.google.gson.JsonObject;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
@@ -21,10 +22,11 @@ final class GetCommand implements Callable<Integer> {
     try (Database database = clientOptions.connect()) {
       result = database.runTransaction(transaction -> transaction.getVersioned(key));
     }
-    if (result.value().isEmpty()) {
+    Value value = result.typedValue();
+    if (value == null) {
       return clientOptions.reportAbsentKey(key);
     }
-    printValue(result.value().get(), result.writeVersion());
+    printValue(value, result.writeVersion());
     if (System.out.checkError()) {
       throw new IOException("cannot write the value to stdout");
     }
@@ -32,21 +34,21 @@ final class GetCommand implements Callable<Integer> {
   }
 
   @SuppressWarnings("SystemConsoleNull") // In JDK 25 it is null unless attached to a terminal.
-  private void printValue(byte[] value, long writeVersion) {
+  private void printValue(Value value, long writeVersion) {
     if (clientOptions.isJson) {
       JsonObject fields = new JsonObject();
       fields.addProperty("found", true);
-      fields.addProperty("value", keyOptions.formatValue(value));
+      fields.add("value", keyOptions.createJsonValue(value));
       fields.addProperty("version", writeVersion);
       ClientOptions.printJson(fields);
-    } else if (keyOptions.isHex) {
-      System.out.println(keyOptions.formatValue(value));
-    } else {
-      System.out.writeBytes(value);
+    } else if (value instanceof Value.Bytes(byte[] bytes) && !keyOptions.isHex) {
+      System.out.writeBytes(bytes);
       // A pipe or a file receives the exact bytes. On a terminal the prompt needs its own line.
       if (System.console() != null) {
         System.out.println();
       }
+    } else {
+      System.out.println(keyOptions.createJsonValue(value).getAsString());
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import com.google.gson.JsonPrimitive;
+import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -25,8 +27,10 @@ final class KeyOptions {
   boolean isHex;
 
   Key createKey() {
-    return Key.of(parseBytes("K", partition), parseBytes("--sort", sort))
-        .withNamespace(checkDecoded("--namespace", namespace));
+    return Key.of(
+        checkDecoded("--namespace", namespace),
+        parseBytes("K", partition),
+        parseBytes("--sort", sort));
   }
 
   byte[] parseBytes(String argumentName, String text) {
@@ -49,8 +53,16 @@ final class KeyOptions {
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString();
     } catch (CharacterCodingException exception) {
-      throw new IllegalStateException("the value is not UTF-8 text; add --hex", exception);
+      throw new IllegalStateException("a key or a value is not UTF-8 text; add --hex", exception);
     }
+  }
+
+  /** Returns a counter as a number, and a byte string like {@link #formatValue}. */
+  JsonPrimitive createJsonValue(Value value) {
+    return switch (value) {
+      case Value.Counter(long counter) -> new JsonPrimitive(counter);
+      case Value.Bytes(byte[] bytes) -> new JsonPrimitive(formatValue(bytes));
+    };
   }
 
   /** The JVM replaces undecodable bytes of an argument, so distinct keys would collide. */

@@ -20,6 +20,8 @@ import picocli.CommandLine.ScopeType;
       GetCommand.class,
       PutCommand.class,
       DeleteCommand.class,
+      AddCommand.class,
+      ScanCommand.class,
       OutcomeCommand.class,
       StatusCommand.class,
       BenchCommand.class,

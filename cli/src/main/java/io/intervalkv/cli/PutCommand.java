@@ -26,14 +26,34 @@ final class PutCommand implements Callable<Integer> {
       description = "Take the value's raw bytes from a file, or from stdin if FILE is '-'.")
   @Nullable String valueFile;
 
+  @Option(names = "--counter", description = "Store V, a decimal 64-bit integer, as a counter.")
+  boolean isCounter;
+
   @Mixin ClientOptions clientOptions;
 
   @Override
   public Integer call() throws IOException {
     Key key = keyOptions.createKey();
-    byte[] value = readValue();
-    clientOptions.commitWrites(transaction -> transaction.put(key, value));
+    if (isCounter) {
+      long counter = parseCounter();
+      clientOptions.commitWrites(transaction -> transaction.putCounter(key, counter));
+    } else {
+      byte[] value = readValue();
+      clientOptions.commitWrites(transaction -> transaction.put(key, value));
+    }
     return ExitCode.SUCCESS;
+  }
+
+  private long parseCounter() {
+    if (valueText == null || valueFile != null) {
+      throw new IllegalArgumentException(
+          "put --counter needs the value V, and takes no --value-file");
+    }
+    try {
+      return Long.parseLong(valueText);
+    } catch (NumberFormatException exception) {
+      throw new IllegalArgumentException("V is not a decimal 64-bit integer", exception);
+    }
   }
 
   private byte[] readValue() throws IOException {

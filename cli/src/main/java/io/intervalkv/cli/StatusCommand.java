@@ -8,12 +8,17 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,6 +26,7 @@ import picocli.CommandLine.Option;
 @Command(name = "status", sortOptions = false, description = "Print the health of a cluster.")
 final class StatusCommand implements Callable<Integer> {
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CONTENDED_KEY_COUNT = 10;
 
   @Mixin ClientOptions clientOptions;
 
@@ -100,6 +106,20 @@ final class StatusCommand implements Callable<Integer> {
             shard.replicaCount());
       }
     }
+    for (ContendedKey contended : listContendedKeys(status)) {
+      System.out.printf(
+          "contended key %s  %d conflicts%n", contended.key(), contended.conflictCount());
+    }
+  }
+
+  private static List<ContendedKey> listContendedKeys(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .flatMap(node -> node.replicas().stream())
+        .flatMap(replica -> replica.contendedKeys().stream())
+        .sorted(Comparator.comparingLong(ContendedKey::conflictCount).reversed())
+        .limit(MAX_CONTENDED_KEY_COUNT)
+        .toList();
   }
 
   private static String describeNode(NodeReport report) {
@@ -129,6 +149,22 @@ final class StatusCommand implements Callable<Integer> {
     JsonArray shards = new JsonArray();
     status.getShardHealth().forEach(shard -> shards.add(createShardJson(shard)));
     fields.add("shards", shards);
+    JsonArray contendedKeys = new JsonArray();
+    listContendedKeys(status)
+        .forEach(key -> contendedKeys.add(createContendedKeyJson(status, key)));
+    fields.add("contended_keys", contendedKeys);
+    return fields;
+  }
+
+  private static JsonObject createContendedKeyJson(ClusterStatus status, ContendedKey contended) {
+    Key key = contended.key();
+    JsonObject fields = new JsonObject();
+    fields.addProperty("key", key.toString());
+    fields.addProperty("namespace", key.getNamespace());
+    fields.addProperty("partition_hex", HexFormat.of().formatHex(key.getPartition()));
+    fields.addProperty("sort_hex", HexFormat.of().formatHex(key.getSort()));
+    fields.addProperty("shard_id", status.map().findShard(key.getHashPosition()).shardId());
+    fields.addProperty("conflict_count", contended.conflictCount());
     return fields;
   }
 

@@ -31,12 +31,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs commands and programs against one healthy cluster of three processes. */
@@ -201,23 +203,107 @@ class ClientCommandsTest {
 
   @Test
   void runsTheReadmeExample() throws IOException {
-    Matcher example =
-        Pattern.compile("```java\n(.*?)```.*?```text\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Commands.PROJECT_ROOT.resolve("README.md")));
-    assertThat(example.find()).isTrue();
-    Path source = Files.writeString(directory.resolve("Reserve.java"), example.group(1));
-    String binaries = System.getProperty("java.home") + "/bin/";
-    String classPath = directory + ":" + runCommand("class-path").assertSuccess().strip();
-    runProcess(
-            new ProcessBuilder(
-                binaries + "javac", "--release=17", "-cp", classPath, source.toString()))
-        .assertSuccess();
-    CommandResult result =
-        runProcess(
-            new ProcessBuilder(
-                binaries + "java", "-cp", classPath, "Reserve", cluster.getConnectString()));
-    assertThat(result.getStdout()).as(result.stderr()).isEqualTo(example.group(2));
-    assertThat(result.exitCode()).isZero();
+    List<DocumentedProgram> programs = DocumentedProgram.compilePrograms("README.md", directory);
+    assertThat(programs).hasSize(1);
+    programs.getFirst().verifyOutput(cluster.getConnectString());
+  }
+
+  @TestFactory
+  Stream<DynamicTest> runsTheRecipes() throws IOException {
+    return DocumentedProgram.compilePrograms("docs/recipes.md", directory).stream()
+        .map(
+            program ->
+                DynamicTest.dynamicTest(
+                    program.className(), () -> program.verifyOutput(cluster.getConnectString())));
+  }
+
+  @Test
+  void putsAddsToAndDeletesACounter() {
+    runClient("add", "stock", "1").assertError(ExitCode.KEY_ABSENT, "is absent");
+    runClient("put", "stock", "ten", "--counter").assertError(ExitCode.USAGE_ERROR, "integer");
+    runClient("put", "stock", "10", "--counter").assertSuccess();
+    assertThat(runClient("add", "stock", "-7", "--min=0").assertSuccess()).startsWith("COMMITTED");
+    runClient("add", "stock", "-4", "--min=0").assertError(ExitCode.BOUND_VIOLATED, "stock");
+    runClient("add", "stock", "1", "--min=1", "--max=0").assertError(ExitCode.USAGE_ERROR, "--min");
+    assertThat(runClient("get", "stock").assertSuccess()).isEqualTo("3\n");
+    assertThat(runClient("get", "stock", "--json").assertSuccess()).contains("\"value\":3,");
+    runClient("delete", "stock").assertSuccess();
+    runClient("put", "stock", "10").assertSuccess();
+    runClient("add", "stock", "1").assertError(ExitCode.FAILURE, "NOT_A_COUNTER");
+  }
+
+  @Test
+  void scansOneLinePerRow() {
+    database.runTransaction(
+        transaction -> {
+          transaction.put(
+              Key.of("route", "a\tb"), "é\n\\\u001b\u2028".getBytes(StandardCharsets.UTF_8));
+          transaction.putCounter(Key.of("route", "b"), -3);
+          transaction.put(Key.of("route", "c"), new byte[] {'x', (byte) 0xC3});
+          return null;
+        });
+    assertThat(runClient("scan", "route").assertSuccess())
+        .isEqualTo("a\\tb\té\\n\\\\\\x1b\\xe2\\x80\\xa8\nb\t-3\nc\tx\\xc3\n");
+    assertThat(runClient("scan", "726f757465", "--hex", "--start=62", "--reverse").assertSuccess())
+        .isEqualTo("63\t78c3\n62\t-3\n");
+    assertThat(runClient("scan", "route", "--json", "--end=c").assertSuccess())
+        .hasLineCount(2)
+        .startsWith("{\"sort\":\"a\\tb\",\"value\":\"é\\n")
+        .contains("{\"sort\":\"b\",\"value\":-3,\"version\":");
+    runClient("scan", "route", "--json", "--prefix=c").assertError(ExitCode.FAILURE, "--hex");
+    assertThat(runClient("scan", "route", "--start=c", "--end=a").assertSuccess()).isEmpty();
+    runClient("scan", "route", "--limit=0").assertError(ExitCode.USAGE_ERROR, "--limit");
+  }
+
+  @Test
+  void scansAPartitionOfManyPages() {
+    List<String> sortKeys = IntStream.range(10_000, 22_000).mapToObj(Integer::toString).toList();
+    for (List<String> half : List.of(sortKeys.subList(0, 6000), sortKeys.subList(6000, 12_000))) {
+      database.runTransaction(
+          LONG_TIMEOUT,
+          transaction -> {
+            half.forEach(sort -> transaction.put(Key.of("many-rows", sort), new byte[0]));
+            return null;
+          });
+    }
+    assertThat(runClient("scan", "many-rows").assertSuccess().lines().map(String::strip).toList())
+        .isEqualTo(sortKeys);
+    assertThat(
+            runClient("scan", "many-rows", "--reverse", "--limit=11000")
+                .assertSuccess()
+                .lines()
+                .map(String::strip)
+                .toList())
+        .isEqualTo(sortKeys.reversed().subList(0, 11_000));
+  }
+
+  @Test
+  void listsContendedKeys() {
+    Key key = Key.of("hot\nkey");
+    assertThat(readStatusAfterConflicts(key, "status")).contains("contended key \"hot\\x0akey\"  ");
+    assertThat(readStatusAfterConflicts(key, "status", "--json"))
+        .contains("\"partition_hex\":\"686f740a6b6579\"");
+  }
+
+  /** Conflicts continue while the command runs, because a shard reports only recent ones. */
+  private static String readStatusAfterConflicts(Key key, String... arguments) {
+    causeLostUpdate(key);
+    CompletableFuture<CommandResult> status =
+        CompletableFuture.supplyAsync(() -> runClient(arguments));
+    while (!status.isDone()) {
+      causeLostUpdate(key);
+    }
+    return status.join().assertSuccess();
+  }
+
+  private static void causeLostUpdate(Key key) {
+    List<Transaction> transactions =
+        List.of(database.beginTransaction(), database.beginTransaction());
+    for (Transaction transaction : transactions) {
+      transaction.get(key);
+      transaction.put(key, new byte[0]);
+    }
+    transactions.forEach(Transaction::commit);
   }
 
   /** Writes {@code keys}, checks that the transaction accepts nothing more, and reads them back. */
