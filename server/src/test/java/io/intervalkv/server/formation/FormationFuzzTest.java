@@ -1,0 +1,21 @@
+package io.intervalkv.server.formation;
+
+import io.intervalkv.server.testing.DecoderCheck;
+import java.util.HexFormat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Decodes the input as each frame of cluster formation, and as a node's record. */
+public class FormationFuzzTest {
+  public static void fuzzerTestOneInput(byte[] input) {
+    DecoderCheck.verifyDecoder(input, FormationPoll::decode);
+    DecoderCheck.verifyDecoder(input, FormationReport::decode);
+    DecoderCheck.verifyDecoder(input, NodeRecord::decode);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/fuzz/Formation.csv", maxCharsPerColumn = -1)
+  void acceptsCorpusInput(String description, String hexInput) {
+    fuzzerTestOneInput(HexFormat.of().parseHex(hexInput));
+  }
+}

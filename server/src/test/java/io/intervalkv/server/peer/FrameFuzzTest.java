@@ -1,0 +1,23 @@
+package io.intervalkv.server.peer;
+
+import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.server.testing.DecoderCheck;
+import java.util.HexFormat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Decodes the input as a request, a reply and a peer frame. */
+public class FrameFuzzTest {
+  public static void fuzzerTestOneInput(byte[] input) {
+    DecoderCheck.verifyDecoder(input, RequestFrame::decode);
+    DecoderCheck.verifyDecoder(input, ReplyFrame::decode);
+    DecoderCheck.verifyDecoder(input, PeerFrame::decode);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/fuzz/Frame.csv", maxCharsPerColumn = -1)
+  void acceptsCorpusInput(String description, String hexInput) {
+    fuzzerTestOneInput(HexFormat.of().parseHex(hexInput));
+  }
+}

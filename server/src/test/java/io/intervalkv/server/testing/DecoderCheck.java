@@ -1,0 +1,28 @@
+package io.intervalkv.server.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.function.Function;
+
+/** The property that fuzz targets check of a decoder. */
+public final class DecoderCheck {
+  private DecoderCheck() {}
+
+  /**
+   * Fails unless {@code input} is refused as malformed, or its result can be encoded and decoded
+   * again without a change, as happens when a node logs or forwards it.
+   */
+  public static void verifyDecoder(byte[] input, Function<BinaryReader, Encodable> decoder) {
+    Encodable message;
+    try {
+      message = decoder.apply(new BinaryReader(input));
+    } catch (MalformedDataException _) {
+      return;
+    }
+    byte[] encoding = message.encodeToBytes();
+    assertThat(decoder.apply(new BinaryReader(encoding)).encodeToBytes()).isEqualTo(encoding);
+  }
+}
