@@ -38,6 +38,7 @@ public class LogRecoveryFuzzTest {
   private void writeFiles(BinaryReader input) {
     SegmentFiles files =
         new SegmentFiles(directory, SETTINGS.segmentBytes(), new SplittableRandom(1));
+    files.finishRecovery(0);
     Segment segment = files.addSegment(false);
     try {
       for (int step = 0; step < 30; step++) {
