@@ -1,7 +1,8 @@
 package io.intervalkv.client;
 
 /** The timeout expired before the cluster, or a shard that the call needs, answered. */
-public final class DatabaseUnavailableException extends DatabaseException {
+public sealed class DatabaseUnavailableException extends DatabaseException
+    permits DatabaseOverloadedException {
   public DatabaseUnavailableException(String message) {
     super(message);
   }

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.ScanPage;
@@ -15,6 +16,7 @@ import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +43,7 @@ final class Attempt implements Transaction {
   private final AccessSet accesses = new AccessSet();
   private final IntentSet intents;
   private final ConsistentReader reader;
+  private final AttemptAdmission admission;
   private volatile @Nullable TransactionId id;
 
   /** Confined to the event loop. */
@@ -58,6 +61,7 @@ final class Attempt implements Transaction {
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
     this.intents = new IntentSet(session, context);
     this.reader = new ConsistentReader(session, intents, startVersion, attemptNumber, expiryNanos);
+    this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
   }
 
   @Override
@@ -82,13 +86,11 @@ final class Attempt implements Transaction {
       List<Key> updateKeys, List<Key> plainKeys) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
-    session.submit(
-        call.result,
-        () -> {
-          if (admitCall(call)) {
-            reader.startRead(call, deadlineNanos);
-          }
-        });
+    submitCall(
+        call,
+        Arrays.asList(call.entries),
+        deadlineNanos,
+        () -> reader.startRead(call, deadlineNanos));
     return call.result;
   }
 
@@ -105,14 +107,25 @@ final class Attempt implements Transaction {
       return CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty()));
     }
     long deadlineNanos = context.getDeadlineNanos();
+    submitCall(call, List.of(), deadlineNanos, () -> reader.startScan(call, deadlineNanos));
+    return call.result;
+  }
+
+  private void submitCall(
+      PendingCall<?> call, List<KeyEntry> entries, long deadlineNanos, Runnable start) {
     session.submit(
         call.result,
         () -> {
-          if (admitCall(call)) {
-            reader.startScan(call, deadlineNanos);
+          if (!admitCall(call)) {
+            return;
+          }
+          if (admission.tryAdmit(entries)) {
+            start.run();
+          } else {
+            admission.runAfterWait(
+                deadlineNanos, () -> submitCall(call, entries, deadlineNanos, start));
           }
         });
-    return call.result;
   }
 
   /** Fails a call that another thread's commit or rollback has overtaken. */
@@ -231,18 +244,33 @@ final class Attempt implements Transaction {
   void endAttempt() {
     intents.endClaims();
     cancelCalls();
+    admission.releasePermit();
   }
 
   private void cancelCalls() {
     accesses.trySeal();
     areCallsCancelled = true;
     reader.cancelCalls();
+    admission.cancelWait();
   }
 
   /** Must be called on the loop. May call {@code resultHandler} before it returns. */
   void startCommit(Consumer<CommitResult> resultHandler) {
     cancelCalls();
     long deadlineNanos = context.getDeadlineNanos();
+    Consumer<CommitResult> releasingHandler =
+        result -> {
+          admission.releasePermit();
+          resultHandler.accept(result);
+        };
+    if (!accesses.hasWrites() || admission.tryAdmit(accesses.getEntries())) {
+      commitAccesses(deadlineNanos, releasingHandler);
+    } else {
+      admission.runAfterWait(deadlineNanos, () -> commitAccesses(deadlineNanos, releasingHandler));
+    }
+  }
+
+  private void commitAccesses(long deadlineNanos, Consumer<CommitResult> resultHandler) {
     List<KeyEntry> counters = accesses.findUncheckedAdds(context.getCounterKeyToRead());
     if (counters.isEmpty()) {
       sendPrepares(deadlineNanos, resultHandler);
@@ -297,6 +325,10 @@ final class Attempt implements Transaction {
   private static CommitResult.Aborted convertFailure(RuntimeException readFailure) {
     if (readFailure instanceof TransactionAbortedException abort) {
       return abort.getResult();
+    }
+    if (readFailure instanceof DatabaseOverloadedException) {
+      return new CommitResult.Aborted(
+          AbortReason.OVERLOADED, null, String.valueOf(readFailure.getMessage()));
     }
     if (readFailure instanceof KeyOverloadedException overload) {
       return overload.getResult();

@@ -317,7 +317,8 @@ final class ConsistentReader {
             new CommitResult.Aborted(reason, key, detail), attemptNumber));
   }
 
-  private void fail(RuntimeException exception) {
+  /** Fails the pending and all later calls. */
+  void fail(RuntimeException exception) {
     failure = exception;
     scope.cancelRequests();
     intents.endClaims();

@@ -20,6 +20,7 @@ final class Session {
   private final LoopAccess access;
   private final ShardRouter router;
   private final DatabaseOptions options;
+  private final AdmissionQueue admissionQueue;
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -39,6 +40,8 @@ final class Session {
     this.access = access;
     this.router = router;
     this.options = options;
+    this.admissionQueue = new AdmissionQueue(loop);
+    router.setCongestionListener(admissionQueue::handleCongestion);
     this.publishedMap = router.getClusterMap();
     this.clusterId = publishedMap.getClusterId();
     this.conflictBudget = new RetryBudget(this);
@@ -51,6 +54,10 @@ final class Session {
 
   ShardRouter getRouter() {
     return router;
+  }
+
+  AdmissionQueue getAdmissionQueue() {
+    return admissionQueue;
   }
 
   DatabaseOptions getOptions() {
@@ -179,6 +186,7 @@ final class Session {
     loop.execute(
         () -> {
           router.close();
+          admissionQueue.close();
           while (!delays.isEmpty()) {
             delays.iterator().next().runTask();
           }

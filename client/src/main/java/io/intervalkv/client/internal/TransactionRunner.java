@@ -2,6 +2,7 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
@@ -161,6 +162,10 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void handleAbort(Attempt attempt, CommitResult.Aborted aborted, Runnable retry) {
+    if (attempt.getReadFailure() instanceof DatabaseOverloadedException refusal) {
+      result.completeExceptionally(refusal); // A retry would bypass the admission queue.
+      return;
+    }
     switch (aborted.reason()) {
       case BOUND_VIOLATED, COUNTER_ABSENT, NOT_A_COUNTER -> {
         recordAttempt(/* isAnswered= */ true);

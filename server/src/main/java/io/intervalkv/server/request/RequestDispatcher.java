@@ -68,8 +68,13 @@ public final class RequestDispatcher {
 
   void dispatchRequest(RequestFrame frame, int frameBytes, ClientConnection connection) {
     InboundRequest request = new InboundRequest(frame, frameBytes, connection);
+    // Prepares complete running transactions, so the upper half of the count is reserved for them.
+    int maxCount =
+        frame.request() instanceof Request.Prepare
+            ? limits.maxUnansweredCount()
+            : limits.maxUnansweredCount() / 2;
     boolean isOverloaded =
-        unansweredCount >= limits.maxUnansweredCount()
+        unansweredCount >= maxCount
             || unansweredBytes >= limits.maxUnansweredBytes()
             || connection.isCongested();
     if (request.hasReply()) {

@@ -28,11 +28,13 @@ class RequestDispatcherTest {
   private static final AttemptId ID = new AttemptId(1, 2, 3);
   private static final Request READ =
       new Request.Read(0, Request.Read.LATEST, List.of(Key.of("a")));
+  private static final Request PREPARE =
+      new Request.Prepare(ID, 1, new int[] {SHARD_ID}, 0, 1, 1, 1, List.of(), List.of(), 0);
   private static final Reply ANSWER = new Reply.WatermarkReply(1);
 
   private final ManualEventLoop loop = new ManualEventLoop(1);
   private final RequestDispatcher dispatcher =
-      new RequestDispatcher(loop, new RequestLimits(2, 1 << 20));
+      new RequestDispatcher(loop, new RequestLimits(4, 1 << 20));
   private final List<InboundRequest> servedRequests = new ArrayList<>();
   private final List<Long> closedConnectionIds = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
@@ -61,6 +63,19 @@ class RequestDispatcherTest {
     servedRequests.forEach(request -> request.sendReply(ANSWER));
     sendRequest(SHARD_ID, READ);
     assertThat(servedRequests).hasSize(6);
+  }
+
+  @Test
+  void refusesPreparesOnlyAtTwiceTheLimitOfReads() {
+    dispatcher.startServing(new SingleShardHost());
+    for (Request request : List.of(READ, READ, READ, PREPARE, PREPARE, PREPARE)) {
+      sendRequest(SHARD_ID, request);
+    }
+
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
+    assertThat(servedRequests)
+        .map(request -> request.getFrame().request() instanceof Request.Prepare)
+        .containsExactly(false, false, true, true);
   }
 
   @Test

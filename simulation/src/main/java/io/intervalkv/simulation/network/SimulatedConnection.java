@@ -216,7 +216,11 @@ final class SimulatedConnection implements Connection {
       }
       return;
     }
-    receiver.loop.handleInput(() -> receiver.receiveFrames(packet.frames));
+    receiver.loop.handleInput(
+        () -> {
+          receiver.loop.chargeFrames(packet.frames.size());
+          receiver.receiveFrames(packet.frames);
+        });
     if (packet.closeNotice != null) {
       receiver.failConnection(packet.closeNotice.reason, packet.closeNotice.isRefused);
     }

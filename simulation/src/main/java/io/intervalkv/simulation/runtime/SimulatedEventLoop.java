@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** An event loop whose tasks take no simulated time. */
+/** An event loop whose tasks take no simulated time, unless it has a frame cost. */
 public final class SimulatedEventLoop implements EventLoop {
   /** Lets other input overtake queued tasks, and makes time pass between dependent tasks. */
   private static final long MAX_WAKEUP_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
@@ -21,6 +21,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean isWakeupScheduled;
   private long pausedUntilNanos;
+  private long frameCostNanos;
   private int deferredInputCount;
 
   SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos) {
@@ -84,6 +85,16 @@ public final class SimulatedEventLoop implements EventLoop {
   /** Runs nothing for {@code duration}, while the clocks continue. */
   public void pause(Duration duration) {
     pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getNowNanos() + duration.toNanos());
+  }
+
+  /** Limits the capacity of the loop: each received frame keeps it busy for {@code cost}. */
+  public void setFrameCost(Duration cost) {
+    frameCostNanos = cost.toNanos();
+  }
+
+  public void chargeFrames(int frameCount) {
+    pausedUntilNanos =
+        Math.max(pausedUntilNanos, scheduler.getNowNanos()) + frameCount * frameCostNanos;
   }
 
   private void runQueuedTasks() {

@@ -34,6 +34,7 @@ final class RequestChannel {
   private final NodeAddress address;
   private final Handshake handshake;
   private final Listener listener;
+  private final EndpointCongestion congestion = new EndpointCongestion();
   private @Nullable Connection connection;
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -62,6 +63,10 @@ final class RequestChannel {
 
   int getEndpoint() {
     return handshake.targetEndpoint();
+  }
+
+  EndpointCongestion getCongestion() {
+    return congestion;
   }
 
   NodeAddress getAddress() {

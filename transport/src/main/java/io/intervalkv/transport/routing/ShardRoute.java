@@ -35,6 +35,9 @@ final class ShardRoute {
   /** Applies while all requests may be queued for intents, which explains the leader's silence. */
   private static final long QUEUED_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int MIN_BACKLOG_COUNT = 128;
+  private static final long MAX_BACKLOG_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int shardId;
   private final LatencyEstimator latency;
   private final Set<PendingRequest> requests = new LinkedHashSet<>();
@@ -48,6 +51,7 @@ final class ShardRoute {
   private RequestChannel lastLeader;
   private long leaderChangeNanos;
   private long lastReplyNanos;
+  private long congestionEndNanos;
   private long lastLeaderReplyNanos;
 
   /** Since when requests have been waiting without a reply from a leader, or 0. */
@@ -80,6 +84,22 @@ final class ShardRoute {
 
   int getShardId() {
     return shardId;
+  }
+
+  boolean isCongested(long nowNanos) {
+    return nowNanos < congestionEndNanos || lastLeader.getCongestion().isCongested(nowNanos);
+  }
+
+  /** Reports a backlog without replies, because a flooded leader provides no latency samples. */
+  void reportSilentBacklog(long nowNanos, CongestionListener listener) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    if (requests.size() >= MIN_BACKLOG_COUNT && silenceNanos > 2 * getExpectedDelayNanos()) {
+      congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
+      // The limit repeats the decrease while the silence lasts. Otherwise the backlog keeps
+      // growing.
+      long latencyNanos = Math.min(silenceNanos, MAX_BACKLOG_LATENCY_NANOS);
+      listener.handleCongestion(latencyNanos, latencyNanos / 4);
+    }
   }
 
   boolean hasRequests() {
@@ -282,6 +302,10 @@ final class ShardRoute {
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
     if (newLeader != lastLeader) {
+      if (lastLeader.getCongestion().isCongested(nowNanos)) {
+        // The load moves with the leadership, and would flood the successor before its first reply.
+        congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
+      }
       lastLeader = newLeader;
       // A lost decision would block its keys until the new leader's recovery resolves the vote.
       oneWayRequests.visitRequestsSince(

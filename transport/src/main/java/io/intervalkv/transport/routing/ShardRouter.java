@@ -45,6 +45,7 @@ public final class ShardRouter implements ShardRequester {
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
+  private CongestionListener congestionListener = (latencyNanos, targetNanos) -> {};
   private ClusterMap map;
   private @Nullable ClusterMapLoader mapLoader;
   private long nextReloadNanos;
@@ -148,6 +149,15 @@ public final class ShardRouter implements ShardRequester {
     return latency.getMeanNanos();
   }
 
+  public void setCongestionListener(CongestionListener listener) {
+    congestionListener = listener;
+  }
+
+  /** Returns whether requests to the endpoint of the shard's leader met a standing queue lately. */
+  public boolean isShardCongested(int shardId, long nowNanos) {
+    return getRoute(shardId).isCongested(nowNanos);
+  }
+
   /** Returns whether so much is pending that a new request would time out without being sent. */
   public boolean isFull() {
     return requests.isFull();
@@ -245,6 +255,7 @@ public final class ShardRouter implements ShardRequester {
     for (ShardRoute route : routes) {
       if (route.hasRequests()) {
         probeIfSilent(route, nowNanos);
+        route.reportSilentBacklog(nowNanos, congestionListener);
         route.sweepRequests(nowNanos, expiredRequests);
       }
     }
@@ -324,6 +335,13 @@ public final class ShardRouter implements ShardRequester {
       if (reply instanceof Reply.Failure failure
           && retryRequest(request, channel, failure, nowNanos)) {
         return;
+      }
+      PendingRequest.Copy copy = request.findCopy(channel);
+      if (copy != null && !(reply instanceof Reply.Failure)) {
+        long latencyNanos = nowNanos - copy.firstSendNanos + request.overloadBackoffNanos;
+        channel
+            .getCongestion()
+            .addSample(request.request, latencyNanos, nowNanos, congestionListener);
       }
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);

@@ -1,0 +1,17 @@
+package io.intervalkv.client;
+
+/**
+ * The session did not start the transaction, because a node that it needs is overloaded. Nothing
+ * was read or written. Repeat it after a backoff, or pass the refusal on to the source of the load.
+ */
+public final class DatabaseOverloadedException extends DatabaseUnavailableException {
+  public DatabaseOverloadedException(String message) {
+    super(message);
+  }
+
+  /** Omits the stack trace: it names only a timer, and is costly when CPU time is scarce. */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+}

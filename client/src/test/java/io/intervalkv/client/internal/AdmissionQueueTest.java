@@ -1,0 +1,104 @@
+package io.intervalkv.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.transport.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class AdmissionQueueTest {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final ManualEventLoop loop = new ScriptedCluster().loop;
+  private final AdmissionQueue queue = new AdmissionQueue(loop);
+  private final ArrayDeque<Long> permits = new ArrayDeque<>();
+  private final List<Integer> admittedIndexes = new ArrayList<>();
+  private final List<Long> refusalWaitsMillis = new ArrayList<>();
+  private int waiterCount;
+
+  @Test
+  void admitsNewestFirstAndReclaimsPermitsThatAreNeverReleased() {
+    reportCongestion();
+    addWaiters(2 * AdmissionWindow.MIN_SIZE);
+
+    loop.advanceMillis(100);
+    assertThat(admittedIndexes).containsExactly(7, 6, 5, 4);
+    loop.advanceMillis(500);
+    assertThat(admittedIndexes).hasSize(8);
+  }
+
+  @Test
+  void neitherRefusesNorStarvesClosedLoop() {
+    addWaiters(1000);
+
+    for (int step = 0; step < 1200; step++) {
+      addWaiters(completeAttempts());
+    }
+
+    assertThat(refusalWaitsMillis).isEmpty();
+    assertThat(admittedIndexes).contains(0, 500, 999);
+  }
+
+  @Test
+  void refusesGrowingBacklogAfterOneSecond() {
+    for (int step = 0; step < 200; step++) {
+      addWaiters(12);
+      completeAttempts();
+    }
+
+    assertThat(refusalWaitsMillis)
+        .hasSizeGreaterThan(500)
+        .allMatch(millis -> millis >= 1000 && millis <= 1020);
+  }
+
+  /** Runs the admitted attempts for 10 ms under congestion, and returns their count. */
+  private int completeAttempts() {
+    reportCongestion();
+    loop.advanceMillis(8);
+    int completedCount = permits.size();
+    while (!permits.isEmpty()) {
+      queue.releasePermit(permits.remove());
+    }
+    return completedCount;
+  }
+
+  private void reportCongestion() {
+    loop.advanceMillis(2);
+    queue.handleCongestion(LATENCY_NANOS, LATENCY_NANOS / 2);
+  }
+
+  private void addWaiters(int count) {
+    for (int index = 0; index < count; index++) {
+      queue.addWaiter(new RecordingWaiter(waiterCount++), loop.getMonotonicNanos() + TIMEOUT_NANOS);
+    }
+  }
+
+  private final class RecordingWaiter implements AdmissionQueue.Waiter {
+    private final int index;
+
+    RecordingWaiter(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return true;
+    }
+
+    @Override
+    public void handleAdmission(long permit) {
+      admittedIndexes.add(index);
+      permits.add(permit);
+    }
+
+    @Override
+    public void handleRefusal(long waitNanos) {
+      refusalWaitsMillis.add(TimeUnit.NANOSECONDS.toMillis(waitNanos));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.simulation.OpenLoad.Phase;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Admission control on nodes of limited capacity. All times are simulated. */
+class OverloadTest {
+  /** With this cost, the cluster commits about {@link #PEAK_RATE} transactions per second. */
+  private static final Duration FRAME_COST = Duration.ofNanos(200_000);
+
+  private static final int PEAK_RATE = 1600;
+  private static final int BASE_RATE = PEAK_RATE / 2;
+  private static final Duration DEFAULT_TIMEOUT = DatabaseOptions.DEFAULT.timeout();
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+
+  @Test
+  void keepsGoodputDuringBurstAndRecoversWithinOneSecond() {
+    OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
+
+    Phase burst = load.runPhase(3 * PEAK_RATE, 3);
+    load.runPhase(BASE_RATE, 1);
+    Phase recovered = load.runPhase(BASE_RATE, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    assertThat(burst.goodputCount).isGreaterThan(3 * PEAK_RATE * 8 / 10);
+    assertThat(burst.committedCount + burst.refusedCount).isEqualTo(burst.startedCount);
+    assertThat(recovered.committedCount).isEqualTo(recovered.startedCount);
+    assertThat(recovered.maxLatencyMillis).isLessThan(100);
+    assertThat(cluster.getServerEventCount("recovery_rejections")).isZero();
+  }
+
+  @Test
+  void keepsGoodputWhileClientsWithShortTimeoutsOverloadIt() {
+    OpenLoad load = startLimitedCluster(Duration.ofMillis(150));
+
+    load.runPhase(3 * PEAK_RATE, 1);
+
+    assertThat(load.runPhase(3 * PEAK_RATE, 1).goodputCount).isGreaterThan(PEAK_RATE * 8 / 10);
+  }
+
+  @Test
+  void refusesNothingAfterOneStall() {
+    OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
+
+    cluster.getNodes().forEach(node -> node.getLoops().getFirst().pause(Duration.ofMillis(200)));
+    Phase stalled = load.runPhase(BASE_RATE, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    assertThat(stalled.committedCount).isEqualTo(stalled.startedCount);
+  }
+
+  private OpenLoad startLimitedCluster(Duration timeout) {
+    cluster.getNodes().forEach(node -> node.getLoops().getFirst().setFrameCost(FRAME_COST));
+    OpenLoad load = new OpenLoad(cluster, timeout);
+    load.runPhase(BASE_RATE, 1);
+    return load;
+  }
+}
