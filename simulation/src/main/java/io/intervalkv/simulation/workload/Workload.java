@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import io.intervalkv.protocol.Limits;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -35,6 +36,8 @@ public final class Workload {
   private final int clientCount;
   private final long meanThinkTimeNanos;
   private final double deleteProbability;
+  private final double pinProbability;
+  private int pinCount;
   private boolean isStopped;
 
   public Workload(SimulatedCluster cluster) {
@@ -54,9 +57,17 @@ public final class Workload {
       weightedPatterns.addAll(
           Collections.nCopies((int) Draws.drawLogUniform(random, 1, 6), pattern));
     }
+    // Many transactions of one pattern reach states that a mix rarely does, like concurrent adds.
+    if (random.nextBoolean()) {
+      Pattern dominantPattern =
+          drawElement(random, List.of(Pattern.ADD, Pattern.ADD, Pattern.SCAN_AND_WRITE, Pattern.UPDATE_WITH_INTENTS));
+      weightedPatterns.addAll(Collections.nCopies(2 * weightedPatterns.size(), dominantPattern));
+    }
     this.clientCount = random.nextInt(2, 6);
     this.meanThinkTimeNanos = drawDuration(random, 5, 60).toNanos();
     this.deleteProbability = random.nextDouble(0.02, 0.5);
+    // Pins hold garbage collection back, so half of the seeds have none.
+    this.pinProbability = random.nextBoolean() ? 0 : 0.03;
   }
 
   /** Starts the clients, and from then on replaces those that die. */
@@ -142,6 +153,10 @@ public final class Workload {
         recorder.getDataSet(),
         deleteProbability,
         sessionRandom);
+  }
+
+  boolean drawPinChance(RandomGenerator sessionRandom) {
+    return drawChance(sessionRandom, pinProbability) && ++pinCount <= Limits.MAX_PIN_COUNT;
   }
 
   /** Most requests share a recent key. Some repeat an old one, whose row may have expired. */

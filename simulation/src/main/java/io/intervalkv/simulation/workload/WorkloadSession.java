@@ -34,6 +34,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Supplier;
+import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -109,28 +111,31 @@ final class WorkloadSession {
         });
   }
 
-  /** Asks for the outcome of any session's attempt after {@code delay}. */
-  void queryOutcome(RecordedAttempt attempt, TransactionId id, Duration delay) {
+  /** Starts {@code call} after {@code delay}, and tracks it from now on. */
+  void scheduleCall(String callName, Duration delay, Supplier<CompletableFuture<?>> call, Runnable continuation) {
     pendingCallCount++;
-    client
-        .getLoop()
+    getLoop()
         .schedule(
             delay.toNanos(),
             () -> {
               pendingCallCount--;
-              trackCall(
-                  "getOutcome",
-                  getDatabase()
-                      .getOutcomeAsync(TransactionId.parse(id.toString()))
-                      .thenAccept(
-                          result -> {
-                            scheduler
-                                .getTrace()
-                                .recordEvent("client.getOutcome." + result.getStatus(), id);
-                            recorder.recordQueryResult(attempt, result);
-                          }),
-                  () -> {});
+              trackCall(callName, call.get(), continuation);
             });
+  }
+
+  /** Asks for the outcome of any session's attempt after {@code delay}. */
+  void queryOutcome(RecordedAttempt attempt, TransactionId id, Duration delay) {
+    scheduleCall(
+        "getOutcome",
+        delay,
+        () -> getDatabase()
+            .getOutcomeAsync(TransactionId.parse(id.toString()))
+            .thenAccept(
+                result -> {
+                  scheduler.getTrace().recordEvent("client.getOutcome." + result.getStatus(), id);
+                  recorder.recordQueryResult(attempt, result);
+                }),
+        () -> {});
   }
 
   /** Reads all keys in one transaction. The result is whether that succeeded. */
@@ -162,7 +167,15 @@ final class WorkloadSession {
             });
   }
 
-  private Database getDatabase() {
+  int getSessionId() {
+    return client.getClientId();
+  }
+
+  EventLoop getLoop() {
+    return client.getLoop();
+  }
+
+  Database getDatabase() {
     return Objects.requireNonNull(database);
   }
 
@@ -174,6 +187,9 @@ final class WorkloadSession {
             () -> {
               if (workload.isStopped()) {
                 return;
+              }
+              if (workload.drawPinChance(random)) {
+                new PinScenario(workload, scheduler).start(this);
               }
               TransactionPlan plan = workload.drawPlan(random);
               if (plan.isSnapshot()) {
@@ -385,7 +401,7 @@ final class WorkloadSession {
   }
 
   /** Counts a documented error of {@code call}, and fails the run on any other. */
-  private void trackCall(String callName, CompletableFuture<?> call, Runnable continuation) {
+  void trackCall(String callName, CompletableFuture<?> call, Runnable continuation) {
     pendingCallCount++;
     // A separate task, because a future would swallow an exception from its callback.
     call.whenComplete(
@@ -426,7 +442,7 @@ final class WorkloadSession {
     scheduler.getTrace().recordEvent("client." + callName + ".error." + description, error);
   }
 
-  private static Throwable unwrapError(Throwable error) {
+  static Throwable unwrapError(Throwable error) {
     return error instanceof CompletionException && error.getCause() != null
         ? error.getCause()
         : error;
