@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
@@ -116,6 +117,24 @@ class ProtocolObserverTest {
     assertThatThrownBy(
             () -> observeFrame(1, new Request.Decide(ID, Aborted.UNSPECIFIED, false), null))
         .hasMessageContaining("no reply implies");
+  }
+
+  @Test
+  void rejectsCommitInsidePromisedScanRange() {
+    reportState(1, new Vote(10, 30, 20));
+    reportState(2, new Vote(10, 30, 20));
+    reportEmptyScan(new byte[] {1}, 40);
+    reportEmptyScan(new byte[0], 19);
+    observer.verifyReadRanges();
+    reportEmptyScan(new byte[0], 20);
+    assertThatThrownBy(observer::verifyReadRanges).hasMessageContaining("inside the range");
+  }
+
+  private void reportEmptyScan(byte[] startSort, long validThrough) {
+    observeFrame(
+        1,
+        new Request.Scan(0, 0, new ScanRange(KEY, startSort, null), 10, false, null),
+        new Reply.ScanReply(List.of(), null, 5, validThrough));
   }
 
   @Test
