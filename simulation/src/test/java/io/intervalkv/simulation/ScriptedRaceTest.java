@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
@@ -134,6 +135,66 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
         .isEqualTo(CommitResult.Status.COMMITTED);
     assertThat(cluster.waitForResult(firstResult).getStatus())
         .isEqualTo(CommitResult.Status.ABORTED);
+  }
+
+  /** Keeps each transaction that includes shard 2 undecided. */
+  private FrameRule holdRequestsToSecondShard() {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.hasShard(2)
+                    && (frame.isRequest(Request.Prepare.class)
+                        || frame.isRequest(Request.Resolve.class)));
+  }
+
+  private long waitForCommitVersion(CompletableFuture<CommitResult> result) {
+    return ((CommitResult.Committed) cluster.waitForResult(result)).version();
+  }
+
+  @Test
+  void ordersReaderBelowUndecidedAddThatPrecedesCommittedOne() {
+    Key counter = keys.getFirst();
+    Transaction creator = database.beginTransaction();
+    creator.putCounter(counter, 0);
+    waitForCommitVersion(creator.commitAsync());
+    Transaction reader = database.beginTransaction();
+    cluster.waitForResult(reader.getCounterAsync(counter));
+    reader.put(findKey(3), VALUE);
+
+    FrameRule requests = holdRequestsToSecondShard();
+    Transaction slowAdder = database.beginTransaction();
+    slowAdder.add(counter, 1, 0, 10);
+    slowAdder.put(keys.getLast(), VALUE);
+    CompletableFuture<CommitResult> slowResult = slowAdder.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(20));
+    Transaction fastAdder = database.beginTransaction();
+    fastAdder.add(counter, 1, 0, 10);
+    long fastVersion = waitForCommitVersion(fastAdder.commitAsync());
+    long readerVersion = waitForCommitVersion(reader.commitAsync());
+    requests.deliverFrames(frame -> frame.isRequest(Request.Prepare.class));
+
+    assertThat(waitForCommitVersion(slowResult)).isStrictlyBetween(readerVersion, fastVersion);
+  }
+
+  @Test
+  void holdsScannedRangeAcrossLeaderChange() {
+    Transaction scanner = database.beginTransaction();
+    assertThat(cluster.waitForResult(scanner.scanAsync(ScanQuery.of(keys.getFirst()))).rows())
+        .isEmpty();
+    scanner.put(keys.getLast(), VALUE);
+    holdRequestsToSecondShard();
+    CompletableFuture<CommitResult> scannerResult = scanner.commitAsync();
+    waitForReply("reply.Prepare.Vote");
+    cluster.findLeader(1).orElseThrow().kill();
+    cluster.waitUntil("a restored vote", () -> cluster.getServerEventCount("restored_votes") > 0);
+
+    Key insertedKey = keys.getFirst().withSort(VALUE);
+    Transaction inserter = database.beginTransaction();
+    inserter.put(insertedKey, VALUE);
+    assertThat(cluster.waitForResult(inserter.commitAsync()))
+        .isEqualTo(new CommitResult.Aborted(AbortReason.WRITE_CONFLICT, insertedKey, ""));
+    assertThat(scannerResult).isNotDone();
   }
 
   @Test

@@ -6,8 +6,8 @@ import static io.intervalkv.simulation.runtime.Draws.drawElement;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
-import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
@@ -48,12 +48,15 @@ final class PinScenario {
     long startNanos = scheduler.getNowNanos();
     session.trackCall(
         "pin",
-        session.getDatabase().pinSnapshotAsync(duration).thenAccept(
-            snapshot -> {
-              token = SnapshotToken.parse(snapshot.getToken().toString());
-              recorder.getHistory().addPin(session.getSessionId(), startTime, token.version());
-              extendMinExpiry(startNanos);
-            }),
+        session
+            .getDatabase()
+            .pinSnapshotAsync(duration)
+            .thenAccept(
+                snapshot -> {
+                  token = SnapshotToken.parse(snapshot.getToken().toString());
+                  recorder.getHistory().addPin(session.getSessionId(), startTime, token.version());
+                  extendMinExpiry(startNanos);
+                }),
         this::scheduleStep);
   }
 
@@ -66,13 +69,18 @@ final class PinScenario {
     if (knownToken == null || remainingStepCount-- == 0 || workload.isStopped()) {
       return;
     }
-    workload.drawSession(random).ifPresent(
-        session -> session.scheduleCall(
-            "pinnedCall",
-            drawDuration(random, 1, 4000),
-            () -> WorkloadSession.forbidAborts(runStep(session, session.getDatabase().openSnapshot(knownToken)))
-                .exceptionallyCompose(this::checkExpiry),
-            this::scheduleStep));
+    workload
+        .drawSession(random)
+        .ifPresent(
+            session ->
+                session.scheduleCall(
+                    "pinnedCall",
+                    drawDuration(random, 1, 4000),
+                    () ->
+                        WorkloadSession.forbidAborts(
+                                runStep(session, session.getDatabase().openSnapshot(knownToken)))
+                            .exceptionallyCompose(this::checkExpiry),
+                    this::scheduleStep));
   }
 
   private CompletableFuture<?> runStep(WorkloadSession session, PinnedSnapshot snapshot) {
@@ -87,18 +95,21 @@ final class PinScenario {
       long startNanos = scheduler.getNowNanos();
       return snapshot.renewAsync(duration).thenRun(() -> extendMinExpiry(startNanos));
     }
-    RecordedAttempt attempt = recorder.recordAttempt(snapshot, session.getSessionId(), recorder.advanceTime());
+    RecordedAttempt attempt =
+        recorder.recordAttempt(snapshot, session.getSessionId(), recorder.advanceTime());
     recorder.getHistory().markPinnedTransaction(attempt.getNumber(), snapshot.getToken().version());
     String namespace = drawElement(random, recorder.getDataSet().getKeys()).getNamespace();
     CompletableFuture<?> reads =
         stepType < 7
             ? attempt.recordEnumeration(namespace, () -> enumerateRows(snapshot, namespace))
-            : new TransactionPlan(TransactionPlan.Pattern.SNAPSHOT, recorder.getDataSet(), 0, random)
+            : new TransactionPlan(
+                    TransactionPlan.Pattern.SNAPSHOT, recorder.getDataSet(), 0, random)
                 .runSteps(attempt, session.getLoop());
     return reads.whenComplete((_, _) -> attempt.finish(Outcome.NOT_COMMITTED, 0));
   }
 
-  private CompletableFuture<List<VersionedValue>> enumerateRows(PinnedSnapshot snapshot, String namespace) {
+  private CompletableFuture<List<VersionedValue>> enumerateRows(
+      PinnedSnapshot snapshot, String namespace) {
     List<VersionedValue> rows = new ArrayList<>();
     CompletableFuture<Void> pages =
         random.nextBoolean()
@@ -110,20 +121,27 @@ final class PinScenario {
     return pages.thenApply(_ -> rows);
   }
 
-  private CompletableFuture<Void> readPages(PinnedSnapshot snapshot, EnumerationCursor cursor, List<VersionedValue> rows) {
+  private CompletableFuture<Void> readPages(
+      PinnedSnapshot snapshot, EnumerationCursor cursor, List<VersionedValue> rows) {
     return snapshot
         .readPageAsync(EnumerationCursor.parse(cursor.toString()), random.nextInt(1, 5))
         .thenCompose(
             page -> {
               rows.addAll(page.rows());
-              return page.nextCursor().map(next -> readPages(snapshot, next, rows)).orElseGet(CompletableFuture::allOf);
+              return page.nextCursor()
+                  .map(next -> readPages(snapshot, next, rows))
+                  .orElseGet(CompletableFuture::allOf);
             });
   }
 
   private <T> CompletableFuture<T> checkExpiry(Throwable error) {
     boolean isEarly =
-        WorkloadSession.unwrapError(error) instanceof SnapshotTooOldException && scheduler.getNowNanos() < minExpiryNanos;
+        WorkloadSession.unwrapError(error) instanceof SnapshotTooOldException
+            && scheduler.getNowNanos() < minExpiryNanos;
     return CompletableFuture.failedFuture(
-        isEarly ? new SimulationFailure("the pin " + token + " with duration=" + duration + " expired early") : error);
+        isEarly
+            ? new SimulationFailure(
+                "the pin " + token + " with duration=" + duration + " expired early")
+            : error);
   }
 }

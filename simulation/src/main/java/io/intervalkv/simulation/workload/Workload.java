@@ -6,6 +6,7 @@ import static io.intervalkv.simulation.runtime.Draws.drawElement;
 
 import io.intervalkv.bench.history.TransactionRecord;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.runtime.Draws;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import io.intervalkv.protocol.Limits;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -60,7 +60,10 @@ public final class Workload {
     // Many transactions of one pattern reach states that a mix rarely does, like concurrent adds.
     if (random.nextBoolean()) {
       Pattern dominantPattern =
-          drawElement(random, List.of(Pattern.ADD, Pattern.ADD, Pattern.SCAN_AND_WRITE, Pattern.UPDATE_WITH_INTENTS));
+          drawElement(
+              random,
+              List.of(
+                  Pattern.ADD, Pattern.ADD, Pattern.SCAN_AND_WRITE, Pattern.UPDATE_WITH_INTENTS));
       weightedPatterns.addAll(Collections.nCopies(2 * weightedPatterns.size(), dominantPattern));
     }
     this.clientCount = random.nextInt(2, 6);

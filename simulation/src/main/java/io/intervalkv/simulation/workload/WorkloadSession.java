@@ -26,6 +26,7 @@ import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
@@ -34,13 +35,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.function.Supplier;
-import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,8 @@ final class WorkloadSession {
   }
 
   /** Starts {@code call} after {@code delay}, and tracks it from now on. */
-  void scheduleCall(String callName, Duration delay, Supplier<CompletableFuture<?>> call, Runnable continuation) {
+  void scheduleCall(
+      String callName, Duration delay, Supplier<CompletableFuture<?>> call, Runnable continuation) {
     pendingCallCount++;
     getLoop()
         .schedule(
@@ -128,13 +129,16 @@ final class WorkloadSession {
     scheduleCall(
         "getOutcome",
         delay,
-        () -> getDatabase()
-            .getOutcomeAsync(TransactionId.parse(id.toString()))
-            .thenAccept(
-                result -> {
-                  scheduler.getTrace().recordEvent("client.getOutcome." + result.getStatus(), id);
-                  recorder.recordQueryResult(attempt, result);
-                }),
+        () ->
+            getDatabase()
+                .getOutcomeAsync(TransactionId.parse(id.toString()))
+                .thenAccept(
+                    result -> {
+                      scheduler
+                          .getTrace()
+                          .recordEvent("client.getOutcome." + result.getStatus(), id);
+                      recorder.recordQueryResult(attempt, result);
+                    }),
         () -> {});
   }
 
