@@ -28,8 +28,41 @@ the abort, so "no vote after an abort" is checked only for an abort that is know
 |---|---|---|
 | 8 of the first 7,500: 1008, 1165, 2594, 2992, 4527, 4840, 5430, 6543 | Under load, the leader truncated the entries after a snapshot while it sent that snapshot. The follower then needed another one, without end. With default settings this needs 256 MiB of log during one transfer. | The leader retains those entries until the follower has caught up or a deadline passes. All 8 seeds then passed. `ScriptedRaceTest.retainsLogDuringSnapshotTransfer` |
 | 1 of the next 15,000: 13741 | The founder gave a client the cluster map while only its own disk held the cluster. That disk was wiped, another cluster formed, and the client kept the id of the first. No data was involved. | A node withholds the map until one of its replicas has a term. `ScriptedRaceTest.withholdsClusterMapThatOnlyOneDiskHolds` |
+| None; found by reading the code | A read returned a counter row above its barrier once the decision was appended. If that entry was lost, the next leader accepted other adds at or below the row's version. | Such a read commits a second barrier, or returns the row at its own version. `ShardCounterTest.keepsCounterValueOfReadWhenNextLeaderLosesTheDecision` |
+
+## Counters, scans, snapshots and idempotency keys
+
+These features reduce to the checks of plain reads and writes, so the checker needs no second algorithm.
+
+- The adds of one version are one write. Their bounds are checked at the lowest and highest value that any order can reach.
+- A scan is a read of each key in its range that anyone wrote. A failed add is a read of which only the failure is known.
+- An idempotency row is a key that each run of the body reads as absent and writes. Its expiry is not visible to clients, so the
+  recorder adds a delete at the earliest allowed version.
+- In an even mix of patterns, a new leader restored an unsettled add in 4 of 300 seeds. With one dominant pattern in half of the
+  seeds, it did in 45 of 1,000.
+
+## Faults reported against similar systems
+
+The numbers are those of the project's initial design notes. Tests without a class are in `ReportedFaultTest`.
+
+| # | Fault | Test |
+|---|---|---|
+| 1 | A read, two leader changes, a write | `writesAboveReadAfterTwoLeaderChanges` |
+| 2 | Two inserts that checked each other | `commitsAtMostOneOfTwoInsertsThatCheckedEachOther`; for ranges `ShardScanTest.boundsScanBelowPhantomOnlyInsideTheRange` |
+| 3 | A write after two readers | `ShardValidationTest.ordersWriterAfterAllCommittedReaders` |
+| 4 | A paused leader resumes | `servesNoStaleValueFromLeaderThatWasPausedDuringRead` |
+| 5 | A prepare after a forgotten abort | `keepsAbortWhenPrepareArrivesAfterItsRecordIsForgotten` |
+| 9 | A lost vote, recovery, a repeated prepare | `ScriptedRaceTest.reportsVersionOfRecoveryAfterLostVote` |
+| 10 | Lost commit replies, then failing calls | `runsBodyOnceWhenRepliesAreLostAndNextCallsFail` |
+| 11 | A read before the decision arrives | `readsAcknowledgedCommitBeforeItsDecisionArrives` |
+| 12 | The client dies at each step, and the resolver too | `reachesOneOutcomeAfterClientDies` |
+| 13 | Abandoned votes on untouched keys | `decidesAbandonedVotesOnKeysThatNobodyTouches` |
+| 19 | One clock jumps 8 hours | `collectsGarbageAfterOneClockJumpsEightHours` |
+| 20 | A far-future version or token | `refusesFarFutureTokenWithoutEffectOnLaterVersions`, `ShardReadTest.refusesFutureVersionWithoutLastingEffect` |
 
 ## Does it find bugs?
+
+[rule-removal.md](rule-removal.md) has the full table. This section is the first trial, on a workload of plain reads and writes.
 
 The first 50 seeds passed at the first try, which proves little about a new checker. Each rule below was removed by a temporary
 patch, and seeds 1 to 200 were run.
