@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks that each fault of a local cluster takes effect. Durations are only checked against the
@@ -94,6 +95,29 @@ class LocalFaultTest {
 
     assertThat(report.status()).isNull();
     assertThat(hasData).isEqualTo(fault != NodeFault.WIPE_DISK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hot-key --clients 4",
+        "hot-key --counters --rate 50",
+        "reservation --counters --keys 40 --capacity 2 --rate 40",
+        "reservation --reuse-data --no-hints --keys-per-transaction 3 --keys 500 --rate 40"
+      })
+  void verifiesWorkloadThroughProxy(String arguments) {
+    CommandResult result =
+        Commands.runCommand(
+            ("bench "
+                    + arguments
+                    + " --warmup-seconds 0 --seconds 1 --json --connect "
+                    + cluster.getConnectString())
+                .split(" ", -1));
+
+    assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
+    assertThat(result.getStdout())
+        .contains("\"violation_count\":0")
+        .doesNotContain("\"committed_count\":0");
   }
 
   @Test

@@ -61,7 +61,7 @@ public enum Fault {
     return this == RANDOM || nodeFault == NodeFault.WIPE_DISK;
   }
 
-  /** Returns a new, mutable set of what a temporary cluster must offer for this fault. */
+  /** Returns what a temporary cluster must offer for this fault. */
   public Set<ClusterFeature> getRequiredFeatures() {
     Set<ClusterFeature> features = EnumSet.noneOf(ClusterFeature.class);
     for (NodeFault candidate : NodeFault.values()) {

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 /** Injects the node faults of a benchmark into a local cluster. */
 public final class NodeFaultInjector {
   private static final List<NodeFault> NODE_FAULTS = List.of(NodeFault.values());
+  private static final long FOLLOWER_POLL_MILLIS = 100;
   private static final long MIN_RANDOM_MILLIS = 300;
   private static final long MAX_RANDOM_MILLIS = 3000;
 
@@ -58,6 +59,13 @@ public final class NodeFaultInjector {
             : cluster.getNode(
                 Collections.max(leaderCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
     int ledShardCount = leaderCounts.getOrDefault(node.getAddress(), 0);
+    // A follower takes over shards of a slow or failed leader, and returns them some seconds later.
+    while (fault.isFollowerFault()
+        && ledShardCount > 0
+        && System.currentTimeMillis() < timeline.getMeasurementMillis(0.5)) {
+      Thread.sleep(FOLLOWER_POLL_MILLIS);
+      ledShardCount = leaderCountSupplier.get().getOrDefault(node.getAddress(), 0);
+    }
     runFault(fault.getNodeFault(), node, ledShardCount, timeline.getMeasurementMillis(2.0 / 3));
     return ledShardCount;
   }

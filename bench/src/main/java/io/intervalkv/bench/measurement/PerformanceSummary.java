@@ -3,9 +3,11 @@ package io.intervalkv.bench.measurement;
 import static io.intervalkv.bench.measurement.WindowStatistics.divideCounts;
 import static io.intervalkv.bench.measurement.WindowStatistics.getPercentileMillis;
 
+import io.intervalkv.bench.workload.Burst;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -170,11 +172,41 @@ public final class PerformanceSummary {
         IntStream.rangeClosed(length, seconds.size())
             .mapToObj(end -> WindowStatistics.mergeWindows(seconds.subList(end - length, end)))
             .toList();
+    return summarizeWindows(windows);
+  }
+
+  private static WorstWindow summarizeWindows(List<WindowStatistics> windows) {
     return new WorstWindow(
         findMaximum(windows, WindowStatistics::getCommitP99Millis),
         findMaximum(windows, WindowStatistics::getEndToEndP99Millis),
         findMaximum(windows, WindowStatistics::getAbortRatio),
         findMaximum(windows, WindowStatistics::getFailedRatio));
+  }
+
+  /** Returns the commits per second that were acknowledged during {@code burst}. */
+  public double computeBurstGoodput(Burst burst) {
+    int startSecond = Burst.computeStartSecond(seconds.size());
+    return divideCounts(
+        WindowStatistics.mergeWindows(seconds.subList(startSecond, startSecond + burst.seconds()))
+            .acknowledgedCount,
+        burst.seconds());
+  }
+
+  /**
+   * Returns the seconds from the end of {@code burst} until consecutive 1 s windows keep the
+   * limits, or empty if none do.
+   */
+  public OptionalInt findRecoverySeconds(Burst burst) {
+    int endSecond = Burst.computeStartSecond(seconds.size()) + burst.seconds();
+    return IntStream.rangeClosed(0, seconds.size() - endSecond - Burst.RECOVERY_WINDOW_COUNT)
+        .filter(
+            delay ->
+                summarizeWindows(
+                        seconds.subList(
+                            endSecond + delay, endSecond + delay + Burst.RECOVERY_WINDOW_COUNT))
+                    .findExceededLimits()
+                    .isEmpty())
+        .findFirst();
   }
 
   public List<Double> getCommitP99MillisBySecond() {

@@ -11,11 +11,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one run found.
  *
  * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
+ * @param unaffectedPerformance of the requests that avoid the {@link OverloadedKeys}; null if there
+ *     is no such key
  * @param stallBySecond the longest stall that began in each measured second
  */
 public record BenchmarkResult(
@@ -25,6 +28,8 @@ public record BenchmarkResult(
     double loadSeconds,
     Timeline timeline,
     PerformanceSummary performance,
+    int overloadedKeyCount,
+    @Nullable PerformanceSummary unaffectedPerformance,
     List<ShardStalls.Stall> stallBySecond,
     ServerMeasurements servers,
     FaultResult faults,

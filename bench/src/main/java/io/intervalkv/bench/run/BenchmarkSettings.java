@@ -2,20 +2,17 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.workload.BookingGenerator;
+import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
-import io.intervalkv.protocol.cluster.NodeAddress;
-import org.jspecify.annotations.Nullable;
+import io.intervalkv.bench.workload.UpdateMode;
 
 /**
  * The validated flags of one run. Error messages name the flags.
  *
- * @param connectString null for a temporary cluster of {@code nodeCount} nodes
  * @param rate bookings plus releases per second, over all client processes
  */
 public record BenchmarkSettings(
-    @Nullable String connectString,
-    int nodeCount,
-    int shardCount,
+    ClusterSelection cluster,
     int keyCount,
     int capacity,
     double skew,
@@ -28,26 +25,26 @@ public record BenchmarkSettings(
     boolean isHistoryChecked,
     int keysPerTransaction,
     boolean isDataReused,
-    double roundTripMillis) {
+    UpdateMode updateMode,
+    Burst burst) {
   public static final int DEFAULT_CAPACITY = 1_000_000;
   public static final double DEFAULT_SKEW = 0.45;
 
   private static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final int MAX_SKEW = 10;
-  private static final int MAX_ROUND_TRIP_MILLIS = 200;
-  private static final int MAX_SECONDS = 3600;
+  static final int MAX_RATE = 10_000_000;
+
+  static final int MAX_SECONDS = 3600;
   private static final int RATE_PER_CLIENT_PROCESS = 4000;
 
   /** The checker's packed transaction, and its entries for the keys that it wrote first. */
   private static final long HISTORY_BYTES_PER_REQUEST = 2000;
 
   public BenchmarkSettings {
-    if (connectString != null) {
-      NodeAddress.parseList(connectString);
-    }
+
     checkRange("--keys", keyCount, BookingGenerator.MAX_RESOURCE_COUNT, MAX_KEY_COUNT);
     checkRange("--capacity", capacity, 1, 1_000_000_000);
-    checkRange("--rate", rate, 1, 10_000_000);
+    checkRange("--rate", rate, 1, MAX_RATE);
     checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
     checkRange("--seconds", seconds, 1, MAX_SECONDS);
     checkRange("--client-processes", clientProcessCount, 1, Math.min(rate, 256));
@@ -62,20 +59,25 @@ public record BenchmarkSettings(
       throw new IllegalArgumentException(
           "--skew is %s, but must be from 0 to %d".formatted(skew, MAX_SKEW));
     }
-    if (!(roundTripMillis >= 0 && roundTripMillis <= MAX_ROUND_TRIP_MILLIS)) {
-      throw new IllegalArgumentException(
-          "--round-trip-ms is %s, but must be from 0 to %d"
-              .formatted(roundTripMillis, MAX_ROUND_TRIP_MILLIS));
+    if (!burst.equals(Burst.NONE)) {
+      checkRange("--burst-rate", burst.rate(), 1, MAX_RATE);
+      checkRange("--burst-seconds", burst.seconds(), 1, MAX_SECONDS);
+      if (Burst.computeStartSecond(seconds) + burst.seconds() + Burst.RECOVERY_WINDOW_COUNT
+          > seconds) {
+        throw new IllegalArgumentException(
+            "--seconds is %d, but its last two thirds must hold --burst-seconds and %d s of recovery"
+                .formatted(seconds, Burst.RECOVERY_WINDOW_COUNT));
+      }
     }
-    if (roundTripMillis > 0 && connectString != null) {
+    if (isDataReused && updateMode == UpdateMode.COUNTER_ADD) {
       throw new IllegalArgumentException(
-          "--round-trip-ms needs a temporary cluster and no --connect");
+          "--reuse-data cannot be used with --counters, which have no run id");
     }
-    if (fault.canWipeDisk() && nodeCount < 3) {
+    if (fault.canWipeDisk() && cluster.nodeCount() < 3) {
       throw new IllegalArgumentException(
           "--fault %s wipes a disk, so it needs --nodes 3 or more".formatted(fault));
     }
-    if (fault.isNodeFault() && connectString != null) {
+    if (fault.isNodeFault() && cluster.connectString() != null) {
       throw new IllegalArgumentException(
           "--fault %s acts on node processes, so it needs a temporary cluster and no --connect"
               .formatted(fault));
@@ -100,7 +102,7 @@ public record BenchmarkSettings(
         <= Runtime.getRuntime().maxMemory() / 2.0;
   }
 
-  private static void checkRange(String flag, int value, int minValue, int maxValue) {
+  static void checkRange(String flag, int value, int minValue, int maxValue) {
     if (value < minValue || value > maxValue) {
       throw new IllegalArgumentException(
           "%s is %d, but must be from %d to %d".formatted(flag, value, minValue, maxValue));

@@ -6,13 +6,17 @@ import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
 import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
 import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
 import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
+import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.Burst;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a result as one line of JSON. Scripts depend on the field names. */
 public final class JsonReport {
-  private final Map<String, Object> fields = new LinkedHashMap<>();
+  private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
   private JsonReport() {}
 
@@ -20,9 +24,51 @@ public final class JsonReport {
     JsonReport report = new JsonReport();
     report.addSettings(result);
     report.addPerformance(result.performance());
-    report.addCost(result);
+    report.addOverload(result);
+    report.addCost(result.performance(), result.servers());
     report.addVerification(result);
-    return new GsonBuilder().disableHtmlEscaping().create().toJson(report.fields);
+    return report.formatFields();
+  }
+
+  public static String formatResult(HotKeyBenchmark.Result result) {
+    JsonReport report = new JsonReport();
+    HotKeyBenchmark.Settings settings = result.settings();
+    report.fields.put("workload", "hot-key");
+    report.fields.put("update_mode", settings.updateMode().toString());
+    report.fields.put("rate", settings.rate());
+    report.fields.put("clients", settings.clientCount());
+    report.fields.put("seconds", settings.seconds());
+    report.fields.put("round_trip_ms", settings.cluster().roundTripMillis());
+    report.addPerformance(result.performance());
+    report.addCost(result.performance(), result.servers());
+    report.fields.put("final_value", result.finalValue());
+    report.fields.put("violation_count", result.violations().size());
+    report.fields.put("violations", result.violations());
+    return report.formatFields();
+  }
+
+  private String formatFields() {
+    return new GsonBuilder().disableHtmlEscaping().serializeNulls().create().toJson(fields);
+  }
+
+  private void addOverload(BenchmarkResult result) {
+    addDecimal("hot_write_ratio", result.performance().getHotWriteRatio());
+    fields.put("overloaded_key_count", result.overloadedKeyCount());
+    PerformanceSummary unaffected = result.unaffectedPerformance();
+    if (unaffected != null) {
+      fields.put("unaffected_request_count", unaffected.getRequestCounts().total());
+      addWindow("unaffected", unaffected.summarizeRun());
+    }
+    Burst burst = result.settings().burst();
+    if (!burst.equals(Burst.NONE)) {
+      fields.put("burst_rate", burst.rate());
+      fields.put("burst_seconds", burst.seconds());
+      addDecimal("burst_committed_per_second", result.performance().computeBurstGoodput(burst));
+      OptionalInt recoverySeconds = result.performance().findRecoverySeconds(burst);
+      fields.put(
+          "burst_recovery_seconds",
+          recoverySeconds.isPresent() ? recoverySeconds.getAsInt() : null);
+    }
   }
 
   private void addSettings(BenchmarkResult result) {
@@ -42,11 +88,14 @@ public final class JsonReport {
     fields.put("client_processes", settings.clientProcessCount());
     addDecimal("load_seconds", result.loadSeconds());
     fields.put("fault", settings.fault().toString());
+    fields.put("failover_ms", result.findLongestStall().durationMillis());
+    fields.put("failover_shard_id", result.findLongestStall().shardId());
     fields.put("fault_events", result.faults().events());
     fields.put("fault_led_shard_count", result.faults().ledShardCount());
     fields.put("client_death_count", result.faults().sessionDeaths().getTotal());
     fields.put("client_deaths_by_step", result.faults().sessionDeaths().countsByKind());
-    fields.put("round_trip_ms", settings.roundTripMillis());
+    fields.put("round_trip_ms", settings.cluster().roundTripMillis());
+    fields.put("update_mode", settings.updateMode().toString());
   }
 
   private void addPerformance(PerformanceSummary performance) {
@@ -54,7 +103,7 @@ public final class JsonReport {
     addDecimal("abort_ratio", performance.summarizeRun().abortRatio());
     addDecimal("failed_ratio", performance.summarizeRun().failedRatio());
     addDecimal("sold_out_ratio", performance.getSoldOutRatio());
-    addDecimal("hot_write_ratio", performance.getHotWriteRatio());
+
     RequestCounts counts = performance.getRequestCounts();
     fields.put("request_count", counts.total());
     fields.put("committed_count", counts.committed());
@@ -73,18 +122,17 @@ public final class JsonReport {
     fields.put("commit_p99_ms_by_second", performance.getCommitP99MillisBySecond());
   }
 
-  private void addCost(BenchmarkResult result) {
-    CostPerCommit cost = result.performance().computeCost(result.servers());
+  private void addCost(PerformanceSummary performance, ServerMeasurements servers) {
+    CostPerCommit cost = performance.computeCost(servers);
     addDecimal("server_cpu_us_per_commit", cost.serverCpuMicros());
     addDecimal("client_cpu_us_per_commit", cost.clientCpuMicros());
     addDecimal("server_packets_per_commit", cost.serverPackets());
     addDecimal("client_packets_per_commit", cost.clientPackets());
     addDecimal("packets_per_commit", cost.serverPackets() + cost.clientPackets());
     addDecimal("syncs_per_commit", cost.syncs());
-    fields.put("failover_ms", result.findLongestStall().durationMillis());
-    fields.put("failover_shard_id", result.findLongestStall().shardId());
-    fields.put("election_count", result.servers().electionCount());
-    fields.put("max_undecided_ms", result.servers().maxUndecidedMillis());
+
+    fields.put("election_count", servers.electionCount());
+    fields.put("max_undecided_ms", servers.maxUndecidedMillis());
   }
 
   private void addVerification(BenchmarkResult result) {

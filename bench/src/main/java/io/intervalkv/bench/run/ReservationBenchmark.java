@@ -1,9 +1,7 @@
 package io.intervalkv.bench.run;
 
-import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterException;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.fault.NodeFaultInjector;
@@ -23,6 +21,8 @@ import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.bench.worker.WorkerProcess;
 import io.intervalkv.bench.worker.WorkerSettings;
 import io.intervalkv.bench.worker.WorkerSettings.Role;
+import io.intervalkv.bench.workload.Burst;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
@@ -52,6 +52,7 @@ public final class ReservationBenchmark {
 
   private final BenchmarkSettings settings;
   private final ReservationParameters parameters;
+  private final OverloadedKeys overloadedKeys;
   private final @Nullable LocalCluster cluster;
   private final String connectString;
   private final Consumer<String> progress;
@@ -76,7 +77,9 @@ public final class ReservationBenchmark {
             settings.capacity(),
             settings.skew(),
             settings.keysPerTransaction(),
-            settings.isDataReused());
+            settings.isDataReused(),
+            settings.updateMode());
+    overloadedKeys = OverloadedKeys.computeOverloadedKeys(parameters, settings.rate());
   }
 
   /**
@@ -86,26 +89,10 @@ public final class ReservationBenchmark {
    */
   public static BenchmarkResult runBenchmark(BenchmarkSettings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
-    String connectString = settings.connectString();
-    if (connectString != null) {
-      return new ReservationBenchmark(settings, null, connectString, progress).runPhases();
-    }
-    LocalClusterSettings clusterSettings =
-        LocalClusterSettings.createWithFreePorts(settings.nodeCount(), settings.shardCount());
-    progress.accept(
-        "Starting a temporary cluster with %d nodes and %d shards"
-            .formatted(settings.nodeCount(), settings.shardCount()));
-    Set<ClusterFeature> features = settings.fault().getRequiredFeatures();
-    if (settings.roundTripMillis() > 0) {
-      features.add(ClusterFeature.NETWORK_FAULTS);
-    }
-    try (LocalCluster cluster = LocalCluster.startTemporary(clusterSettings, features)) {
-      if (settings.roundTripMillis() > 0) {
-        cluster
-            .getNetwork()
-            .setRoundTrip(Duration.ofNanos(Math.round(settings.roundTripMillis() * 1e6)));
-      }
-      return new ReservationBenchmark(settings, cluster, cluster.getConnectString(), progress)
+    try (LocalCluster cluster =
+        settings.cluster().startIfTemporary(settings.fault().getRequiredFeatures(), progress)) {
+      return new ReservationBenchmark(
+              settings, cluster, settings.cluster().getConnectString(cluster), progress)
           .runPhases();
     }
   }
@@ -113,7 +100,7 @@ public final class ReservationBenchmark {
   private BenchmarkResult runPhases() throws IOException, InterruptedException {
     try (Database database = Database.connect(connectString);
         ClusterMonitor monitor = new ClusterMonitor(connectString)) {
-      BulkAccess store = new BulkAccess(database, parameters.runId());
+      BulkAccess store = new BulkAccess(database, parameters);
 
       long loadStartNanos = System.nanoTime();
       long loadVersion = prepareResources(store);
@@ -122,13 +109,18 @@ public final class ReservationBenchmark {
       Timeline timeline = startWorkers();
       ShardStalls stalls =
           new ShardStalls(
-              new ReservationKeys(parameters.runId(), database.getClusterMap()),
+              new ReservationKeys(parameters, database.getClusterMap()),
               timeline.computeMeasurementStartNanos(),
               timeline.seconds());
       int ledShardCount = runMeasuredPeriod(timeline, monitor);
       List<ClientMeasurements> clients = new ArrayList<>();
+      List<ClientMeasurements> unaffectedClients = new ArrayList<>();
       for (WorkerProcess worker : findWorkers(Role.MEASURED)) {
-        clients.add(worker.receiveResult(ClientMeasurements.class));
+        WorkerSettings.LoadResult result = worker.receiveResult(WorkerSettings.LoadResult.class);
+        clients.add(result.all());
+        if (result.unaffected() != null) {
+          unaffectedClients.add(result.unaffected());
+        }
       }
       DyingSessions.DeathCounts sessionDeaths = new DyingSessions.DeathCounts(Map.of());
       for (WorkerProcess worker : findWorkers(Role.DYING_SESSIONS)) {
@@ -148,6 +140,8 @@ public final class ReservationBenchmark {
           loadSeconds,
           timeline,
           new PerformanceSummary(clients),
+          overloadedKeys.count(),
+          unaffectedClients.isEmpty() ? null : new PerformanceSummary(unaffectedClients),
           stalls.findLongestStallBySecond(),
           monitor.getMeasurements(),
           new FaultResult(faultEvents, ledShardCount, sessionDeaths),
@@ -175,11 +169,17 @@ public final class ReservationBenchmark {
   private Timeline startWorkers() throws IOException, InterruptedException {
     int processCount = settings.clientProcessCount();
     for (int index = 0; index < processCount; index++) {
-      startWorker(Role.MEASURED, (settings.rate() + index) / processCount);
+      startWorker(
+          Role.MEASURED,
+          (settings.rate() + index) / processCount,
+          new Burst((settings.burst().rate() + index) / processCount, settings.burst().seconds()));
     }
     if (settings.fault() == Fault.CLIENT_DEATH) {
-      startWorker(Role.KILLED, Math.min(Math.ceilDiv(settings.rate(), 10), MAX_KILLED_CLIENT_RATE));
-      startWorker(Role.DYING_SESSIONS, 0);
+      startWorker(
+          Role.KILLED,
+          Math.min(Math.ceilDiv(settings.rate(), 10), MAX_KILLED_CLIENT_RATE),
+          Burst.NONE);
+      startWorker(Role.DYING_SESSIONS, 0, Burst.NONE);
     }
     for (WorkerProcess worker : workers) {
       worker.waitUntilConnected();
@@ -201,7 +201,7 @@ public final class ReservationBenchmark {
     return timeline;
   }
 
-  private void startWorker(Role role, int rate) throws IOException {
+  private void startWorker(Role role, int rate, Burst burst) throws IOException {
     workers.add(
         new WorkerProcess(
             new WorkerSettings(
@@ -210,6 +210,8 @@ public final class ReservationBenchmark {
                 parameters,
                 workers.size(),
                 rate,
+                burst,
+                overloadedKeys,
                 settings.isHistoryChecked())));
   }
 

@@ -6,8 +6,10 @@ import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
 import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
 import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.Burst;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 
 /** Formats a result for a terminal. */
 public final class TextReport {
@@ -19,6 +21,9 @@ public final class TextReport {
     TextReport report = new TextReport();
     report.addSettings(result);
     report.addPerformance(result.performance());
+    report.addLine(
+        "Hot set", "%.1f%% of the writes", 100 * result.performance().getHotWriteRatio());
+    report.addOverload(result);
     report.addCost(result);
     report.addLine(
         "Replicas",
@@ -34,11 +39,55 @@ public final class TextReport {
     return report.text.toString();
   }
 
+  public static String formatResult(HotKeyBenchmark.Result result) {
+    TextReport report = new TextReport();
+    HotKeyBenchmark.Settings settings = result.settings();
+    report.addLine(
+        "Workload",
+        "hot-key with %s, %s for %d s",
+        settings.updateMode(),
+        settings.clientCount() > 0
+            ? settings.clientCount() + " clients"
+            : settings.rate() + " requests/s",
+        settings.seconds());
+    report.addPerformance(result.performance());
+    report.addLine("Verified", "the final value is %,d", result.finalValue());
+    report.addLine("Violations", "%,d", result.violations().size());
+    result.violations().forEach(description -> report.addLine("", "%s", description));
+    return report.text.toString();
+  }
+
+  private void addOverload(BenchmarkResult result) {
+    PerformanceSummary unaffected = result.unaffectedPerformance();
+    if (unaffected != null) {
+      addLine(
+          "Overloaded keys",
+          "%,d; %,d requests avoid them",
+          result.overloadedKeyCount(),
+          unaffected.getRequestCounts().total());
+      addWindow("Those requests", unaffected.summarizeRun());
+    }
+    Burst burst = result.settings().burst();
+    if (!burst.equals(Burst.NONE)) {
+      OptionalInt recoverySeconds = result.performance().findRecoverySeconds(burst);
+      addLine(
+          "Burst",
+          "%,.1f of %,d requests/s committed for %d s; the limits %s",
+          result.performance().computeBurstGoodput(burst),
+          burst.rate(),
+          burst.seconds(),
+          recoverySeconds.isPresent()
+              ? "held again after " + recoverySeconds.getAsInt() + " s"
+              : "did not hold again");
+    }
+  }
+
   private void addSettings(BenchmarkResult result) {
     BenchmarkSettings settings = result.settings();
     addLine(
         "Workload",
-        "reservation on %,d keys, capacity %,d, skew %s, seed %d",
+        "reservation with %s on %,d keys, capacity %,d, skew %s, seed %d",
+        settings.updateMode(),
         settings.keyCount(),
         settings.capacity(),
         settings.skew(),
@@ -63,11 +112,10 @@ public final class TextReport {
     WorstWindow run = performance.summarizeRun();
     addLine(
         "Committed",
-        "%,.1f/s (%,d of %,d requests); %.1f%% of the writes were on the hot set",
+        "%,.1f/s (%,d of %,d requests)",
         performance.getCommittedPerSecond(),
         counts.committed(),
-        counts.total(),
-        100 * performance.getHotWriteRatio());
+        counts.total());
     addLine("Aborted", "%.2f%% of the attempts", 100 * run.abortRatio());
     performance.getAbortCounts().forEach((reason, count) -> addLine("", "%,d %s", count, reason));
     addLine(

@@ -1,18 +1,20 @@
 package io.intervalkv.bench.store;
 
 import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ShipmentId;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Loads and reads all of a run's records, in concurrent batches of one shard each. */
 public final class BulkAccess implements StoreReader {
@@ -35,13 +38,15 @@ public final class BulkAccess implements StoreReader {
 
   private final Database database;
   private final long runId;
+  private final boolean hasCounters;
   private final ReservationKeys keys;
   private final ArrayDeque<CompletableFuture<?>> pendingCalls = new ArrayDeque<>();
 
-  public BulkAccess(Database database, long runId) {
+  public BulkAccess(Database database, ReservationParameters parameters) {
     this.database = database;
-    this.runId = runId;
-    this.keys = new ReservationKeys(runId, database.getClusterMap());
+    this.runId = parameters.runId();
+    this.hasCounters = parameters.hasCounters();
+    this.keys = new ReservationKeys(parameters, database.getClusterMap());
   }
 
   /** Writes every resource with its full capacity, and returns the highest commit version. */
@@ -50,16 +55,12 @@ public final class BulkAccess implements StoreReader {
     processBatches(
         resourceCount,
         keys::createResourceKey,
-        batch -> {
-          byte[][] values = new byte[batch.keys().size()][];
-          Arrays.setAll(
-              values,
-              position ->
-                  ReservationRecords.encodeResource(runId, batch.indexes()[position], capacity));
-          return writeValues(batch.keys(), values)
-              .thenAccept(version -> maxVersion.accumulateAndGet(version, Math::max));
-        });
-    return Math.max(maxVersion.get(), writeLoadMarker(resourceCount));
+        batch ->
+            writeResources(batch, capacity)
+                .thenAccept(version -> maxVersion.accumulateAndGet(version, Math::max)));
+    return hasCounters
+        ? maxVersion.get()
+        : Math.max(maxVersion.get(), writeLoadMarker(resourceCount));
   }
 
   /**
@@ -122,13 +123,21 @@ public final class BulkAccess implements StoreReader {
     return commitVersions;
   }
 
-  private CompletableFuture<Long> writeValues(List<Key> batchKeys, byte[][] values) {
+  private CompletableFuture<Long> writeResources(Batch batch, int capacity) {
     return database
         .runTransactionForResultAsync(
             OPTIONS,
             transaction -> {
-              for (int position = 0; position < values.length; position++) {
-                transaction.put(batchKeys.get(position), values[position]);
+              for (int position = 0; position < batch.keys().size(); position++) {
+                Key key = batch.keys().get(position);
+                if (hasCounters) {
+                  transaction.putCounter(key, capacity);
+                } else {
+                  transaction.put(
+                      key,
+                      ReservationRecords.encodeResource(
+                          runId, batch.indexes()[position], capacity));
+                }
               }
               return CompletableFuture.completedFuture(true);
             })
@@ -137,16 +146,25 @@ public final class BulkAccess implements StoreReader {
 
   private CompletableFuture<?> readBatch(Batch batch, ValueConsumer consumer) {
     return database
-        .runTransactionAsync(OPTIONS, transaction -> transaction.getAllAsync(batch.keys()))
+        .runTransactionAsync(OPTIONS, transaction -> transaction.getAllVersionedAsync(batch.keys()))
         .thenAccept(
             values -> {
               // The callback of a future that is complete already runs on the calling thread.
               synchronized (this) {
                 for (int position = 0; position < values.size(); position++) {
-                  consumer.accept(batch.indexes()[position], values.get(position).orElse(null));
+                  int index = batch.indexes()[position];
+                  consumer.accept(index, convertValue(index, values.get(position)));
                 }
               }
             });
+  }
+
+  /** Presents a counter to the verifier as the resource record with that capacity. */
+  private byte @Nullable [] convertValue(int index, VersionedValue value) {
+    return hasCounters && value.typedValue() instanceof Value.Counter counter
+        ? ReservationRecords.encodeResource(
+            runId, index, Math.clamp(counter.value(), Integer.MIN_VALUE, Integer.MAX_VALUE))
+        : value.value().orElse(null);
   }
 
   private void processBatches(

@@ -12,7 +12,7 @@ import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ReservationRequest;
-import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeUnknownException;
@@ -20,6 +20,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,19 +74,17 @@ public final class ReservationClient implements RequestExecutor {
   /** The state of one request. The session's event loop owns it after the constructor. */
   private final class Execution {
     private final ReservationRequest request;
-    private final AttemptObserver observer;
+    private final AttemptTimer timer;
     private final long startNanos = System.nanoTime();
     private final Key shipmentKey;
     private final List<Key> readKeys;
     private List<ObservedRead> reads = List.of();
     private String transactionId = "";
     private int attemptCount;
-    private boolean isCommitting;
-    private long commitStartNanos;
 
     Execution(ReservationRequest request, AttemptObserver observer) {
       this.request = request;
-      this.observer = observer;
+      this.timer = new AttemptTimer(observer);
       int[] resourceIndexes = request.booking().resourceIndexes();
       shipmentKey = keys.createShipmentKey(request.booking().shipmentId());
       readKeys = new ArrayList<>(resourceIndexes.length + 1);
@@ -98,13 +97,67 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     CompletableFuture<Verdict> runAttempt(Transaction transaction) {
-      transaction.setResultListener(this::observeResult);
+      transaction.setResultListener(timer);
       attemptCount++;
       reads = List.of();
       transactionId = "";
+      return switch (parameters.updateMode()) {
+        case READ_FOR_UPDATE ->
+            readForUpdate(transaction).thenApply(values -> writeRecords(transaction, values));
+        case PLAIN_READ ->
+            transaction
+                .getAllVersionedAsync(readKeys)
+                .thenApply(values -> writeRecords(transaction, values));
+        case COUNTER_ADD ->
+            request.isRelease()
+                ? transaction
+                    .getAllVersionedAsync(List.of(shipmentKey))
+                    .thenApply(values -> releaseCounters(transaction, values.getFirst()))
+                : CompletableFuture.completedFuture(addToCounters(transaction, -1));
+      };
+    }
+
+    /** Claims the keys to be written, and returns all values in the order of {@link #readKeys}. */
+    private CompletableFuture<List<VersionedValue>> readForUpdate(Transaction transaction) {
+      List<Key> updateKeys = new ArrayList<>(readKeys.size());
+      List<Key> plainKeys = new ArrayList<>(readKeys.size());
+      for (int position = 0; position < readKeys.size(); position++) {
+        (isWritten(position) ? updateKeys : plainKeys).add(readKeys.get(position));
+      }
       return transaction
-          .getAllVersionedAsync(readKeys)
-          .thenApply(values -> writeRecords(transaction, values));
+          .getAllVersionedForUpdateAsync(updateKeys, plainKeys)
+          .thenApply(
+              values -> {
+                List<VersionedValue> orderedValues = new ArrayList<>(values.size());
+                int updateIndex = 0;
+                int plainIndex = updateKeys.size();
+                for (int position = 0; position < values.size(); position++) {
+                  orderedValues.add(values.get(isWritten(position) ? updateIndex++ : plainIndex++));
+                }
+                return orderedValues;
+              });
+    }
+
+    private boolean isWritten(int position) {
+      return position == request.booking().resourceIndexes().length
+          || request.booking().isTaken(position);
+    }
+
+    private Verdict releaseCounters(Transaction transaction, VersionedValue shipment) {
+      if (shipment.value().isEmpty()) {
+        return Verdict.MISSING_KEY;
+      }
+      if (logOptions.isHistoryRecorded()) {
+        reads = List.of(new ObservedRead(shipment.writeVersion(), 0));
+      }
+      return addToCounters(transaction, 1);
+    }
+
+    private Verdict addToCounters(Transaction transaction, int delta) {
+      for (int position = 0; position < request.booking().resourceIndexes().length; position++) {
+        transaction.add(readKeys.get(position), delta, 0, Long.MAX_VALUE);
+      }
+      return writeShipment(transaction);
     }
 
     private Verdict writeRecords(Transaction transaction, List<VersionedValue> values) {
@@ -128,18 +181,22 @@ public final class ReservationClient implements RequestExecutor {
                   getResource(values.get(position)), request.isRelease() ? 1 : -1));
         }
       }
+      return writeShipment(transaction);
+    }
+
+    /** Completes the body of an attempt, whose commit call follows at once. */
+    private Verdict writeShipment(Transaction transaction) {
       if (request.isRelease()) {
         transaction.delete(shipmentKey);
       } else {
-        transaction.put(shipmentKey, ReservationRecords.encodeShipment(booking));
+        transaction.put(shipmentKey, ReservationRecords.encodeShipment(request.booking()));
       }
       if (logOptions.isCommitAnnounced()) {
         transactionId = transaction.getId().toString();
         logRequest(Outcome.UNKNOWN, 0);
         logOptions.log().flush();
       }
-      isCommitting = true;
-      commitStartNanos = System.nanoTime();
+      timer.startCommitCall();
       return Verdict.WRITTEN;
     }
 
@@ -184,21 +241,19 @@ public final class ReservationClient implements RequestExecutor {
         logRequest(Outcome.UNKNOWN, 0);
         return new RequestResult(Status.UNKNOWN, attemptCount, cause);
       }
+      if (error instanceof CounterException failure) {
+        boolean isSoldOut =
+            failure.getReason() == AbortReason.BOUND_VIOLATED && !request.isRelease();
+        logRequest(isSoldOut ? Outcome.NOT_COMMITTED : Outcome.MISSING_KEY, 0);
+        return isSoldOut
+            ? new RequestResult(Status.SOLD_OUT, attemptCount)
+            : new RequestResult(Status.FAILED, attemptCount, cause);
+      }
       if (error instanceof DatabaseException) {
         logRequest(Outcome.NOT_COMMITTED, 0);
         return new RequestResult(Status.FAILED, attemptCount, cause);
       }
       throw new CompletionException(error);
-    }
-
-    private void observeResult(CommitResult result) {
-      if (result instanceof CommitResult.Aborted aborted) {
-        observer.recordAbort(aborted.reason().name());
-      }
-      if (isCommitting) {
-        isCommitting = false;
-        observer.recordCommitCall(System.nanoTime() - commitStartNanos);
-      }
     }
 
     private void logRequest(Outcome outcome, long commitVersion) {

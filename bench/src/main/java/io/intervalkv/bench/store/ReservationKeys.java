@@ -1,5 +1,6 @@
 package io.intervalkv.bench.store;
 
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ShardLayout;
 import io.intervalkv.bench.workload.ShipmentId;
 import io.intervalkv.protocol.Key;
@@ -14,10 +15,12 @@ public final class ReservationKeys implements ShardLayout {
   public static final String NAMESPACE = "intervalkv-bench";
 
   private final long runId;
+  private final byte resourcePrefix;
   private final ClusterMap map;
 
-  public ReservationKeys(long runId, ClusterMap map) {
-    this.runId = runId;
+  public ReservationKeys(ReservationParameters parameters, ClusterMap map) {
+    this.runId = parameters.runId();
+    this.resourcePrefix = (byte) (parameters.hasCounters() ? 'c' : 'r');
     this.map = map;
   }
 
@@ -53,8 +56,8 @@ public final class ReservationKeys implements ShardLayout {
     return map.findShard(key.getHashPosition()).shardId();
   }
 
-  private static Key createResourcePartition(int resourceIndex) {
-    return Key.of(ByteBuffer.allocate(5).put((byte) 'r').putInt(resourceIndex).array());
+  private Key createResourcePartition(int resourceIndex) {
+    return Key.of(ByteBuffer.allocate(5).put(resourcePrefix).putInt(resourceIndex).array());
   }
 
   private Key createShipmentPartition(ShipmentId shipmentId) {

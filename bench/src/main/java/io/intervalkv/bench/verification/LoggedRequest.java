@@ -17,8 +17,8 @@ import java.util.List;
  *     Outcome#UNKNOWN}
  * @param startNanos {@link System#nanoTime} before the first attempt began
  * @param endNanos {@link System#nanoTime} after the last attempt ended
- * @param reads the resources in the booking's order, then the shipment of a release; empty if the
- *     attempt read nothing, or if the history is not recorded
+ * @param reads the resources, unless they are counters, in the booking's order, then the shipment
+ *     of a release; empty if the attempt read nothing, or if the history is not recorded
  */
 public record LoggedRequest(
     ReservationRequest request,

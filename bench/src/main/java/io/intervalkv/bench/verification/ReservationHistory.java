@@ -3,14 +3,17 @@ package io.intervalkv.bench.verification;
 import io.intervalkv.bench.history.History;
 import io.intervalkv.bench.history.HistoryChecker;
 import io.intervalkv.bench.history.TransactionRecord;
+import io.intervalkv.bench.history.TransactionRecord.Add;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.bench.history.TransactionRecord.Read;
 import io.intervalkv.bench.history.TransactionRecord.Write;
 import io.intervalkv.bench.history.Violation;
 import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
 import io.intervalkv.bench.workload.Booking;
+import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ShipmentId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,21 +22,34 @@ import java.util.List;
  */
 final class ReservationHistory {
   private static final long SHIPMENT_VALUE_ID = 0;
+  private static final long LOAD_SESSION_ID = Integer.MAX_VALUE;
 
   private final History history = new History();
+  private final ReservationParameters parameters;
+  private final BitSet usedCounters = new BitSet();
+
+  ReservationHistory(ReservationParameters parameters) {
+    this.parameters = parameters;
+  }
 
   /** Adds a request whose outcome is settled. {@code commitVersion} is 0 if it did not commit. */
   void addRequest(LoggedRequest entry, long commitVersion) {
-    if (entry.reads().isEmpty()) {
+    if (entry.reads().isEmpty() && !(parameters.hasCounters() && commitVersion > 0)) {
       return;
     }
     Booking booking = entry.request().booking();
     boolean isRelease = entry.request().isRelease();
     List<Read> reads = new ArrayList<>();
     List<Write> writes = new ArrayList<>();
+    List<Add> adds = new ArrayList<>();
     for (int position = 0; position < booking.resourceIndexes().length; position++) {
-      ObservedRead read = entry.reads().get(position);
       int resourceIndex = booking.resourceIndexes()[position];
+      if (parameters.hasCounters()) {
+        usedCounters.set(resourceIndex);
+        adds.add(new Add(resourceIndex, isRelease ? 1 : -1, 0, Long.MAX_VALUE));
+        continue;
+      }
+      ObservedRead read = entry.reads().get(position);
       reads.add(new Read(resourceIndex, read.writeVersion(), read.capacity()));
       if (booking.isTaken(position)) {
         writes.add(new Write(resourceIndex, read.capacity() + (isRelease ? 1L : -1L)));
@@ -56,7 +72,9 @@ final class ReservationHistory {
             commitVersion > 0 ? Outcome.COMMITTED : Outcome.NOT_COMMITTED,
             commitVersion,
             reads,
-            commitVersion > 0 ? writes : List.of()));
+            commitVersion > 0 ? writes : List.of(),
+            commitVersion > 0 ? adds : List.of(),
+            List.of()));
   }
 
   int getTransactionCount() {
@@ -65,8 +83,27 @@ final class ReservationHistory {
 
   /** All clients run on this machine, where {@link System#nanoTime} is one clock. */
   List<Violation> findViolations(long loadVersion) {
+    if (parameters.hasCounters()) {
+      // No request reads a counter, so the checker can only know its values from the load.
+      List<Write> writes =
+          usedCounters.stream()
+              .mapToObj(index -> new Write(index, parameters.capacity(), true))
+              .toList();
+      history.addTransaction(
+          new TransactionRecord(
+              history.getTransactionCount(),
+              LOAD_SESSION_ID,
+              0,
+              0,
+              Outcome.COMMITTED,
+              loadVersion,
+              List.of(),
+              writes));
+    }
     return HistoryChecker.findViolations(
-        history, new HistoryChecker.Options(true, loadVersion, ReservationHistory::formatKey));
+        history,
+        new HistoryChecker.Options(
+            true, parameters.hasCounters() ? 0 : loadVersion, ReservationHistory::formatKey));
   }
 
   private static String formatKey(long key) {

@@ -51,7 +51,7 @@ public final class ReservationVerifier {
       ReservationParameters parameters, boolean isHistoryChecked, Violations violations) {
     this.parameters = parameters;
     this.violations = violations;
-    this.history = isHistoryChecked ? new ReservationHistory() : null;
+    this.history = isHistoryChecked ? new ReservationHistory(parameters) : null;
     this.takenCounts = new int[parameters.resourceCount()];
   }
 

@@ -4,9 +4,11 @@ import io.intervalkv.bench.measurement.Recorder;
 import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.workload.ArrivalSchedule;
+import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.HotSet;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.RequestMix;
 import io.intervalkv.bench.workload.ReservationParameters;
@@ -26,6 +28,8 @@ final class OpenLoopDriver {
   private final Timeline timeline;
   private final RequestExecutor executor;
   private final Recorder recorder;
+  private final @Nullable Recorder unaffectedRecorder;
+  private final OverloadedKeys overloadedKeys;
   private final ArrivalSchedule schedule;
   private final RequestMix mix;
   private final int inFlightLimit;
@@ -41,7 +45,10 @@ final class OpenLoopDriver {
       Timeline timeline,
       ShardLayout layout,
       RequestExecutor executor,
-      Recorder recorder) {
+      Recorder recorder,
+      @Nullable Recorder unaffectedRecorder) {
+    this.unaffectedRecorder = unaffectedRecorder;
+    this.overloadedKeys = settings.overloadedKeys();
     this.parameters = settings.parameters();
     this.timeline = timeline;
     this.executor = executor;
@@ -49,10 +56,15 @@ final class OpenLoopDriver {
     SplittableRandom random = parameters.createRandom(settings.clientIndex());
     schedule =
         new ArrivalSchedule(
-            random.split(), settings.rate(), timeline.warmupSeconds(), timeline.seconds());
+            random.split(),
+            settings.rate(),
+            timeline.warmupSeconds(),
+            timeline.seconds(),
+            settings.burst());
     mix = new RequestMix(new BookingGenerator(parameters, layout, settings.clientIndex(), random));
     // One second of arrivals is ten times the latency limit, and outlasts a failover.
-    inFlightLimit = Math.max(MIN_IN_FLIGHT_LIMIT, settings.rate());
+    inFlightLimit =
+        Math.max(MIN_IN_FLIGHT_LIMIT, Math.max(settings.rate(), settings.burst().rate()));
     inFlightPermits = new Semaphore(inFlightLimit);
     originNanos =
         System.nanoTime()
@@ -80,6 +92,10 @@ final class OpenLoopDriver {
     long submitNanos = getElapsedNanos();
     if (!inFlightPermits.tryAcquire()) {
       recorder.recordResult(arrivalNanos, submitNanos, submitNanos, RequestResult.SHED);
+      // A shed request has no keys yet, so it counts against both groups.
+      if (unaffectedRecorder != null) {
+        unaffectedRecorder.recordResult(arrivalNanos, submitNanos, submitNanos, RequestResult.SHED);
+      }
       return;
     }
     HotSet hotSet =
@@ -88,11 +104,24 @@ final class OpenLoopDriver {
             parameters.resourceCount(),
             timeline.startMillis() + TimeUnit.NANOSECONDS.toMillis(arrivalNanos));
     ReservationRequest request = mix.generateRequest(arrivalNanos, hotSet);
+    Recorder secondRecorder =
+        unaffectedRecorder == null || overloadedKeys.isTouchedBy(request.booking(), hotSet)
+            ? null
+            : unaffectedRecorder;
+    AttemptObserver observer = recorder.createObserver(arrivalNanos);
     executor
-        .executeRequest(request, recorder.createObserver(arrivalNanos))
+        .executeRequest(
+            request,
+            secondRecorder == null
+                ? observer
+                : observer.combineWith(secondRecorder.createObserver(arrivalNanos)))
         .thenAccept(
             result -> {
-              recorder.recordResult(arrivalNanos, submitNanos, getElapsedNanos(), result);
+              long endNanos = getElapsedNanos();
+              recorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
+              if (secondRecorder != null) {
+                secondRecorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
+              }
               if (result.status() == RequestResult.Status.COMMITTED) {
                 handleCommit(request, arrivalNanos, hotSet);
               }

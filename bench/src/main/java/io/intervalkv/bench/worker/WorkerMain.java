@@ -1,7 +1,7 @@
 package io.intervalkv.bench.worker;
 
 import io.intervalkv.bench.fault.DyingSessions;
-import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.Recorder;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.store.ReservationClient;
@@ -17,8 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** A client process. Its argument is its request log, and {@link WorkerProtocol} controls it. */
 public final class WorkerMain {
@@ -44,8 +44,7 @@ public final class WorkerMain {
       protocol.sendMessage(true);
       Timeline timeline = protocol.receiveMessage(Timeline.class);
       Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
-      ReservationKeys keys =
-          new ReservationKeys(settings.parameters().runId(), database.getClusterMap());
+      ReservationKeys keys = new ReservationKeys(settings.parameters(), database.getClusterMap());
       ReservationClient.LogOptions logOptions =
           new ReservationClient.LogOptions(
               log, settings.isHistoryRecorded(), settings.role() != WorkerSettings.Role.MEASURED);
@@ -71,32 +70,22 @@ public final class WorkerMain {
     protocol.sendMessage(result);
   }
 
-  private ClientMeasurements generateLoad(
+  private WorkerSettings.LoadResult generateLoad(
       Database database, Timeline timeline, ShardLayout layout, RequestExecutor executor)
       throws InterruptedException {
     Recorder recorder = new Recorder(timeline.warmupSeconds(), timeline.seconds());
+    Recorder unaffectedRecorder =
+        settings.overloadedKeys().count() == 0
+            ? null
+            : new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Thread.ofPlatform().daemon().name("request-log").start(this::flushLogPeriodically);
-    CompletableFuture<ResourceUse> startUse =
-        sampleResourceUse(database, timeline.getMeasurementStartMillis());
-    CompletableFuture<ResourceUse> endUse = sampleResourceUse(database, timeline.getEndMillis());
-    new OpenLoopDriver(settings, timeline, layout, executor, recorder).runSchedule();
-    return recorder.createMeasurements(
-        endUse.join().cpuMicros() - startUse.join().cpuMicros(),
-        endUse.join().packetCount() - startUse.join().packetCount());
-  }
-
-  private record ResourceUse(long cpuMicros, long packetCount) {}
-
-  private static CompletableFuture<ResourceUse> sampleResourceUse(
-      Database database, long wallClockMillis) {
-    return CompletableFuture.supplyAsync(
-        () ->
-            new ResourceUse(
-                TimeUnit.MICROSECONDS.convert(
-                    ProcessHandle.current().info().totalCpuDuration().orElseThrow()),
-                database.getNetworkCounters().packetsSent()),
-        CompletableFuture.delayedExecutor(
-            wallClockMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS));
+    CompletableFuture<ClientResourceUse> use =
+        ClientResourceUse.measureUse(List.of(database), timeline);
+    new OpenLoopDriver(settings, timeline, layout, executor, recorder, unaffectedRecorder)
+        .runSchedule();
+    return new WorkerSettings.LoadResult(
+        recorder.createMeasurements(use.join().cpuMicros(), use.join().packetCount()),
+        unaffectedRecorder == null ? null : unaffectedRecorder.createMeasurements(0, 0));
   }
 
   private void flushLogPeriodically() {

@@ -1,6 +1,10 @@
 package io.intervalkv.bench.worker;
 
+import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.workload.Burst;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The task of one client process.
@@ -15,7 +19,16 @@ public record WorkerSettings(
     ReservationParameters parameters,
     int clientIndex,
     int rate,
+    Burst burst,
+    OverloadedKeys overloadedKeys,
     boolean isHistoryRecorded) {
+  /**
+   * The result of a {@link Role#MEASURED} worker.
+   *
+   * @param unaffected the requests that avoid the overloaded keys; null if no key is overloaded
+   */
+  public record LoadResult(ClientMeasurements all, @Nullable ClientMeasurements unaffected) {}
+
   /** What the process does. */
   public enum Role {
     /** Generates load and measures it. */

@@ -16,6 +16,8 @@ public final class ArrivalSchedule {
 
   private final RandomGenerator random;
   private final int rate;
+  private final Burst burst;
+  private final int burstStartIndex;
   private final int rampSeconds;
   private final int totalSeconds;
   private int secondIndex = -1;
@@ -28,6 +30,14 @@ public final class ArrivalSchedule {
    *     interpret their code
    */
   public ArrivalSchedule(RandomGenerator random, int rate, int warmupSeconds, int seconds) {
+    this(random, rate, warmupSeconds, seconds, Burst.NONE);
+  }
+
+  /** Has the rate of {@code burst} during its seconds. */
+  public ArrivalSchedule(
+      RandomGenerator random, int rate, int warmupSeconds, int seconds, Burst burst) {
+    this.burst = burst;
+    this.burstStartIndex = warmupSeconds + Burst.computeStartSecond(seconds);
     this.random = random;
     this.rate = rate;
     this.rampSeconds = warmupSeconds / 2;
@@ -42,7 +52,12 @@ public final class ArrivalSchedule {
       }
       secondIndex++;
       secondFraction = 0;
-      remainingCount = (int) Math.min(rate, (secondIndex + 1L) * rate / (rampSeconds + 1));
+      boolean isBurst =
+          secondIndex >= burstStartIndex && secondIndex < burstStartIndex + burst.seconds();
+      remainingCount =
+          isBurst
+              ? burst.rate()
+              : (int) Math.min(rate, (secondIndex + 1L) * rate / (rampSeconds + 1));
     }
     // Samples the minimum of remainingCount uniform times in the rest of the second.
     secondFraction +=

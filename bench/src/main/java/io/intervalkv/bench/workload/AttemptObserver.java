@@ -9,4 +9,22 @@ public interface AttemptObserver {
 
   /** Receives the reason of an attempt that the store aborted, in a read or in its commit. */
   default void recordAbort(String reason) {}
+
+  /** Returns an observer that informs this one and {@code other}. */
+  default AttemptObserver combineWith(AttemptObserver other) {
+    AttemptObserver first = this;
+    return new AttemptObserver() {
+      @Override
+      public void recordCommitCall(long durationNanos) {
+        first.recordCommitCall(durationNanos);
+        other.recordCommitCall(durationNanos);
+      }
+
+      @Override
+      public void recordAbort(String reason) {
+        first.recordAbort(reason);
+        other.recordAbort(reason);
+      }
+    };
+  }
 }

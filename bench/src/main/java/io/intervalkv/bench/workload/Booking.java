@@ -22,6 +22,18 @@ public record Booking(
     return Integer.bitCount(takenMask) + 1;
   }
 
+  /** Returns the same booking without the resources that it only reads. */
+  Booking dropUntakenResources() {
+    int[] takenIndexes = new int[Integer.bitCount(takenMask)];
+    int takenCount = 0;
+    for (int position = 0; position < resourceIndexes.length; position++) {
+      if (isTaken(position)) {
+        takenIndexes[takenCount++] = resourceIndexes[position];
+      }
+    }
+    return new Booking(shipmentId, takenIndexes, (1 << takenCount) - 1, releaseDelayNanos);
+  }
+
   public int countHotWrites(HotSet hotSet) {
     int hotWriteCount = 0;
     for (int position = 0; position < resourceIndexes.length; position++) {

@@ -3,6 +3,7 @@ package io.intervalkv.bench.workload;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
@@ -17,7 +18,7 @@ public final class BookingGenerator {
    * A transaction writes 3.5 resources and one shipment on average, and some releases follow a move
    * of the hot set. This share of the picks keeps the hot set's share of the writes above 40%.
    */
-  private static final double HOT_PICK_PROBABILITY = 0.535;
+  static final double HOT_PICK_PROBABILITY = 0.535;
 
   private static final double RELEASE_PROBABILITY = 0.9;
 
@@ -32,6 +33,7 @@ public final class BookingGenerator {
   private final int resourceCount;
   private final int clientIndex;
   private final int keysPerTransaction;
+  private final boolean hasCounters;
   private final DiscreteSampler rankSampler;
   private final BitSet usedShards = new BitSet();
   private int nextSequence;
@@ -45,6 +47,7 @@ public final class BookingGenerator {
     this.layout = layout;
     this.resourceCount = parameters.resourceCount();
     this.clientIndex = clientIndex;
+    this.hasCounters = parameters.hasCounters();
     this.keysPerTransaction = parameters.keysPerTransaction();
     this.rankSampler =
         RejectionInversionZipfSampler.of(
@@ -74,7 +77,21 @@ public final class BookingGenerator {
         random.nextDouble() < RELEASE_PROBABILITY
             ? random.nextLong(MAX_RELEASE_DELAY_NANOS)
             : Booking.NEVER_RELEASED;
-    return new Booking(shipmentId, resourceIndexes, takenMask, releaseDelayNanos);
+    Booking booking = new Booking(shipmentId, resourceIndexes, takenMask, releaseDelayNanos);
+    return hasCounters ? booking.dropUntakenResources() : booking;
+  }
+
+  /** Returns the mean number of resources that a request writes. */
+  static double computeMeanTakenCount(int keysPerTransaction) {
+    IntStream resourceCounts =
+        keysPerTransaction == ReservationParameters.RANDOM_KEY_COUNT
+            ? IntStream.rangeClosed(MIN_RESOURCE_COUNT, MAX_RESOURCE_COUNT)
+            : IntStream.of(keysPerTransaction - 1);
+    // The second term raises the mask without a bit, and the masks with one, to two bits.
+    return resourceCounts
+        .mapToDouble(count -> count / 2.0 + (2.0 + count) / (1 << count))
+        .average()
+        .orElseThrow();
   }
 
   /**

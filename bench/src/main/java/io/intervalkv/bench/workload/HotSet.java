@@ -36,6 +36,11 @@ public record HotSet(int size, int stride, int offset, int rotation) {
     return (rank + rotation) % size * stride + offset;
   }
 
+  /** Returns the rank of a resource that this set contains. */
+  int getRank(int resourceIndex) {
+    return Math.floorMod(resourceIndex / stride - rotation, size);
+  }
+
   public boolean contains(int resourceIndex) {
     return resourceIndex % stride == offset && resourceIndex / stride < size;
   }

@@ -18,13 +18,26 @@ public record ReservationParameters(
     int capacity,
     double skew,
     int keysPerTransaction,
-    boolean isDataReused) {
+    boolean isDataReused,
+    UpdateMode updateMode) {
   /** Selects 3 to 12 keys for each transaction. */
   public static final int RANDOM_KEY_COUNT = 0;
 
   public ReservationParameters(
       long runId, long seed, int resourceCount, int capacity, double skew) {
-    this(runId, seed, resourceCount, capacity, skew, RANDOM_KEY_COUNT, false);
+    this(
+        runId,
+        seed,
+        resourceCount,
+        capacity,
+        skew,
+        RANDOM_KEY_COUNT,
+        false,
+        UpdateMode.READ_FOR_UPDATE);
+  }
+
+  public boolean hasCounters() {
+    return updateMode == UpdateMode.COUNTER_ADD;
   }
 
   /** Returns the random source of one client. Neighboring seeds share no source. */

@@ -6,6 +6,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
 import io.intervalkv.bench.measurement.RequestResult.Status;
+import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.protocol.message.CounterNames;
 import java.util.Arrays;
 import java.util.Map;
@@ -52,6 +53,24 @@ class MeasurementTest {
     assertThat(summary.summarizeRun().failedRatio()).isEqualTo(0.5);
     assertThat(summary.getEndToEndLatency().max()).isBetween(2000.0, 2020.0);
     assertThat(summary.getGeneratorDelay().max()).isBetween(1000.0, 1010.0);
+  }
+
+  @Test
+  void measuresGoodputAndRecoveryOfBurst() {
+    Recorder recorder = new Recorder(0, 15);
+    for (int second = 0; second < 15; second++) {
+      boolean isBurst = second == 5 || second == 6;
+      recordCommits(
+          recorder,
+          second * SECOND,
+          isBurst ? 30 : 10,
+          (isBurst || second == 8 ? 200 : 2) * MILLISECOND);
+    }
+
+    PerformanceSummary summary = summarizeRecorders(recorder);
+
+    assertThat(summary.computeBurstGoodput(new Burst(50, 2))).isEqualTo(30);
+    assertThat(summary.findRecoverySeconds(new Burst(50, 2))).hasValue(2);
   }
 
   @Test

@@ -33,6 +33,25 @@ class WorkloadTest {
   }
 
   @Test
+  void predictsOverloadedKeysFromWeights() {
+    ReservationParameters parameters = new ReservationParameters(1, 1, 1_000_000, 1, 0.99);
+
+    // 5,000/s * 3.5 writes * 0.535 / H(20,000, 0.99) = 852 writes/s for rank 1, and 62.5 for rank
+    // 14.
+    assertThat(OverloadedKeys.computeOverloadedKeys(parameters, 5000).count()).isEqualTo(14);
+    HotSet hotSet = HotSet.computeHotSet(1, 1_000_000, 0);
+    assertThat(List.of(13, 14))
+        .map(
+            rank ->
+                new OverloadedKeys(14)
+                    .isTouchedBy(
+                        new Booking(
+                            new ShipmentId(0, 0), new int[] {hotSet.getResourceIndex(rank)}, 0, 0),
+                        hotSet))
+        .containsExactly(true, false);
+  }
+
+  @Test
   void generatesSpecifiedMixOfRequests() {
     int resourceCount = 2_000_000;
     ShardLayout layout = new ModuloLayout(12);

@@ -8,5 +8,5 @@ import picocli.CommandLine.Command;
     description = "Run a workload, measure it and verify the data.",
     synopsisSubcommandLabel = "WORKLOAD",
     commandListHeading = "Workloads:%n",
-    subcommands = ReservationCommand.class)
+    subcommands = {ReservationCommand.class, HotKeyCommand.class})
 public final class BenchCommand {}

@@ -5,10 +5,13 @@ import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
+import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.cli.ExitCode;
 import java.io.IOException;
 import java.util.Locale;
@@ -32,9 +35,11 @@ public final class DemoCommand implements Callable<Integer> {
     int rate = Math.min(MAX_RATE, RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
     BenchmarkSettings settings =
         new BenchmarkSettings(
-            null,
-            LocalClusterSettings.DEFAULT_NODE_COUNT,
-            LocalClusterSettings.DEFAULT_SHARD_COUNT,
+            new ClusterSelection(
+                null,
+                LocalClusterSettings.DEFAULT_NODE_COUNT,
+                LocalClusterSettings.DEFAULT_SHARD_COUNT,
+                0),
             BenchmarkSettings.computeDefaultKeyCount(rate),
             BenchmarkSettings.DEFAULT_CAPACITY,
             BenchmarkSettings.DEFAULT_SKEW,
@@ -47,7 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
             true,
             ReservationParameters.RANDOM_KEY_COUNT,
             false,
-            0);
+            UpdateMode.READ_FOR_UPDATE,
+            Burst.NONE);
     System.out.println(
         """
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.

@@ -1,6 +1,5 @@
 package io.intervalkv.cli.bench;
 
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
@@ -9,6 +8,7 @@ import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.cli.ExitCode;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -32,23 +33,7 @@ import picocli.CommandLine.Option;
           + "'. Exits with 6 after a violation."
     })
 final class ReservationCommand implements Callable<Integer> {
-  @Option(
-      names = "--connect",
-      paramLabel = "HOST:PORT,...",
-      description = "Use this running cluster. Default: start a temporary one.")
-  @Nullable String connectString;
-
-  @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "Nodes of the temporary cluster. Default: 3.")
-  @Nullable Integer nodeCount;
-
-  @Option(
-      names = "--shards",
-      paramLabel = "N",
-      description = "Shards of the temporary cluster. Default: 12.")
-  @Nullable Integer shardCount;
+  @Mixin WorkloadOptions options;
 
   @Option(
       names = "--keys",
@@ -72,18 +57,6 @@ final class ReservationCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Bookings plus releases per second. Default: ${DEFAULT-VALUE}.")
   int rate = 1000;
-
-  @Option(
-      names = "--seconds",
-      paramLabel = "N",
-      description = "Length of the measured period. Default: ${DEFAULT-VALUE}.")
-  int seconds = 30;
-
-  @Option(
-      names = "--warmup-seconds",
-      paramLabel = "N",
-      description = "Load before the measured period. Default: ${DEFAULT-VALUE}.")
-  int warmupSeconds = 6;
 
   @Option(
       names = "--skew",
@@ -115,10 +88,16 @@ final class ReservationCommand implements Callable<Integer> {
   String fault = Fault.NONE.toString();
 
   @Option(
-      names = "--round-trip-ms",
-      paramLabel = "X",
-      description = "Add this round trip to all links of the temporary cluster, through a proxy.")
-  double roundTripMillis;
+      names = "--burst-rate",
+      paramLabel = "N",
+      description = "Rate of one burst, after a third of the measured period. Default: no burst.")
+  @Nullable Integer burstRate;
+
+  @Option(
+      names = "--burst-seconds",
+      paramLabel = "N",
+      description = "Length of the burst. Default: 5.")
+  @Nullable Integer burstSeconds;
 
   @Option(
       names = "--check-history",
@@ -132,9 +111,6 @@ final class ReservationCommand implements Callable<Integer> {
       description = "Write a CSV file with one row per second.")
   @Nullable Path timelineFile;
 
-  @Option(names = "--json", description = "Print the result as one JSON object.")
-  boolean isJson;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
@@ -146,34 +122,37 @@ final class ReservationCommand implements Callable<Integer> {
       timeline.write(TimelineReport.formatResult(result));
     }
     System.out.print(
-        isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+        options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
     return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 
   private BenchmarkSettings createSettings() {
-    if (connectString != null && (nodeCount != null || shardCount != null)) {
-      throw new IllegalArgumentException(
-          "--nodes and --shards describe a temporary cluster, and cannot be used with --connect");
+    if (burstRate == null && burstSeconds != null) {
+      throw new IllegalArgumentException("--burst-seconds needs --burst-rate");
     }
+    Burst burst =
+        burstRate == null
+            ? Burst.NONE
+            : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
     return new BenchmarkSettings(
-        connectString,
-        Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
-        Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
+        options.selectCluster(),
         Objects.requireNonNullElse(keyCount, BenchmarkSettings.computeDefaultKeyCount(rate)),
         capacity,
         skew,
         seed,
         rate,
-        warmupSeconds,
-        seconds,
+        options.warmupSeconds,
+        options.seconds,
         Objects.requireNonNullElse(
             clientProcessCount, BenchmarkSettings.computeDefaultClientProcessCount(rate)),
         Fault.parseFault(fault),
         Objects.requireNonNullElse(
             isHistoryChecked,
-            BenchmarkSettings.canHoldHistory(rate, (long) warmupSeconds + seconds)),
+            BenchmarkSettings.canHoldHistory(
+                Math.max(rate, burst.rate()), (long) options.warmupSeconds + options.seconds)),
         keysPerTransaction,
         isDataReused,
-        roundTripMillis);
+        options.getUpdateMode(),
+        burst);
   }
 }

@@ -1,0 +1,63 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.cluster.ClusterFeature;
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster of a run. Error messages name the flags.
+ *
+ * @param connectString null for a temporary cluster, which the other components describe
+ */
+public record ClusterSelection(
+    @Nullable String connectString, int nodeCount, int shardCount, double roundTripMillis) {
+  private static final int MAX_ROUND_TRIP_MILLIS = 200;
+
+  public ClusterSelection {
+    if (!(roundTripMillis >= 0 && roundTripMillis <= MAX_ROUND_TRIP_MILLIS)) {
+      throw new IllegalArgumentException(
+          "--round-trip-ms is %s, but must be from 0 to %d"
+              .formatted(roundTripMillis, MAX_ROUND_TRIP_MILLIS));
+    }
+    if (connectString != null) {
+      NodeAddress.parseList(connectString);
+      if (roundTripMillis > 0) {
+        throw new IllegalArgumentException(
+            "--round-trip-ms needs a temporary cluster and no --connect");
+      }
+    }
+  }
+
+  /** Returns null for a running cluster. */
+  @Nullable LocalCluster startIfTemporary(
+      Set<ClusterFeature> faultFeatures, Consumer<String> progress) {
+    if (connectString != null) {
+      return null;
+    }
+    LocalClusterSettings settings = LocalClusterSettings.createWithFreePorts(nodeCount, shardCount);
+    progress.accept(
+        "Starting a temporary cluster with %d nodes and %d shards"
+            .formatted(nodeCount, shardCount));
+    if (roundTripMillis == 0) {
+      return LocalCluster.startTemporary(settings, faultFeatures);
+    }
+    Set<ClusterFeature> features = EnumSet.of(ClusterFeature.NETWORK_FAULTS);
+    features.addAll(faultFeatures);
+    LocalCluster cluster = LocalCluster.startTemporary(settings, features);
+    cluster.getNetwork().setRoundTrip(Duration.ofNanos(Math.round(roundTripMillis * 1e6)));
+    return cluster;
+  }
+
+  String getConnectString(@Nullable LocalCluster temporaryCluster) {
+    return temporaryCluster == null
+        ? Objects.requireNonNull(connectString)
+        : temporaryCluster.getConnectString();
+  }
+}

@@ -1,0 +1,65 @@
+package io.intervalkv.cli.bench;
+
+import io.intervalkv.bench.run.HotKeyBenchmark;
+import io.intervalkv.bench.run.JsonReport;
+import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.cli.ExitCode;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "hot-key",
+    sortOptions = false,
+    description =
+        "Increment one record or counter, then verify its value. Writes only to the namespace '"
+            + ReservationKeys.NAMESPACE
+            + "'. Exits with 6 after a violation.")
+final class HotKeyCommand implements Callable<Integer> {
+  private static final int DEFAULT_CLIENT_COUNT = 8;
+
+  @Mixin WorkloadOptions options;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Increments per second, in an open loop.")
+  @Nullable Integer rate;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description =
+          "Concurrent increments, in a closed loop. Default without --rate: "
+              + DEFAULT_CLIENT_COUNT
+              + ".")
+  @Nullable Integer clientCount;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    if (rate != null && clientCount != null) {
+      throw new IllegalArgumentException("--rate cannot be used with --clients");
+    }
+    if (clientCount != null && clientCount < 1) {
+      throw new IllegalArgumentException(
+          "--clients is " + clientCount + ", but must be at least 1");
+    }
+    HotKeyBenchmark.Settings settings =
+        new HotKeyBenchmark.Settings(
+            options.selectCluster(),
+            options.getUpdateMode(),
+            Objects.requireNonNullElse(rate, 0),
+            rate != null ? 0 : Objects.requireNonNullElse(clientCount, DEFAULT_CLIENT_COUNT),
+            options.warmupSeconds,
+            options.seconds);
+    HotKeyBenchmark.Result result = HotKeyBenchmark.runBenchmark(settings, System.err::println);
+    System.out.print(
+        options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+    return result.violations().isEmpty() ? ExitCode.SUCCESS : ExitCode.VIOLATION;
+  }
+}

@@ -1,0 +1,81 @@
+package io.intervalkv.cli.bench;
+
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.bench.workload.UpdateMode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that all workloads share. */
+final class WorkloadOptions {
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT,...",
+      description = "Use this running cluster. Default: start a temporary one.")
+  @Nullable String connectString;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes of the temporary cluster. Default: 3.")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards of the temporary cluster. Default: 12.")
+  @Nullable Integer shardCount;
+
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "X",
+      description = "Add this round trip to all links of the temporary cluster, through a proxy.")
+  double roundTripMillis;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Length of the measured period. Default: ${DEFAULT-VALUE}.")
+  int seconds = 30;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description = "Load before the measured period. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = 6;
+
+  @Option(names = "--no-hints", description = "Use plain reads instead of reads for update.")
+  boolean hasNoHints;
+
+  @Option(
+      names = "--counters",
+      description = "Add to bounded counters instead of rewriting records.")
+  boolean hasCounters;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  boolean isJson;
+
+  ClusterSelection selectCluster() {
+    if (connectString != null && (nodeCount != null || shardCount != null)) {
+      throw new IllegalArgumentException(
+          "--nodes and --shards describe a temporary cluster, and cannot be used with --connect");
+    }
+    return new ClusterSelection(
+        connectString,
+        Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
+        Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
+        roundTripMillis);
+  }
+
+  UpdateMode getUpdateMode() {
+    if (hasCounters && hasNoHints) {
+      throw new IllegalArgumentException(
+          "--no-hints cannot be used with --counters, which are not read");
+    }
+    if (hasCounters) {
+      return UpdateMode.COUNTER_ADD;
+    }
+    return hasNoHints ? UpdateMode.PLAIN_READ : UpdateMode.READ_FOR_UPDATE;
+  }
+}
