@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +33,7 @@ final class FaultInjector {
   /** A signal is delivered asynchronously, so a paused node may run for a moment longer. */
   private static final Duration SIGNAL_DELAY = Duration.ofMillis(20);
 
+  private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(300);
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
   private enum FaultKind {
@@ -40,6 +42,11 @@ final class FaultInjector {
     KILL_ALL,
     KILL_MAJORITY,
     PAUSE_MAJORITY,
+    ISOLATE_FROM_PEERS,
+    ISOLATE_MAJORITY,
+    BLOCK_INBOUND,
+    BLOCK_OUTBOUND,
+    SLOW_DISK,
     EMPTY_DISK,
     OLD_DISK,
     EMPTY_DISK_BESIDE_LAGGING_REPLICA
@@ -117,9 +124,19 @@ final class FaultInjector {
           interruptNodes(map, cluster.getNodes(), NodeProcess::kill, NodeProcess::start);
       case KILL_MAJORITY -> interruptNodes(map, majority, NodeProcess::kill, NodeProcess::start);
       case PAUSE_MAJORITY -> interruptNodes(map, majority, NodeProcess::pause, NodeProcess::resume);
+      case ISOLATE_FROM_PEERS ->
+          blockLinks(map, List.of(node), cluster.getNetwork()::isolateFromPeers);
+      case ISOLATE_MAJORITY -> blockLinks(map, majority, cluster.getNetwork()::isolateFromPeers);
+      case BLOCK_INBOUND -> blockLinks(map, List.of(node), cluster.getNetwork()::blockInbound);
+      case BLOCK_OUTBOUND -> blockLinks(map, List.of(node), cluster.getNetwork()::blockOutbound);
+      case SLOW_DISK ->
+          interruptNodes(
+              map,
+              List.of(node),
+              each -> each.setSyncDelay(SLOW_SYNC_DELAY),
+              each -> each.setSyncDelay(Duration.ZERO));
       case EMPTY_DISK -> {
-        node.kill();
-        deleteDirectory(node.getDataDirectory());
+        node.wipeDisk();
         node.start();
       }
       case OLD_DISK -> restoreOldDisk(node);
@@ -156,6 +173,14 @@ final class FaultInjector {
     nodes.forEach(repair);
   }
 
+  private void blockLinks(ClusterMap map, List<NodeProcess> nodes, IntConsumer blocker) {
+    interruptNodes(
+        map,
+        nodes,
+        node -> blocker.accept(node.getNumber()),
+        _ -> cluster.getNetwork().healLinks());
+  }
+
   private void restoreOldDisk(NodeProcess node) {
     Path directory = node.getDataDirectory();
     Path backup = directory.resolveSibling("backup");
@@ -169,8 +194,7 @@ final class FaultInjector {
       node.start();
       waitUntilRepaired();
       sleepMillis(500, 1500);
-      node.kill();
-      deleteDirectory(directory);
+      node.wipeDisk();
       Files.move(backup, directory);
       node.start();
     } catch (IOException exception) {
@@ -186,8 +210,7 @@ final class FaultInjector {
     lagging.kill();
     sleepMillis(1500, 2500);
     complete.kill();
-    erased.kill();
-    deleteDirectory(erased.getDataDirectory());
+    erased.wipeDisk();
     erased.start();
     lagging.start();
     sleepMillis(4000, 6000);
@@ -217,16 +240,6 @@ final class FaultInjector {
 
   private void sleepMillis(long minMillis, long maxMillis) {
     Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
-  }
-
-  private static void deleteDirectory(Path directory) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   private static final class NodeFailureException extends RuntimeException {

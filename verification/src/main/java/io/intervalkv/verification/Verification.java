@@ -1,6 +1,8 @@
 package io.intervalkv.verification;
 
+import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.verification.check.HistoryChecker;
 import io.intervalkv.verification.check.Report;
@@ -17,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +56,10 @@ public record Verification(
 
   /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
   public Report verifyLocalCluster(int nodeCount, int shardCount) throws IOException {
-    try (LocalCluster cluster = LocalCluster.startTemporary(nodeCount, shardCount)) {
+    try (LocalCluster cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSettings.createWithFreePorts(nodeCount, shardCount),
+            Set.of(ClusterFeature.NETWORK_FAULTS, ClusterFeature.DISK_FAULTS))) {
       Report report = recordAndCheck(cluster.getConnectString(), cluster);
       if (!report.isPassed()) {
         for (NodeProcess node : cluster.getNodes()) {
@@ -94,7 +100,7 @@ public record Verification(
         isClusterIntact = isClusterIntact && injector.restartAllNodes();
       }
       load.runFinalPhase(isClusterIntact ? FINAL_PHASE_TIMEOUT : PROGRESS_PERIOD, timedProgress);
-      recorder.record(new Event.RunEnd(duration.toNanos()));
+      recorder.record(new Event.RunEnd(cluster != null));
     }
     progress.accept("checking the record");
     return checkRecord(recordFile);

@@ -3,6 +3,7 @@ package io.intervalkv.verification.check;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.ViolationKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,14 @@ public final class HistoryChecker {
   public static Report checkEvents(List<Event> events) {
     History history = new History(events);
     Findings findings = new Findings();
+    boolean hasSteadyClocks =
+        history.getEvents(Event.RunEnd.class).stream().anyMatch(Event.RunEnd::hasSteadyClocks);
     for (Event.Anomaly anomaly : history.getEvents(Event.Anomaly.class)) {
+      if (anomaly.kind() == ViolationKind.SNAPSHOT_EXPIRED && !hasSteadyClocks) {
+        // Retention is measured by the nodes' clocks, which may affect availability.
+        findings.addCount("early_snapshot_expiry_count", 1);
+        continue;
+      }
       findings.addViolation(
           anomaly.kind(),
           "at " + Findings.formatTime(anomaly.timeNanos()) + ": " + anomaly.detail());

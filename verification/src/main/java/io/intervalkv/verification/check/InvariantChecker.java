@@ -16,8 +16,7 @@ final class InvariantChecker {
     for (ResolvedAttempt reader : history.getAttempts()) {
       Map<String, Map<String, Read>> groups = new HashMap<>();
       for (Read read : reader.attempt.reads()) {
-        if (read.key().startsWith(KeyNames.ACCOUNT_PREFIX)
-            || read.key().startsWith(KeyNames.SLOT_PREFIX)) {
+        if (KeyNames.hasInvariant(read.key())) {
           groups
               .computeIfAbsent(KeyNames.getGroup(read.key()), _ -> new TreeMap<>())
               .put(read.key(), read);

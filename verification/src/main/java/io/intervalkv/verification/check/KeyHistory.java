@@ -1,6 +1,8 @@
 package io.intervalkv.verification.check;
 
+import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ final class KeyHistory {
   private final String key;
   private final List<ResolvedAttempt> writers;
   private final long[] versions;
+  private final long[] amounts;
 
   /** For each position, the earliest time at which it or a later position was confirmed. */
   private final long[] confirmedNanos;
@@ -26,12 +29,30 @@ final class KeyHistory {
     this.hasDelete = unorderedWriters.stream().anyMatch(writer -> isDelete(writer, key));
     this.writers = orderWriters(key, unorderedWriters, findings);
     this.versions = new long[writers.size() + 1];
+    this.amounts = new long[writers.size() + 1];
     this.confirmedNanos = new long[writers.size() + 1];
     for (int position = 1; position <= writers.size(); position++) {
       ResolvedAttempt writer = getWriter(position);
       writer.writePositions[writer.findWriteIndex(key)] = position;
       versions[position] = writer.version;
-      if (versions[position] <= versions[position - 1]) {
+      Attempt.Write write = writer.getWrite(key);
+      boolean isAdd = write.kind() == Attempt.WriteKind.ADD;
+      amounts[position] = write.amount() + (isAdd ? amounts[position - 1] : 0);
+      // Adds commute, so several may share a version. No read can see a part of them.
+      boolean isLastOfVersion =
+          position == writers.size() || getWriter(position + 1).version != writer.version;
+      if (isAdd
+          && (isAbsent(position - 1)
+              || (isLastOfVersion && Math.abs(amounts[position]) > KeyNames.COUNTER_BOUND))) {
+        findings.addViolation(
+            ViolationKind.BOUND_EXCEEDED,
+            writer
+                + " applied "
+                + write
+                + " to "
+                + (isAbsent(position - 1) ? "no counter" : amounts[position - 1]));
+      }
+      if (versions[position] < versions[position - 1] + (isAdd ? 0 : 1)) {
         findings.addViolation(
             ViolationKind.WRONG_VERSION,
             writer + " overwrote version " + versions[position - 1] + " of " + key);
@@ -45,8 +66,8 @@ final class KeyHistory {
   }
 
   /**
-   * Follows the values that the writers read, which needs no reported version. A blind write or a
-   * delete breaks that chain, and then the commit versions give the order.
+   * Follows the values that the writers read, which needs no reported version. A blind write, a
+   * delete or a counter breaks that chain, and then the commit versions give the order.
    */
   private static List<ResolvedAttempt> orderWriters(
       String key, List<ResolvedAttempt> writers, Findings findings) {
@@ -55,7 +76,9 @@ final class KeyHistory {
     for (ResolvedAttempt writer : writers) {
       Optional<Read> read =
           writer.attempt.reads().stream().filter(each -> each.key().equals(key)).findFirst();
-      if (read.isPresent() && (read.get().isPresent() || !hasDelete)) {
+      if (read.isPresent()
+          && read.get().writerId() != Read.COUNTER
+          && (read.get().isPresent() || !hasDelete)) {
         ResolvedAttempt other = successors.put(read.get().writerId(), writer);
         if (other != null) {
           findings.addViolation(
@@ -75,11 +98,17 @@ final class KeyHistory {
       return chain;
     }
     findings.addCount("writes_ordered_by_version_count", writers.size());
-    return writers.stream().sorted(Comparator.comparingLong(writer -> writer.version)).toList();
+    return writers.stream()
+        .sorted(
+            Comparator.<ResolvedAttempt>comparingLong(writer -> writer.version)
+                .thenComparing(
+                    writer ->
+                        writer.attempt.reads().stream().noneMatch(read -> read.key().equals(key))))
+        .toList();
   }
 
   private static boolean isDelete(ResolvedAttempt writer, String key) {
-    return writer.attempt.writes().get(writer.findWriteIndex(key)).isDelete();
+    return writer.getWrite(key).isDelete();
   }
 
   int getLastPosition() {
@@ -92,6 +121,10 @@ final class KeyHistory {
 
   ResolvedAttempt getWriter(int position) {
     return writers.get(position - 1);
+  }
+
+  long getAmount(int position) {
+    return amounts[position];
   }
 
   boolean isAbsent(int position) {

@@ -64,5 +64,15 @@ final class OutcomeChecker {
         }
       }
     }
+    for (Event.Response response : history.getEvents(Event.Response.class)) {
+      findings.addCount("replay_count", response.isReplayed() ? 1 : 0);
+      ResolvedAttempt commit = commitsByRequest.get(response.requestId());
+      if (commit == null
+          || commit.attempt.id() != response.attemptId()
+          || commit.version != response.version()) {
+        findings.addViolation(
+            ViolationKind.WRONG_REPLAY, response + " differs from the request's commit: " + commit);
+      }
+    }
   }
 }

@@ -3,8 +3,11 @@ package io.intervalkv.verification.check;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Read;
 import io.intervalkv.verification.history.Attempt.Write;
+import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,8 +32,8 @@ final class ReadChecker {
   private final Map<String, KeyHistory> keys = new HashMap<>();
   private final KeyHistory unwrittenKey;
 
-  /** Keys with a delete whose outcome is unknown. Such a record is reported as inconclusive. */
-  private final Set<String> possiblyDeletedKeys = new HashSet<>();
+  /** Keys with a delete or a counter write whose outcome is unknown, which is reported as a gap. */
+  private final Set<String> uncertainKeys = new HashSet<>();
 
   private final DependencyGraph graph;
 
@@ -47,8 +50,8 @@ final class ReadChecker {
         }
       } else if (resolved.status == Attempt.Status.UNKNOWN) {
         resolved.attempt.writes().stream()
-            .filter(Write::isDelete)
-            .forEach(write -> possiblyDeletedKeys.add(write.key()));
+            .filter(write -> write.kind() != Attempt.WriteKind.PUT)
+            .forEach(write -> uncertainKeys.add(write.key()));
       }
     }
     writersByKey.forEach((key, writers) -> keys.put(key, new KeyHistory(key, writers, findings)));
@@ -68,6 +71,34 @@ final class ReadChecker {
     }
     sessionOrder.addEdges(history, graph);
     checkCycles();
+    checkPinnedVersions();
+  }
+
+  /**
+   * A pinned version includes all earlier commits, also those on keys that nobody reads from it.
+   */
+  private void checkPinnedVersions() {
+    List<ResolvedAttempt> commits =
+        history.getAttempts().stream()
+            .filter(ResolvedAttempt::isCommitted)
+            .sorted(Comparator.comparingLong(commit -> commit.confirmedNanos))
+            .toList();
+    long[] confirmedNanos = commits.stream().mapToLong(commit -> commit.confirmedNanos).toArray();
+    long[] maxVersions = commits.stream().mapToLong(commit -> commit.version).toArray();
+    Arrays.parallelPrefix(maxVersions, Math::max);
+    for (ResolvedAttempt reader : history.getAttempts()) {
+      Attempt.Snapshot snapshot = reader.attempt.snapshot();
+      if (snapshot == null) {
+        continue;
+      }
+      findings.addCount(snapshot.isPinned() ? "pinned_snapshot_count" : "snapshot_count", 1);
+      int index = SortedArrays.findLastAtMost(confirmedNanos, reader.attempt.beginNanos() - 1);
+      if (snapshot.isPinned() && index >= 0 && snapshot.version() < maxVersions[index]) {
+        findings.addViolation(
+            ViolationKind.STALE_READ,
+            reader + " got " + snapshot + " after a commit at version " + maxVersions[index]);
+      }
+    }
   }
 
   private KeyHistory getKey(Read read) {
@@ -79,7 +110,7 @@ final class ReadChecker {
     for (int index = 0; index < positions.length; index++) {
       Read read = reader.attempt.reads().get(index);
       KeyHistory key = getKey(read);
-      int position = read.isPresent() ? matchValue(reader, read) : matchAbsence(reader, read, key);
+      int position = matchRead(reader, read, key);
       positions[index] = position;
       if (position < 0) {
         continue;
@@ -92,12 +123,46 @@ final class ReadChecker {
       }
       reader.maxReadVersion = Math.max(reader.maxReadVersion, key.getVersion(position));
       checkReportedVersions(reader, read, key, position);
-      int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
+      int confirmedPosition = findRequiredPosition(reader, index, key);
       if (position < confirmedPosition) {
         reportMissedWrite(reader, read, key.getWriter(confirmedPosition));
       }
     }
     return positions;
+  }
+
+  /** Returns the oldest position that is fresh. A snapshot's later reads keep its version. */
+  private static int findRequiredPosition(ResolvedAttempt reader, int readIndex, KeyHistory key) {
+    Attempt.Snapshot snapshot = reader.attempt.snapshot();
+    boolean isFresh =
+        snapshot == null || snapshot.isPinned() || readIndex < snapshot.freshReadCount();
+    return isFresh ? key.findConfirmedPosition(reader.attempt.beginNanos()) : 0;
+  }
+
+  private int matchRead(ResolvedAttempt reader, Read read, KeyHistory key) {
+    if (read.isPresent() && read.writerId() != Read.COUNTER) {
+      return matchValue(reader, read);
+    }
+    if (uncertainKeys.contains(read.key())) {
+      return INVALID;
+    }
+    return read.isPresent() ? matchCounter(reader, read, key) : matchAbsence(reader, read, key);
+  }
+
+  private int matchCounter(ResolvedAttempt reader, Read read, KeyHistory key) {
+    findings.addCount("counter_read_count", 1);
+    int position = key.findPosition(read.validFrom());
+    if (key.isAbsent(position) || key.getAmount(position) != read.amount()) {
+      findings.addViolation(
+          ViolationKind.WRONG_COUNTER,
+          reader
+              + " got "
+              + read
+              + ", but the committed writes add up to "
+              + key.getAmount(position));
+      return INVALID;
+    }
+    return position;
   }
 
   private int matchValue(ResolvedAttempt reader, Read read) {
@@ -119,9 +184,7 @@ final class ReadChecker {
   }
 
   private int matchAbsence(ResolvedAttempt reader, Read read, KeyHistory key) {
-    if (possiblyDeletedKeys.contains(read.key())) {
-      return INVALID;
-    }
+
     if (!key.hasDelete()) {
       return 0;
     }
@@ -172,12 +235,14 @@ final class ReadChecker {
       KeyHistory key = getKey(reader.attempt.reads().get(index));
       if (positions[index] == ANY_ABSENCE) {
         absentKeys.add(key);
-        int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
+        int confirmedPosition = findRequiredPosition(reader, index, key);
         freshVersion = Math.max(freshVersion, key.getVersion(confirmedPosition));
       } else if (positions[index] != INVALID) {
         overwriteVersion = Math.min(overwriteVersion, key.getVersion(positions[index] + 1));
       }
     }
+    checkRejection(reader, Math.max(freshVersion, observedVersion), overwriteVersion);
+    Attempt.Snapshot snapshot = reader.attempt.snapshot();
     ViolationKind kind;
     if (findCommonAbsence(absentKeys, reader.maxReadVersion) >= overwriteVersion) {
       kind = ViolationKind.INCONSISTENT_READ;
@@ -194,6 +259,13 @@ final class ReadChecker {
             || findCommonAbsence(absentKeys, Math.max(freshVersion, reader.version - 1))
                 > reader.version)) {
       kind = ViolationKind.WRONG_VERSION;
+    } else if (snapshot != null
+        && (snapshot.version() >= overwriteVersion
+            || findCommonAbsence(
+                    absentKeys,
+                    Math.max(snapshot.version(), Math.max(freshVersion, observedVersion)))
+                != snapshot.version())) {
+      kind = ViolationKind.WRONG_VERSION;
     } else {
       return;
     }
@@ -206,6 +278,38 @@ final class ReadChecker {
                 reader.maxReadVersion,
                 overwriteVersion,
                 reader.attempt.reads()));
+  }
+
+  /** A rejected add needs a fresh state that excludes it, at a version that fits the reads. */
+  private void checkRejection(ResolvedAttempt reader, long minVersion, long overwriteVersion) {
+    Attempt.Rejection rejection = reader.attempt.rejection();
+    if (rejection == null || uncertainKeys.contains(rejection.key())) {
+      return;
+    }
+    findings.addCount("rejected_add_count", 1);
+    KeyHistory key = keys.getOrDefault(rejection.key(), unwrittenKey);
+    int firstPosition =
+        Math.max(
+            key.findPosition(minVersion), key.findConfirmedPosition(reader.attempt.beginNanos()));
+    if (reader.findWriteIndex(rejection.key()) >= 0) {
+      long delta = reader.getWrite(rejection.key()).amount();
+      for (int position = firstPosition;
+          key.getVersion(position) < overwriteVersion
+              && (position == 0
+                  || key.getWriter(position).attempt.beginNanos() < reader.attempt.endNanos());
+          position++) {
+        if (key.isAbsent(position)
+            ? rejection.isAbsent()
+            : !rejection.isAbsent()
+                && Math.abs(key.getAmount(position) + delta) > KeyNames.COUNTER_BOUND) {
+          return;
+        }
+      }
+    }
+    findings.addViolation(
+        ViolationKind.UNJUSTIFIED_REJECTION,
+        "%s got %s for %s, but the counter was %d"
+            .formatted(reader, rejection, reader.attempt.writes(), key.getAmount(firstPosition)));
   }
 
   /** Returns the first version from {@code minVersion} on at which all keys are absent. */

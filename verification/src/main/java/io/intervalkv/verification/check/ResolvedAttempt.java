@@ -39,6 +39,16 @@ final class ResolvedAttempt {
     return status == Status.COMMITTED;
   }
 
+  boolean isPinned() {
+    Attempt.Snapshot snapshot = attempt.snapshot();
+    return snapshot != null && snapshot.isPinned();
+  }
+
+  /** Returns the write to {@code key}, which must exist. */
+  Attempt.Write getWrite(String key) {
+    return attempt.writes().get(findWriteIndex(key));
+  }
+
   /** Returns the index of the write to {@code key}, or -1. */
   int findWriteIndex(String key) {
     for (int writeIndex = 0; writeIndex < writePositions.length; writeIndex++) {

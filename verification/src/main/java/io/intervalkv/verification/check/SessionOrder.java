@@ -26,6 +26,8 @@ final class SessionOrder {
     history.getAttempts().stream()
         // A session has not observed a commit whose outcome it was not told.
         .filter(resolved -> resolved.attempt.status() != Status.UNKNOWN)
+        // Other sessions read a pinned snapshot on behalf of the one that pinned it.
+        .filter(resolved -> !resolved.isPinned())
         .sorted(Comparator.comparingLong(resolved -> resolved.attempt.endNanos()))
         .collect(Collectors.groupingBy(resolved -> resolved.attempt.session()))
         .forEach((session, attempts) -> timelines.put(session, createTimeline(attempts)));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the commit version if {@code status} is {@code COMMITTED}, otherwise 0
  * @param reads the reads that succeeded, except those of the attempt's own writes
  * @param writes at most one for each key
+ * @param snapshot present for a snapshot transaction and for the reads of a pinned snapshot
+ * @param rejection present if the client confirmed that an add cannot be applied
  */
 public record Attempt(
     long id,
@@ -25,7 +27,9 @@ public record Attempt(
     Status status,
     long version,
     List<Read> reads,
-    List<Write> writes)
+    List<Write> writes,
+    @Nullable Snapshot snapshot,
+    @Nullable Rejection rejection)
     implements Event {
   /** The workload of the reads that follow the load and the outcome queries. */
   public static final String FINAL_READ = "final-read";
@@ -47,7 +51,8 @@ public record Attempt(
   /**
    * The result of reading one key.
    *
-   * @param writerId the attempt id in the value, {@link #ABSENT} or {@link #CORRUPT}
+   * @param writerId the attempt id in the value, {@link #ABSENT}, {@link #COUNTER} or {@link
+   *     #CORRUPT}
    * @param writeVersion like the validity range, {@link #NO_VERSION} if the call reports none
    */
   public record Read(
@@ -60,6 +65,7 @@ public record Attempt(
       long validThrough) {
     public static final long ABSENT = 0;
     public static final long CORRUPT = -1;
+    public static final long COUNTER = -2;
     public static final long NO_VERSION = -1;
 
     public Read {
@@ -75,10 +81,32 @@ public record Attempt(
     }
   }
 
-  /** A put of a value that holds {@code amount}, or a delete. */
-  public record Write(String key, int shardId, boolean isDelete, long amount) {
+  /** {@code PUT} stores the amount in a byte string, and {@code PUT_COUNTER} in a counter. */
+  public enum WriteKind {
+    PUT,
+    DELETE,
+    PUT_COUNTER,
+    ADD
+  }
+
+  /**
+   * The version of a snapshot.
+   *
+   * @param freshReadCount how many of the first reads selected the version; 0 if it is pinned
+   */
+  public record Snapshot(long version, boolean isPinned, int freshReadCount) {}
+
+  /** The counter at {@code key} was said to be absent, or else too near its bound. */
+  public record Rejection(String key, boolean isAbsent) {}
+
+  /** A buffered write. The amount of an add is its delta. */
+  public record Write(String key, int shardId, WriteKind kind, long amount) {
     public Write {
       key = key.intern();
+    }
+
+    public boolean isDelete() {
+      return kind == WriteKind.DELETE;
     }
   }
 
@@ -103,6 +131,8 @@ public record Attempt(
         status,
         version,
         reads,
-        writes);
+        writes,
+        snapshot,
+        rejection);
   }
 }

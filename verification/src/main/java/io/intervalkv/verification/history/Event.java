@@ -9,6 +9,7 @@ import java.util.Set;
 public sealed interface Event
     permits Attempt,
         Event.OutcomeQuery,
+        Event.Response,
         Event.Fault,
         Event.Outage,
         Event.ClientDeath,
@@ -19,6 +20,10 @@ public sealed interface Event
 
   /** An answer of {@code getOutcome}. {@code version} is 0 unless the attempt committed. */
   record OutcomeQuery(long attemptId, int session, long endNanos, boolean isCommitted, long version)
+      implements Event {}
+
+  /** What a call with an idempotency key returned: the id and the version of an attempt. */
+  record Response(long requestId, long attemptId, long version, boolean isReplayed)
       implements Event {}
 
   /** The start of an injected fault. */
@@ -47,6 +52,10 @@ public sealed interface Event
   /** A violation that is evident without the rest of the record. */
   record Anomaly(long timeNanos, ViolationKind kind, String detail) implements Event {}
 
-  /** The last event of a record that is not truncated. */
-  record RunEnd(long loadNanos) implements Event {}
+  /**
+   * The last event of a record that is not truncated.
+   *
+   * @param hasSteadyClocks whether it is known that no node's clock jumped
+   */
+  record RunEnd(boolean hasSteadyClocks) implements Event {}
 }

@@ -14,11 +14,21 @@ public final class KeyNames {
   /** At most {@link #BOOKING_CAPACITY} keys of a group of slots are present. */
   public static final String SLOT_PREFIX = "slot/";
 
+  /** Like accounts, and each counter is at most {@link #COUNTER_BOUND} in absolute value. */
+  public static final String COUNTER_PREFIX = "counter/";
+
+  public static final long COUNTER_BOUND = 6;
   public static final int GROUP_SIZE = 5;
   public static final int BOOKING_CAPACITY = 2;
   public static final char SORT_SEPARATOR = '#';
 
   private KeyNames() {}
+
+  public static boolean hasInvariant(String key) {
+    return key.startsWith(ACCOUNT_PREFIX)
+        || key.startsWith(SLOT_PREFIX)
+        || key.startsWith(COUNTER_PREFIX);
+  }
 
   /** Returns the name up to and including its last separator. */
   public static String getGroup(String key) {

@@ -65,10 +65,10 @@ final class ClientDeaths {
       return;
     }
     List<String> keys = VictimProcess.listKeys(victim.getNumber());
-    RecordedTransaction transaction =
-        victim.beginAttempt(createUpdate("victim", Session.DEFAULT_TIMEOUT, keys));
+    Request<RecordedTransaction> request = createUpdate("victim", Session.DEFAULT_TIMEOUT, keys);
+    RecordedTransaction transaction = victim.beginAttempt(request);
     try (victim) {
-      transaction.runBody();
+      transaction.runBody(request);
       var _ = transaction.commitAsync();
       LockSupport.parkNanos(random.nextLong(2_000_000));
     } catch (TransactionAbortedException | DatabaseUnavailableException readFailure) {
@@ -169,8 +169,9 @@ final class ClientDeaths {
         == Status.COMMITTED;
   }
 
-  private static Request createUpdate(String workload, Duration timeout, List<String> keys) {
-    return new Request(
+  private static Request<RecordedTransaction> createUpdate(
+      String workload, Duration timeout, List<String> keys) {
+    return new Request<>(
         workload + Attempt.PROBE_SUFFIX, timeout, transaction -> transaction.incrementAll(keys));
   }
 

@@ -59,8 +59,8 @@ final class FinalPhase {
   }
 
   private static boolean tryRead(Session session, List<String> keys) {
-    Request request =
-        new Request(
+    Request<RecordedTransaction> request =
+        new Request<>(
             Attempt.FINAL_READ, Session.DEFAULT_TIMEOUT, transaction -> transaction.readAll(keys));
     return session.runOnce(request).status() == Attempt.Status.NO_WRITES;
   }

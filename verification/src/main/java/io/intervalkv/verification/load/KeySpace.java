@@ -1,11 +1,13 @@
 package io.intervalkv.verification.load;
 
+import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.verification.history.Attempt.Read;
 import io.intervalkv.verification.history.KeyNames;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -19,7 +21,18 @@ record KeySpace(String namespace, ClusterMap clusterMap) {
         separatorIndex < 0
             ? Key.of(name)
             : Key.of(name.substring(0, separatorIndex), name.substring(separatorIndex + 1));
-    return key.withNamespace(namespace);
+    return key.withNamespace(KeyNames.hasInvariant(name) ? getInvariantNamespace() : namespace);
+  }
+
+  /** The keys with invariants have their own namespace, which stays small enough to enumerate. */
+  String getInvariantNamespace() {
+    return namespace + "-invariants";
+  }
+
+  static String getName(Key key) {
+    String sort = new String(key.getSort(), StandardCharsets.UTF_8);
+    return new String(key.getPartition(), StandardCharsets.UTF_8)
+        + (sort.isEmpty() ? "" : KeyNames.SORT_SEPARATOR + sort);
   }
 
   int getShardId(String name) {
@@ -39,8 +52,10 @@ record KeySpace(String namespace, ClusterMap clusterMap) {
   Read decodeRead(String name, VersionedValue versioned) {
     long writerId = Read.ABSENT;
     long amount = 0;
-    if (versioned.value().isPresent()) {
-      byte[] value = versioned.value().get();
+    if (versioned.typedValue() instanceof Value.Counter(long counter)) {
+      writerId = Read.COUNTER;
+      amount = counter;
+    } else if (versioned.typedValue() instanceof Value.Bytes(byte[] value)) {
       ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(value, HEADER_BYTES));
       writerId = header.getLong();
       amount = header.getLong();

@@ -22,6 +22,10 @@ public final class Load implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofMillis(400);
 
+  /** The long hold outlasts the versions that shards keep without a pin. */
+  private static final List<Duration> PIN_HOLD_DURATIONS =
+      List.of(Duration.ZERO, Duration.ofSeconds(100));
+
   private final String connectString;
   private final String namespace;
   private final Recorder recorder;
@@ -29,6 +33,7 @@ public final class Load implements AutoCloseable {
   private final AtomicInteger lastSessionNumber = new AtomicInteger();
   private final List<Session> sessions = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final List<PinnedSnapshotReader> pinnedSnapshotReaders = new ArrayList<>();
   private volatile boolean isStopped;
 
   /** Connects the sessions. {@code namespace} must be empty in the cluster. */
@@ -66,6 +71,12 @@ public final class Load implements AutoCloseable {
     }
     sessions.forEach(session -> startLoop(() -> resolver.queryNextOutcome(session)));
     startLoop(new ClientDeaths(this, recorder, random.split())::causeNextDeath);
+    for (Duration holdDuration : PIN_HOLD_DURATIONS) {
+      PinnedSnapshotReader reader =
+          new PinnedSnapshotReader(this, recorder, random.split(), holdDuration);
+      pinnedSnapshotReaders.add(reader);
+      startLoop(reader::readNextSnapshot);
+    }
   }
 
   private void startLoop(Runnable step) {
@@ -80,26 +91,53 @@ public final class Load implements AutoCloseable {
   }
 
   private void runRandomRequest(Session session, SplittableRandom random) {
-    Workloads.Workload workload = Workloads.pickWorkload(random);
+    int percentile = random.nextInt(100);
+    if (percentile < 8) {
+      SnapshotReader.runSnapshot(session, createRequest(Workloads.SNAPSHOT, random));
+    } else if (percentile < 10) {
+      repeatRequest(
+          createRequest(Workloads.IDEMPOTENT, random),
+          session,
+          pickSession(random),
+          pickSession(random));
+    } else {
+      Request<RecordedTransaction> request = createRequest(Workloads.pickWorkload(random), random);
+      if (percentile < 36) {
+        new RetriedCall(session, request, session.createId()).run();
+      } else if (percentile < 38) {
+        session.runOnce(request, Load::rollBack);
+      } else if (percentile < 41) {
+        session.runOnce(
+            request, transaction -> commitDuringQuery(transaction, pickSession(random)));
+      } else {
+        session.runOnce(request);
+      }
+    }
+  }
+
+  private <T extends RecordedView> Request<T> createRequest(
+      Workloads.Workload<T> workload, SplittableRandom random) {
     long bodySeed = random.nextLong();
     long timeNanos = recorder.getNanos();
-    Request request =
-        new Request(
-            workload.name(),
-            pickTimeout(random),
-            random.nextInt(5) == 0 ? pickSession(random) : null,
-            transaction ->
-                workload.body().run(transaction, new SplittableRandom(bodySeed), timeNanos));
-    int percentile = random.nextInt(100);
-    if (percentile < 30) {
-      session.runWithRetries(request);
-    } else if (percentile < 32) {
-      session.runOnce(request, Load::rollBack);
-    } else if (percentile < 35) {
-      session.runOnce(request, transaction -> commitDuringQuery(transaction, pickSession(random)));
-    } else {
-      session.runOnce(request);
+    return new Request<>(
+        workload.name(),
+        pickTimeout(random),
+        random.nextInt(5) == 0 ? pickSession(random) : null,
+        view -> workload.body().run(view, new SplittableRandom(bodySeed), timeNanos));
+  }
+
+  /** Sends one idempotent request from two sessions at once, and then from a third. */
+  private void repeatRequest(
+      Request<RecordedTransaction> request, Session first, Session second, Session third) {
+    long requestId = first.createId();
+    Thread duplicate =
+        Threads.startThread(
+            recorder, () -> new RetriedCall(second, request, requestId).runIdempotent(false));
+    boolean isCommitted = new RetriedCall(first, request, requestId).runIdempotent(false);
+    if (new RetriedCall(third, request, requestId).runIdempotent(isCommitted)) {
+      new RetriedCall(first, request, requestId).runWithOtherContent();
     }
+    Threads.joinAll(List.of(duplicate), STOP_TIMEOUT);
   }
 
   /** Some timeouts are near the commit latency, which yields unknown outcomes without any fault. */
@@ -146,7 +184,8 @@ public final class Load implements AutoCloseable {
               transaction -> transaction.put(key, 0));
       for (Consumer<RecordedTransaction> body : bodies) {
         Session session = sessions.get(probes.size() % SESSION_COUNT);
-        Request request = new Request("outage" + Attempt.PROBE_SUFFIX, OUTAGE_PROBE_TIMEOUT, body);
+        Request<RecordedTransaction> request =
+            new Request<>("outage" + Attempt.PROBE_SUFFIX, OUTAGE_PROBE_TIMEOUT, body);
         probes.add(Threads.startThread(recorder, () -> session.runOnce(request)));
       }
     }
@@ -195,6 +234,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() {
     stop();
+    pinnedSnapshotReaders.forEach(PinnedSnapshotReader::close);
     sessions.forEach(Session::close);
   }
 }

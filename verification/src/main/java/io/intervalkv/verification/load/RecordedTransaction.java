@@ -5,89 +5,68 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.verification.history.Attempt;
-import io.intervalkv.verification.history.Attempt.Read;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Attempt.Write;
+import io.intervalkv.verification.history.Attempt.WriteKind;
+import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.ViolationKind;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** One attempt, which notes what it sends and receives. */
-final class RecordedTransaction {
-  private final Session session;
-  private final Session.Invocation invocation;
+/** One attempt of a transaction. A counter must not be read or written again after its write. */
+final class RecordedTransaction extends RecordedView {
   private final Transaction transaction;
-  private final long id;
-  private final long beginNanos;
-  private final List<Read> reads = new ArrayList<>();
-  private final Map<String, Write> writes = new LinkedHashMap<>();
-  private @Nullable String transactionId;
+  private boolean isForUpdate;
 
   RecordedTransaction(
       Session session, Session.Invocation invocation, Transaction transaction, long beginNanos) {
-    this.session = session;
-    this.invocation = invocation;
+    super(session, invocation, transaction, beginNanos);
     this.transaction = transaction;
-    this.id = session.createId();
-    this.beginNanos = beginNanos;
   }
 
-  long getId() {
-    return id;
-  }
-
-  /** Runs the request's body, after which the attempt is ready to commit. */
-  void runBody() {
-    invocation.request().body().accept(this);
+  /** Runs the body of {@code request}, after which the attempt is ready to commit. */
+  void runBody(Request<RecordedTransaction> request) {
+    request.body().accept(this);
     if (!writes.isEmpty()) {
       transactionId = transaction.getId().toString();
     }
   }
 
-  Read read(String name) {
-    return readAll(List.of(name)).getFirst();
+  void setReadsForUpdate(boolean newIsForUpdate) {
+    isForUpdate = newIsForUpdate;
   }
 
-  List<Read> readAll(List<String> names) {
-    List<Key> keys = names.stream().map(session.getKeySpace()::createKey).toList();
-    return noteReads(names, timeCall("getAll", () -> transaction.getAllVersioned(keys)));
-  }
-
-  private List<Read> noteReads(List<String> names, List<VersionedValue> values) {
-    List<Read> results = new ArrayList<>();
-    for (int index = 0; index < names.size(); index++) {
-      Read read = session.getKeySpace().decodeRead(names.get(index), values.get(index));
-      Write write = writes.get(read.key());
-      if (write == null) {
-        reads.add(read);
-      } else if (read.writerId() != (write.isDelete() ? Read.ABSENT : id)
-          || read.amount() != write.amount()) {
-        session
-            .getRecorder()
-            .recordAnomaly(
-                ViolationKind.OWN_WRITE_MISSED,
-                "attempt " + id + " got " + read + " after " + write);
-      }
-      results.add(read);
-    }
-    return results;
+  @Override
+  List<VersionedValue> readValues(List<Key> keys) {
+    return isForUpdate
+        ? transaction.getAllVersionedForUpdate(keys, List.of())
+        : super.readValues(keys);
   }
 
   void put(String name, long amount) {
-    KeySpace keySpace = session.getKeySpace();
-    transaction.put(keySpace.createKey(name), KeySpace.encodeValue(name, id, amount));
-    writes.put(name, new Write(name, keySpace.getShardId(name), false, amount));
+    transaction.put(
+        noteWrite(name, WriteKind.PUT, amount), KeySpace.encodeValue(name, getId(), amount));
   }
 
   void delete(String name) {
-    KeySpace keySpace = session.getKeySpace();
-    transaction.delete(keySpace.createKey(name));
-    writes.put(name, new Write(name, keySpace.getShardId(name), true, 0));
+    transaction.delete(noteWrite(name, WriteKind.DELETE, 0));
+  }
+
+  void putCounter(String name, long amount) {
+    transaction.putCounter(noteWrite(name, WriteKind.PUT_COUNTER, amount), amount);
+  }
+
+  void add(String name, long delta) {
+    transaction.add(
+        noteWrite(name, WriteKind.ADD, delta),
+        delta,
+        -KeyNames.COUNTER_BOUND,
+        KeyNames.COUNTER_BOUND);
+  }
+
+  private Key noteWrite(String name, WriteKind kind, long amount) {
+    writes.put(name, new Write(name, keySpace.getShardId(name), kind, amount));
+    return keySpace.createKey(name);
   }
 
   /** Reads {@code names} and overwrites each, which links the new value to the previous one. */
@@ -107,24 +86,23 @@ final class RecordedTransaction {
     transaction.rollback();
   }
 
-  private <T> T timeCall(String method, Supplier<T> call) {
-    return session.getRecorder().timeCall(method, invocation.request().timeout(), call);
+  Attempt createAttempt(Status status, long version) {
+    return createAttempt(status, version, null, null);
   }
 
-  /** Returns the attempt so far, ending now. */
-  Attempt createAttempt(Status status, long version) {
-    return new Attempt(
-        id,
-        invocation.requestId(),
-        session.getNumber(),
-        invocation.request().workload(),
-        transactionId,
-        invocation.token(),
-        beginNanos,
-        session.getRecorder().getNanos(),
-        status,
-        version,
-        reads,
-        List.copyOf(writes.values()));
+  Attempt createAbortedAttempt(CommitResult.Aborted result) {
+    Key key = result.key();
+    String name = key == null ? "" : KeySpace.getName(key);
+    return switch (result.reason()) {
+      case BOUND_VIOLATED ->
+          createAttempt(Status.ABORTED, 0, null, new Attempt.Rejection(name, false));
+      case COUNTER_ABSENT ->
+          createAttempt(Status.ABORTED, 0, null, new Attempt.Rejection(name, true));
+      case NOT_A_COUNTER -> {
+        recordAnomaly(ViolationKind.UNJUSTIFIED_REJECTION, result.toString());
+        yield createAttempt(Status.ABORTED, 0);
+      }
+      default -> createAttempt(Status.ABORTED, 0);
+    };
   }
 }

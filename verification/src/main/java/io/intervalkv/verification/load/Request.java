@@ -10,12 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param tokenSource the session whose token the transaction gets
  * @param body may run several times
  */
-record Request(
-    String workload,
-    Duration timeout,
-    @Nullable Session tokenSource,
-    Consumer<RecordedTransaction> body) {
-  Request(String workload, Duration timeout, Consumer<RecordedTransaction> body) {
+record Request<T extends RecordedView>(
+    String workload, Duration timeout, @Nullable Session tokenSource, Consumer<T> body) {
+  Request(String workload, Duration timeout, Consumer<T> body) {
     this(workload, timeout, null, body);
   }
 }

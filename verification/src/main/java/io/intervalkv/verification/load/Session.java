@@ -4,15 +4,12 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
-import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.SessionToken;
-import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
-import io.intervalkv.client.TransactionResult;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
-import io.intervalkv.verification.history.ViolationKind;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -32,7 +29,11 @@ final class Session implements AutoCloseable {
 
   /** What the attempts of one call have in common. */
   record Invocation(
-      Request request, long requestId, TransactionOptions options, Attempt.@Nullable Token token) {}
+      String workload,
+      Duration timeout,
+      long requestId,
+      TransactionOptions options,
+      Attempt.@Nullable Token token) {}
 
   private final int number;
   private final Database database;
@@ -78,35 +79,43 @@ final class Session implements AutoCloseable {
     return lastId.incrementAndGet();
   }
 
-  private Invocation createInvocation(Request request, long requestId) {
+  Invocation createInvocation(Request<?> request, long requestId) {
     TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(request.timeout());
     Session source = request.tokenSource();
     if (source == null) {
-      return new Invocation(request, requestId, options, null);
+      return new Invocation(request.workload(), request.timeout(), requestId, options, null);
     }
     Attempt.Token token = new Attempt.Token(source.number, recorder.getNanos());
     SessionToken parsedToken = SessionToken.parse(source.database.getSessionToken().toString());
-    return new Invocation(request, requestId, options.withSessionToken(parsedToken), token);
+    return new Invocation(
+        request.workload(),
+        request.timeout(),
+        requestId,
+        options.withSessionToken(parsedToken),
+        token);
   }
 
   /** Begins an attempt that the caller must record. */
-  RecordedTransaction beginAttempt(Request request) {
+  RecordedTransaction beginAttempt(Request<RecordedTransaction> request) {
     Invocation invocation = createInvocation(request, createId());
     long beginNanos = recorder.getNanos();
     return new RecordedTransaction(
         this, invocation, database.beginTransaction(invocation.options()), beginNanos);
   }
 
-  Attempt runOnce(Request request) {
+  Attempt runOnce(Request<RecordedTransaction> request) {
     return runOnce(request, RecordedTransaction::commit);
   }
 
   /** Runs one attempt, and ends it with {@code finisher} unless a read fails. */
-  Attempt runOnce(Request request, Function<RecordedTransaction, CommitResult> finisher) {
+  Attempt runOnce(
+      Request<RecordedTransaction> request, Function<RecordedTransaction, CommitResult> finisher) {
     RecordedTransaction transaction = beginAttempt(request);
     try {
-      transaction.runBody();
-    } catch (TransactionAbortedException | DatabaseUnavailableException readFailure) {
+      transaction.runBody(request);
+    } catch (TransactionAbortedException
+        | DatabaseUnavailableException
+        | KeyOverloadedException readFailure) {
       transaction.rollback();
       return recordAttempt(transaction.createAttempt(Status.ABORTED, 0));
     }
@@ -116,34 +125,8 @@ final class Session implements AutoCloseable {
               transaction.createAttempt(Status.COMMITTED, version);
           case CommitResult.NoWrites _ -> transaction.createAttempt(Status.NO_WRITES, 0);
           case CommitResult.Unknown _ -> transaction.createAttempt(Status.UNKNOWN, 0);
-          default -> transaction.createAttempt(Status.ABORTED, 0);
+          case CommitResult.Aborted aborted -> transaction.createAbortedAttempt(aborted);
         });
-  }
-
-  /** Calls {@code runTransaction}, which claims that every attempt but the last one aborted. */
-  void runWithRetries(Request request) {
-    Invocation invocation = createInvocation(request, createId());
-    RetriedBody body = new RetriedBody(invocation);
-    try {
-      TransactionResult<Long> result =
-          recorder.timeCall(
-              "runTransaction",
-              request.timeout(),
-              () -> database.runTransactionForResult(invocation.options(), body::runAttempt));
-      if (result.value() != body.getLastAttemptId() || result.attemptCount() != body.attemptCount) {
-        recorder.recordAnomaly(
-            ViolationKind.UNDOCUMENTED_BEHAVIOR,
-            "runTransaction returned %s after %d attempts, the last with id %d"
-                .formatted(result, body.attemptCount, body.getLastAttemptId()));
-      }
-      body.finishAttempt(
-          result.commitVersion().isPresent() ? Status.COMMITTED : Status.NO_WRITES,
-          result.commitVersion().orElse(0));
-    } catch (TransactionAbortedException | DatabaseUnavailableException failure) {
-      body.finishAttempt(Status.ABORTED, 0);
-    } catch (OutcomeUnknownException unknown) {
-      body.finishAttempt(Status.UNKNOWN, 0);
-    }
   }
 
   Attempt recordAttempt(Attempt attempt) {
@@ -155,46 +138,5 @@ final class Session implements AutoCloseable {
   @Override
   public void close() {
     database.close();
-  }
-
-  /** The body of one {@code runTransaction} call. */
-  private final class RetriedBody {
-    private final Invocation invocation;
-
-    /**
-     * An attempt begins before its body is called, so this is the latest time known to precede it.
-     */
-    private long previousEndNanos = recorder.getNanos();
-
-    private @Nullable RecordedTransaction current;
-    private int attemptCount;
-
-    RetriedBody(Invocation invocation) {
-      this.invocation = invocation;
-    }
-
-    long runAttempt(Transaction transaction) {
-      finishAttempt(Status.ABORTED, 0);
-      RecordedTransaction attempt =
-          new RecordedTransaction(Session.this, invocation, transaction, previousEndNanos);
-      current = attempt;
-      attemptCount++;
-      try {
-        attempt.runBody();
-        return attempt.getId();
-      } finally {
-        previousEndNanos = recorder.getNanos();
-      }
-    }
-
-    long getLastAttemptId() {
-      return current == null ? 0 : current.getId();
-    }
-
-    void finishAttempt(Status status, long version) {
-      if (current != null) {
-        recordAttempt(current.createAttempt(status, version));
-      }
-    }
   }
 }

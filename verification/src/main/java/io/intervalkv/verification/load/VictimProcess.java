@@ -55,22 +55,26 @@ final class VictimProcess {
     for (int index = 0; index < THREAD_COUNT; index++) {
       List<String> keys =
           listKeys(sessionNumber).subList(index * KEYS_PER_THREAD, (index + 1) * KEYS_PER_THREAD);
-      Thread.ofPlatform().daemon().start(() -> commitForever(session, keys));
+      boolean isForUpdate = index == 0;
+      Thread.ofPlatform().daemon().start(() -> commitForever(session, keys, isForUpdate));
     }
     System.in.transferTo(OutputStream.nullOutputStream());
   }
 
-  private static void commitForever(Session session, List<String> keys) {
-    Request request =
-        new Request(
+  private static void commitForever(Session session, List<String> keys, boolean isForUpdate) {
+    Request<RecordedTransaction> request =
+        new Request<>(
             "victim" + Attempt.PROBE_SUFFIX,
             Session.DEFAULT_TIMEOUT,
-            transaction -> transaction.incrementAll(keys));
+            transaction -> {
+              transaction.setReadsForUpdate(isForUpdate);
+              transaction.incrementAll(keys);
+            });
     Recorder recorder = session.getRecorder();
     while (true) {
       RecordedTransaction transaction = session.beginAttempt(request);
       try {
-        transaction.runBody();
+        transaction.runBody(request);
         // One flush per line: a pipe write below 4 KiB is atomic, so a kill cannot truncate it.
         synchronized (recorder) {
           recorder.record(transaction.createAttempt(Attempt.Status.UNKNOWN, 0));

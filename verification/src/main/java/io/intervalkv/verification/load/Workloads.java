@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The transaction bodies. Each uses few keys, so that transactions conflict. */
@@ -18,38 +19,68 @@ final class Workloads {
   private static final int REGISTER_COUNT = 16;
 
   /** A transaction body. It must take all its choices from {@code random}. */
-  interface Body {
-    void run(RecordedTransaction transaction, SplittableRandom random, long timeNanos);
+  interface Body<T> {
+    void run(T view, SplittableRandom random, long timeNanos);
   }
 
   /** A body, and its relative frequency. */
-  record Workload(String name, int weight, Body body) {}
+  record Workload<T>(String name, int weight, Body<T> body) {}
 
-  private static final List<Workload> WEIGHTED_WORKLOADS =
-      Stream.of(
-              new Workload("chain-update", 5, Workloads::updateChains),
-              new Workload(
+  private static final List<Workload<RecordedTransaction>> WEIGHTED_WORKLOADS =
+      Stream.<Workload<RecordedTransaction>>of(
+              new Workload<>("chain-update", 5, Workloads::updateChains),
+              new Workload<>(
                   "chain-read",
                   3,
                   (transaction, random, timeNanos) ->
                       readKeys(transaction, random, pickChainKeys(random, timeNanos))),
-              new Workload(
+              new Workload<>(
                   "transfer", 3, (transaction, random, _) -> transferAmount(transaction, random)),
-              new Workload(
+              new Workload<>(
                   "audit",
                   2,
                   (transaction, random, _) -> readKeys(transaction, random, pickAccounts(random))),
-              new Workload(
-                  "booking", 3, (transaction, random, _) -> bookOrRelease(transaction, random)),
-              new Workload(
+              new Workload<>(
+                  "booking",
+                  3,
+                  (transaction, random, _) ->
+                      bookOrRelease(transaction, random, pickSlots(random, '/'))),
+              new Workload<>(
+                  "scan-booking",
+                  3,
+                  (transaction, random, _) ->
+                      bookOrRelease(
+                          transaction, random, pickSlots(random, KeyNames.SORT_SEPARATOR))),
+              new Workload<>("counter", 4, Workloads::addToCounters),
+              new Workload<>(
                   "register", 3, (transaction, random, _) -> accessRegisters(transaction, random)),
-              new Workload("insert", 1, (transaction, _, _) -> insertUniqueKeys(transaction)))
+              new Workload<>("insert", 1, (transaction, _, _) -> insertUniqueKeys(transaction)))
           .flatMap(workload -> Collections.nCopies(workload.weight(), workload).stream())
           .toList();
 
+  static final Workload<RecordedView> SNAPSHOT =
+      new Workload<>("snapshot", 1, Workloads::readSnapshot);
+  static final Workload<RecordedTransaction> IDEMPOTENT =
+      new Workload<>("idempotent", 1, Workloads::updateChains);
+
   private Workloads() {}
 
-  static Workload pickWorkload(SplittableRandom random) {
+  /** Returns every key of the namespace with invariants. */
+  static List<String> listInvariantKeys() {
+    return IntStream.range(0, GROUP_COUNT)
+        .boxed()
+        .flatMap(
+            index ->
+                Stream.of(
+                    KeyNames.ACCOUNT_PREFIX + index + "/",
+                    KeyNames.COUNTER_PREFIX + index + "/",
+                    KeyNames.SLOT_PREFIX + index + "/",
+                    KeyNames.SLOT_PREFIX + index + KeyNames.SORT_SEPARATOR))
+        .flatMap(group -> KeyNames.listKeys(group).stream())
+        .toList();
+  }
+
+  static Workload<RecordedTransaction> pickWorkload(SplittableRandom random) {
     return pickElement(random, WEIGHTED_WORKLOADS);
   }
 
@@ -58,7 +89,7 @@ final class Workloads {
   }
 
   /** Picks from a sliding window, so that keys are created, contended, and then left unchanged. */
-  private static List<String> pickChainKeys(SplittableRandom random, long timeNanos) {
+  static List<String> pickChainKeys(SplittableRandom random, long timeNanos) {
     long firstIndex = timeNanos / CHAIN_ROTATION_NANOS;
     return random
         .longs(firstIndex, firstIndex + CHAIN_WINDOW_KEY_COUNT)
@@ -72,6 +103,54 @@ final class Workloads {
     return shuffleKeys(random, KeyNames.ACCOUNT_PREFIX + random.nextInt(GROUP_COUNT) + "/");
   }
 
+  private static List<String> pickCounters(SplittableRandom random) {
+    return shuffleKeys(random, KeyNames.COUNTER_PREFIX + random.nextInt(GROUP_COUNT) + "/");
+  }
+
+  /** The slots of a group are in one partition if {@code separator} starts a sort key. */
+  private static List<String> pickSlots(SplittableRandom random, char separator) {
+    return shuffleKeys(random, KeyNames.SLOT_PREFIX + random.nextInt(GROUP_COUNT) + separator);
+  }
+
+  /** Scans the slots if they are in one partition, in pages of random size and direction. */
+  private static List<Read> readSlots(
+      RecordedView view, SplittableRandom random, List<String> slots) {
+    return slots.getFirst().indexOf(KeyNames.SORT_SEPARATOR) < 0
+        ? readKeys(view, random, slots)
+        : view.scanPartition(slots, random.nextInt(1, 5), random.nextBoolean());
+  }
+
+  private static void readSnapshot(RecordedView view, SplittableRandom random, long timeNanos) {
+    for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
+      switch (random.nextInt(4)) {
+        case 0 -> readKeys(view, random, pickChainKeys(random, timeNanos));
+        case 1 -> readKeys(view, random, pickAccounts(random));
+        case 2 -> readKeys(view, random, pickCounters(random));
+        default -> readSlots(view, random, pickSlots(random, KeyNames.SORT_SEPARATOR));
+      }
+      if (random.nextInt(100) == 0) {
+        Threads.sleep(Duration.ofMillis(random.nextInt(3000)));
+      }
+    }
+  }
+
+  /** Moves an amount between two counters, mostly without reading them. Many moves hit a bound. */
+  private static void addToCounters(
+      RecordedTransaction transaction, SplittableRandom random, long timeNanos) {
+    List<String> counters = pickCounters(random);
+    int variant = random.nextInt(10);
+    if (variant < 3 && !readKeys(transaction, random, counters).getFirst().isPresent()) {
+      counters.forEach(counter -> transaction.putCounter(counter, 0));
+    } else if (variant > 1) {
+      if (variant == 3) {
+        updateChains(transaction, random, timeNanos);
+      }
+      long delta = random.nextLong(1, 4);
+      transaction.add(counters.get(0), -delta);
+      transaction.add(counters.get(1), delta);
+    }
+  }
+
   private static List<String> shuffleKeys(SplittableRandom random, String group) {
     List<String> keys = new ArrayList<>(KeyNames.listKeys(group));
     Collections.shuffle(keys, random);
@@ -80,7 +159,7 @@ final class Workloads {
 
   /** Reads in one call or in several, which lets other transactions commit in between. */
   private static List<Read> readKeys(
-      RecordedTransaction transaction, SplittableRandom random, List<String> keys) {
+      RecordedView transaction, SplittableRandom random, List<String> keys) {
     List<Read> reads = new ArrayList<>();
     while (reads.size() < keys.size()) {
       int endIndex = random.nextBoolean() ? keys.size() : reads.size() + 1;
@@ -95,6 +174,7 @@ final class Workloads {
   /** Overwrites only some of the keys that it reads, which invites write skew. */
   private static void updateChains(
       RecordedTransaction transaction, SplittableRandom random, long timeNanos) {
+    transaction.setReadsForUpdate(random.nextInt(3) == 0);
     List<String> keys = pickChainKeys(random, timeNanos);
     List<Read> reads = readKeys(transaction, random, keys);
     for (Read read : reads.subList(0, 1 + random.nextInt(reads.size()))) {
@@ -106,6 +186,7 @@ final class Workloads {
   }
 
   private static void transferAmount(RecordedTransaction transaction, SplittableRandom random) {
+    transaction.setReadsForUpdate(random.nextInt(3) == 0);
     List<String> accounts = pickAccounts(random);
     List<Read> reads =
         readKeys(transaction, random, random.nextBoolean() ? accounts : accounts.subList(0, 2));
@@ -117,15 +198,18 @@ final class Workloads {
   /**
    * Two bookings of one group write different keys, so only their reads of absent keys conflict.
    */
-  private static void bookOrRelease(RecordedTransaction transaction, SplittableRandom random) {
-    String group = KeyNames.SLOT_PREFIX + random.nextInt(GROUP_COUNT) + "/";
-    List<Read> slots = readKeys(transaction, random, shuffleKeys(random, group));
+  private static void bookOrRelease(
+      RecordedTransaction transaction, SplittableRandom random, List<String> keys) {
+    List<Read> slots = readSlots(transaction, random, keys);
     List<Read> booked = slots.stream().filter(Read::isPresent).toList();
     if (booked.size() < KeyNames.BOOKING_CAPACITY) {
       transaction.put(
           slots.stream().filter(slot -> !slot.isPresent()).findFirst().orElseThrow().key(), 1);
     } else if (random.nextBoolean()) {
       transaction.delete(booked.getFirst().key());
+    }
+    if (random.nextInt(5) == 0) {
+      readSlots(transaction, random, keys);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.intervalkv.verification.check;
 
 import static io.intervalkv.verification.history.ViolationKind.ABORTED_READ;
+import static io.intervalkv.verification.history.ViolationKind.BOUND_EXCEEDED;
 import static io.intervalkv.verification.history.ViolationKind.CORRUPT_VALUE;
 import static io.intervalkv.verification.history.ViolationKind.DEPENDENCY_CYCLE;
 import static io.intervalkv.verification.history.ViolationKind.DOUBLE_BOOKING;
@@ -15,9 +16,15 @@ import static io.intervalkv.verification.history.ViolationKind.OWN_WRITE_MISSED;
 import static io.intervalkv.verification.history.ViolationKind.SERVED_WITHOUT_MAJORITY;
 import static io.intervalkv.verification.history.ViolationKind.SESSION_ORDER;
 import static io.intervalkv.verification.history.ViolationKind.SLOW_RECOVERY;
+import static io.intervalkv.verification.history.ViolationKind.SNAPSHOT_ABORTED;
+import static io.intervalkv.verification.history.ViolationKind.SNAPSHOT_EXPIRED;
 import static io.intervalkv.verification.history.ViolationKind.STALE_READ;
 import static io.intervalkv.verification.history.ViolationKind.TIMEOUT_EXCEEDED;
 import static io.intervalkv.verification.history.ViolationKind.UNDOCUMENTED_BEHAVIOR;
+import static io.intervalkv.verification.history.ViolationKind.UNJUSTIFIED_REJECTION;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_COUNTER;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_REPLAY;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_ROWS;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_TOTAL;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,7 +82,7 @@ class HistoryCheckerTest {
   void acceptsCompleteRecordAfterRoundTripThroughFile(@TempDir Path directory) throws IOException {
     AttemptBuilder last = addSerialUpdates();
     addFinalReader().addRead("x", last).setToken(1, 8000);
-    record.addEvent(new Event.RunEnd(1));
+    record.addEvent(new Event.RunEnd(true));
     Path file = directory.resolve("record.jsonl.gz");
     try (var writer = RecordFormat.createWriter(file)) {
       for (Event event : record.buildEvents()) {
@@ -303,9 +310,110 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsCounterThatDiffersFromItsAdds() {
+    record.addCommit(10).addCounterPut("x", 1);
+    record.addCommit(20).addDelta("x", 2);
+    record.addCommit(20).addDelta("x", 3);
+    record.addAttempt(Status.ABORTED, 0).addDelta("x", -1);
+    record.addReader().addRead("x", Read.COUNTER, 6, 20, 20);
+    assertViolations();
+    record.addReader().addRead("x", Read.COUNTER, 5, 20, 20);
+    assertViolations(WRONG_COUNTER);
+  }
+
+  @Test
+  void rejectsAddBeyondBoundThatNobodyRead() {
+    record.addCommit(10).addCounterPut("x", KeyNames.COUNTER_BOUND);
+    record.addCommit(20).addDelta("x", 1);
+    record.addCommit(30).addDelta("x", -1);
+    assertViolations(BOUND_EXCEEDED);
+  }
+
+  @Test
+  void rejectsBoundViolationFromStaleCounter() {
+    record.addCommit(10).addCounterPut("x", KeyNames.COUNTER_BOUND).setTimes(0, 1);
+    record.addCommit(20).addDelta("x", -1).setTimes(2, 5);
+    record.addAttempt(Status.ABORTED, 0).addDelta("x", 1).setRejection("x", false).setTimes(4, 9);
+    assertViolations();
+    record.addAttempt(Status.ABORTED, 0).addDelta("x", 1).setRejection("x", false).setTimes(6, 9);
+    assertViolations(UNJUSTIFIED_REJECTION);
+  }
+
+  @Test
+  void rejectsBoundViolationThatContradictsReads() {
+    record.addCommit(10).addCounterPut("x", 0);
+    record.addCommit(20).addDelta("x", KeyNames.COUNTER_BOUND).addPut("y", 1);
+    record
+        .addAttempt(Status.ABORTED, 0)
+        .addInitialRead("y")
+        .addDelta("x", 1)
+        .setRejection("x", false);
+    assertViolations(UNJUSTIFIED_REJECTION);
+  }
+
+  @Test
+  void rejectsPhantomBeforeCommit() {
+    record.addCommit(10).addPut("x", 1);
+    record.addCommit(30).addDelete("x");
+    record.addCommit(20).addUnversionedAbsence("x").addPut("y", 1);
+    assertViolations(WRONG_VERSION);
+  }
+
+  @Test
+  void requiresFreshnessOnlyForFirstReadOfSnapshot() {
+    record.addCommit(10).addPut("x", 1).setTimes(0, 5);
+    record
+        .addReader()
+        .addInitialRead("y")
+        .addInitialRead("x")
+        .setSnapshot(9, false, 1)
+        .setTimes(6, 9);
+    assertViolations();
+    record.addReader().addInitialRead("x").setSnapshot(9, false, 1).setTimes(6, 9);
+    assertViolations(STALE_READ);
+  }
+
+  @Test
+  void rejectsSnapshotThatMissesWriteBelowItsVersion() {
+    record.addCommit(10).addPut("x", 1);
+    record.addReader().addUnversionedAbsence("x").setSnapshot(10, true, 0);
+    assertViolations(WRONG_VERSION);
+  }
+
+  @Test
+  void rejectsPinBelowAcknowledgedCommit() {
+    record.addCommit(10).addPut("x", 1).setTimes(0, 5);
+    record.addReader().setSnapshot(9, true, 0).setTimes(6, 9);
+    assertViolations(STALE_READ);
+  }
+
+  @Test
+  void rejectsEarlySnapshotExpiryOnlyWithSteadyClocks() {
+    record.addEvent(new Event.Anomaly(0, SNAPSHOT_EXPIRED, "detail"));
+    assertViolations();
+    record.addEvent(new Event.RunEnd(true));
+    assertViolations(SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void rejectsReplayOfOtherResult() {
+    AttemptBuilder commit = record.addCommit(10).addPut("x", 1).setRequestId(7);
+    AttemptBuilder duplicate = record.addAttempt(Status.ABORTED, 0).addPut("x", 1).setRequestId(7);
+    record.addEvent(new Event.Response(7, commit.id, 10, true));
+    assertViolations();
+    record.addEvent(new Event.Response(7, duplicate.id, 10, true));
+    assertViolations(WRONG_REPLAY);
+  }
+
+  @Test
   void reportsRecordedAnomalies() {
     ViolationKind[] kinds = {
-      OWN_WRITE_MISSED, OUTCOME_EXPIRED, UNDOCUMENTED_BEHAVIOR, NODE_FAILURE
+      OWN_WRITE_MISSED,
+      OUTCOME_EXPIRED,
+      UNDOCUMENTED_BEHAVIOR,
+      NODE_FAILURE,
+      WRONG_ROWS,
+      SNAPSHOT_ABORTED
     };
     Arrays.stream(kinds).forEach(kind -> record.addEvent(new Event.Anomaly(0, kind, "detail")));
     assertViolations(kinds);

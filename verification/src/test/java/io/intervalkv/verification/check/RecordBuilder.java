@@ -56,6 +56,8 @@ final class RecordBuilder {
     private int session;
     private String workload = "test";
     private Attempt.Token token;
+    private Attempt.Snapshot snapshot;
+    private Attempt.Rejection rejection;
     private long beginNanos = 0;
     private long endNanos = 1000;
 
@@ -94,12 +96,32 @@ final class RecordBuilder {
     }
 
     AttemptBuilder addPut(String key, long amount) {
-      writes.put(key, new Write(key, SHARD_ID, false, amount));
+      writes.put(key, new Write(key, SHARD_ID, Attempt.WriteKind.PUT, amount));
+      return this;
+    }
+
+    AttemptBuilder setSnapshot(long snapshotVersion, boolean isPinned, int freshReadCount) {
+      snapshot = new Attempt.Snapshot(snapshotVersion, isPinned, freshReadCount);
+      return this;
+    }
+
+    AttemptBuilder setRejection(String key, boolean isAbsent) {
+      rejection = new Attempt.Rejection(key, isAbsent);
+      return this;
+    }
+
+    AttemptBuilder addCounterPut(String key, long amount) {
+      writes.put(key, new Write(key, SHARD_ID, Attempt.WriteKind.PUT_COUNTER, amount));
+      return this;
+    }
+
+    AttemptBuilder addDelta(String key, long delta) {
+      writes.put(key, new Write(key, SHARD_ID, Attempt.WriteKind.ADD, delta));
       return this;
     }
 
     AttemptBuilder addDelete(String key) {
-      writes.put(key, new Write(key, SHARD_ID, true, 0));
+      writes.put(key, new Write(key, SHARD_ID, Attempt.WriteKind.DELETE, 0));
       return this;
     }
 
@@ -141,7 +163,9 @@ final class RecordBuilder {
           status,
           version,
           reads,
-          List.copyOf(writes.values()));
+          List.copyOf(writes.values()),
+          snapshot,
+          rejection);
     }
   }
 }

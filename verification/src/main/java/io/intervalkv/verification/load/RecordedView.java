@@ -1,0 +1,167 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.ScanPage;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Read;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Attempt.Write;
+import io.intervalkv.verification.history.ViolationKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of one attempt or snapshot, which it notes for the record. */
+class RecordedView {
+  final Session session;
+  final KeySpace keySpace;
+  final Map<String, Write> writes = new LinkedHashMap<>();
+  @Nullable String transactionId;
+
+  private final Session.Invocation invocation;
+  private final ReadView view;
+  private final long id;
+  private final long beginNanos;
+  private final List<Read> reads = new ArrayList<>();
+  private int firstCallReadCount = -1;
+
+  RecordedView(Session session, Session.Invocation invocation, ReadView view, long beginNanos) {
+    this.session = session;
+    this.keySpace = session.getKeySpace();
+    this.invocation = invocation;
+    this.view = view;
+    this.id = session.createId();
+    this.beginNanos = beginNanos;
+  }
+
+  long getId() {
+    return id;
+  }
+
+  /** Returns how many reads the first call made, or 0 if it was a scan of several pages. */
+  int getFirstCallReadCount() {
+    return Math.max(0, firstCallReadCount);
+  }
+
+  Read read(String name) {
+    return readAll(List.of(name)).getFirst();
+  }
+
+  List<Read> readAll(List<String> names) {
+    List<VersionedValue> values =
+        timeCall("getAll", () -> readValues(names.stream().map(keySpace::createKey).toList()));
+    List<Read> results =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> noteRead(keySpace.decodeRead(names.get(index), values.get(index))))
+            .toList();
+    noteCall(1);
+    return results;
+  }
+
+  List<VersionedValue> readValues(List<Key> keys) {
+    return view.getAllVersioned(keys);
+  }
+
+  /** Scans the partition whose only possible keys are {@code names}. Returns a read for each. */
+  List<Read> scanPartition(List<String> names, int pageRowCount, boolean isReverse) {
+    Key partition = keySpace.createKey(names.getFirst()).withSort(new byte[0]);
+    Optional<ScanQuery> nextQuery =
+        Optional.of(ScanQuery.of(partition).withLimit(pageRowCount).withReverse(isReverse));
+    List<VersionedValue> rows = new ArrayList<>();
+    int pageCount = 0;
+    for (; nextQuery.isPresent(); pageCount++) {
+      ScanQuery query = nextQuery.get();
+      ScanPage page = timeCall("scan", () -> view.scan(query));
+      if (page.rows().size() > pageRowCount) {
+        recordAnomaly(ViolationKind.WRONG_ROWS, page.rows().size() + " rows for " + query);
+      }
+      rows.addAll(page.rows());
+      nextQuery = page.continuation();
+    }
+    List<Key> keys =
+        (isReverse ? rows.reversed() : rows).stream().map(VersionedValue::key).toList();
+    if (!keys.equals(keys.stream().sorted().toList())) {
+      recordAnomaly(ViolationKind.WRONG_ROWS, "the unordered rows " + keys);
+    }
+    List<Read> results = noteRows(names, rows);
+    noteCall(pageCount);
+    return results;
+  }
+
+  /** Notes a complete listing of {@code names}: a name without a row is a read of an absent key. */
+  List<Read> noteRows(List<String> names, List<VersionedValue> rows) {
+    Map<Key, VersionedValue> rowsByKey = new HashMap<>();
+    rows.forEach(row -> rowsByKey.put(row.key(), row));
+    List<Read> results = new ArrayList<>();
+    for (String name : names) {
+      Key key = keySpace.createKey(name);
+      VersionedValue absence =
+          new VersionedValue(key, null, Read.NO_VERSION, Read.NO_VERSION, Read.NO_VERSION);
+      results.add(noteRead(keySpace.decodeRead(name, rowsByKey.getOrDefault(key, absence))));
+    }
+    if (results.stream().filter(Read::isPresent).count() != rows.size()) {
+      recordAnomaly(
+          ViolationKind.WRONG_ROWS,
+          "a repeated, foreign or absent key in "
+              + rows.stream().map(VersionedValue::key).toList());
+    }
+    return results;
+  }
+
+  private Read noteRead(Read read) {
+    Write write = writes.get(read.key());
+    if (write == null) {
+      reads.add(read);
+    } else if (read.writerId() != (write.isDelete() ? Read.ABSENT : id)
+        || read.amount() != write.amount()) {
+      recordAnomaly(ViolationKind.OWN_WRITE_MISSED, read + " after " + write);
+    }
+    return read;
+  }
+
+  private void noteCall(int callCount) {
+    if (firstCallReadCount < 0) {
+      firstCallReadCount = callCount == 1 ? reads.size() : 0;
+    }
+  }
+
+  void recordAnomaly(ViolationKind kind, String result) {
+    session.getRecorder().recordAnomaly(kind, "attempt " + id + " got " + result);
+  }
+
+  <T> T timeCall(String method, Supplier<T> call) {
+    return session.getRecorder().timeCall(method, invocation.timeout(), call);
+  }
+
+  /** Returns the attempt so far, ending now. */
+  Attempt createAttempt(
+      Status status,
+      long version,
+      Attempt.@Nullable Snapshot snapshot,
+      Attempt.@Nullable Rejection rejection) {
+    return new Attempt(
+        id,
+        invocation.requestId(),
+        session.getNumber(),
+        invocation.workload(),
+        transactionId,
+        invocation.token(),
+        beginNanos,
+        session.getRecorder().getNanos(),
+        status,
+        version,
+        reads,
+        List.copyOf(writes.values()),
+        snapshot,
+        rejection);
+  }
+}

@@ -1,0 +1,151 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.CounterException;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.KeyOverloadedException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionResult;
+import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.ViolationKind;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@code runTransaction}, which claims that every attempt but the last one aborted. */
+final class RetriedCall {
+  private static final byte[] CONTENT = {1};
+  private static final byte[] OTHER_CONTENT = {2};
+
+  private final Session session;
+  private final Recorder recorder;
+  private final Request<RecordedTransaction> request;
+  private final Session.Invocation invocation;
+
+  /** An attempt begins before its body is called, so this is the last time known to precede it. */
+  private long previousEndNanos;
+
+  private @Nullable RecordedTransaction lastAttempt;
+  private int bodyRunCount;
+
+  RetriedCall(Session session, Request<RecordedTransaction> request, long requestId) {
+    this.session = session;
+    this.recorder = session.getRecorder();
+    this.request = request;
+    this.invocation = session.createInvocation(request, requestId);
+    this.previousEndNanos = recorder.getNanos();
+  }
+
+  void run() {
+    TransactionResult<String> result =
+        recordCall(
+            () ->
+                session.getDatabase().runTransactionForResult(invocation.options(), this::runBody));
+    if (result != null
+        && (lastAttempt == null
+            || Long.parseLong(result.value()) != lastAttempt.getId()
+            || result.attemptCount() != bodyRunCount)) {
+      recorder.recordAnomaly(
+          ViolationKind.UNDOCUMENTED_BEHAVIOR,
+          "request %d returned %s after %d attempts"
+              .formatted(invocation.requestId(), result, bodyRunCount));
+    }
+  }
+
+  /**
+   * Runs with an idempotency key, and returns whether it got a result.
+   *
+   * @param isCommitted whether an earlier call for the request has returned a result
+   */
+  boolean runIdempotent(boolean isCommitted) {
+    TransactionResult<String> result = recordCall(() -> callWithKey(CONTENT));
+    if (result != null) {
+      recorder.record(
+          new Event.Response(
+              invocation.requestId(),
+              Long.parseLong(result.value()),
+              result.commitVersion().orElse(0),
+              result.isReplayed()));
+    }
+    if (isCommitted && bodyRunCount > 0) {
+      recorder.recordAnomaly(
+          ViolationKind.WRONG_REPLAY,
+          "the body of request " + invocation.requestId() + " ran after its commit");
+    }
+    return result != null;
+  }
+
+  /** Reuses the idempotency key of a committed request for other content, which must be refused. */
+  void runWithOtherContent() {
+    try {
+      if (recordCall(() -> callWithKey(OTHER_CONTENT)) != null || bodyRunCount > 0) {
+        recorder.recordAnomaly(
+            ViolationKind.WRONG_REPLAY,
+            "the key of request " + invocation.requestId() + " accepted other content");
+      }
+    } catch (IdempotencyMismatchException expected) {
+      finishAttempt(Status.ABORTED, 0);
+    }
+  }
+
+  private TransactionResult<String> callWithKey(byte[] content) {
+    String name = session.getKeySpace().namespace() + "/" + invocation.requestId();
+    return session
+        .getDatabase()
+        .runTransactionForResult(
+            invocation.options().withIdempotencyKey(name, content),
+            ResultCodec.STRING,
+            this::runBody);
+  }
+
+  /** Makes the call and records its last attempt. Returns null after a documented failure. */
+  private @Nullable TransactionResult<String> recordCall(Supplier<TransactionResult<String>> call) {
+    try {
+      TransactionResult<String> result =
+          recorder.timeCall("runTransaction", request.timeout(), call);
+      if (result.isReplayed()) {
+        finishAttempt(Status.ABORTED, 0);
+      } else {
+        finishAttempt(
+            result.commitVersion().isPresent() ? Status.COMMITTED : Status.NO_WRITES,
+            result.commitVersion().orElse(0));
+      }
+      return result;
+    } catch (TransactionAbortedException
+        | DatabaseUnavailableException
+        | KeyOverloadedException failure) {
+      finishAttempt(Status.ABORTED, 0);
+    } catch (CounterException rejection) {
+      session.recordAttempt(
+          Objects.requireNonNull(lastAttempt).createAbortedAttempt(rejection.getResult()));
+    } catch (OutcomeUnknownException unknown) {
+      finishAttempt(Status.UNKNOWN, 0);
+    }
+    return null;
+  }
+
+  /** Returns the id of the attempt, which identifies the result in a replay. */
+  private String runBody(Transaction transaction) {
+    finishAttempt(Status.ABORTED, 0);
+    RecordedTransaction attempt =
+        new RecordedTransaction(session, invocation, transaction, previousEndNanos);
+    lastAttempt = attempt;
+    bodyRunCount++;
+    try {
+      attempt.runBody(request);
+      return Long.toString(attempt.getId());
+    } finally {
+      previousEndNanos = recorder.getNanos();
+    }
+  }
+
+  private void finishAttempt(Status status, long version) {
+    if (lastAttempt != null) {
+      session.recordAttempt(lastAttempt.createAttempt(status, version));
+    }
+  }
+}
