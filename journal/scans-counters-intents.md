@@ -38,6 +38,12 @@ written after the scan.
 With option 3, a latest read can find that an awaited add has committed above its barrier, and is unsettled behind a newer
 add. It then runs a second round at that version. Two rounds suffice, because later adds start above it.
 
+**A bug that the paper attack missed.** A point read returns a row above its barrier as valid at that row's own version
+(`reads-without-leases.md`), and counters inherited this shortcut. It rests on two writes of a key never sharing a version, which
+is false for adds. If the decision's entry was lost, the next leader accepted other adds at or below that version, and the value
+that was read never existed. It was found in review, while the simulator was extended; no random seed finds it. The design's
+second barrier, which looked redundant, is back for counters (`bc394ad`).
+
 ## Intents
 
 - **An intent ends at the vote, not at the decision.** The next owner's read barrier then overlaps the previous commit.
