@@ -9,6 +9,7 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -43,22 +44,42 @@ final class OpenLoad {
     keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> Key.of("key" + index)).toList();
   }
 
-  Phase runPhase(int rate, int seconds) {
+  /** Schedules the arrivals of the next {@code seconds}, on shards that pass the filter. */
+  Phase startPhase(int rate, int seconds, IntPredicate shardFilter) {
+    List<Key> eligibleKeys =
+        keys.stream()
+            .filter(
+                key ->
+                    shardFilter.test(
+                        database.getClusterMap().findShard(key.getHashPosition()).shardId()))
+            .toList();
     Phase phase = new Phase();
     long durationNanos = TimeUnit.SECONDS.toNanos(seconds);
     for (int index = 0; index < rate * seconds; index++) {
-      client.getLoop().schedule(random.nextLong(durationNanos), () -> startTransaction(phase));
+      client
+          .getLoop()
+          .schedule(random.nextLong(durationNanos), () -> startTransaction(phase, eligibleKeys));
     }
     int earlierCount = committedCount;
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(seconds));
-    phase.goodputCount = committedCount - earlierCount;
+    client
+        .getLoop()
+        .schedule(durationNanos, () -> phase.goodputCount = committedCount - earlierCount);
+    return phase;
+  }
+
+  Phase runPhase(int rate, int seconds) {
+    Phase phase = startPhase(rate, seconds, _ -> true);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(seconds).plusMillis(1));
     return phase;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each result.
-  private void startTransaction(Phase phase) {
+  private void startTransaction(Phase phase, List<Key> eligibleKeys) {
     List<Key> selectedKeys =
-        random.ints(KEYS_PER_TRANSACTION, 0, keys.size()).mapToObj(keys::get).toList();
+        random
+            .ints(KEYS_PER_TRANSACTION, 0, eligibleKeys.size())
+            .mapToObj(eligibleKeys::get)
+            .toList();
     long startNanos = cluster.getScheduler().getNowNanos();
     phase.startedCount++;
     database

@@ -7,6 +7,7 @@ import io.intervalkv.simulation.OpenLoad.Phase;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 /** Admission control on nodes of limited capacity. All times are simulated. */
@@ -18,8 +19,7 @@ class OverloadTest {
   private static final int BASE_RATE = PEAK_RATE / 2;
   private static final Duration DEFAULT_TIMEOUT = DatabaseOptions.DEFAULT.timeout();
 
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
 
   @Test
   void keepsGoodputDuringBurstAndRecoversWithinOneSecond() {
@@ -55,6 +55,32 @@ class OverloadTest {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
 
     assertThat(stalled.committedCount).isEqualTo(stalled.startedCount);
+  }
+
+  @Test
+  void servesOtherShardsWhileOneShardIsFlooded() {
+    ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            new ClusterConfiguration(
+                Collections.nCopies(9, 1),
+                defaults.shardCount(),
+                defaults.replicationFactor(),
+                defaults.networkLatency(),
+                defaults.diskLatency(),
+                defaults.rowCacheBytes(),
+                defaults.restartQuorum(),
+                defaults.tuning()));
+    OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
+
+    Phase flooded = load.startPhase(5 * PEAK_RATE, 3, shardId -> shardId == 1);
+    Phase others = load.startPhase(300, 3, shardId -> shardId != 1);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(3100));
+
+    assertThat(flooded.committedCount).isGreaterThan(PEAK_RATE);
+    assertThat(others.committedCount).isEqualTo(others.startedCount);
+    assertThat(others.maxLatencyMillis).isLessThan(100);
   }
 
   private OpenLoad startLimitedCluster(Duration timeout) {

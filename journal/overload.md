@@ -1,0 +1,58 @@
+# Admission control
+
+## Problem
+
+Above capacity, throughput collapsed and stayed low after the load fell. Queues formed in socket buffers and in the log,
+where the node's bound on unanswered requests saw them too late. Long holds caused conflicts, retries and resolutions.
+On 3 nodes of 2 loops, 25,000 requests/s gave 5,500 commits/s with 69% aborts and a commit p50 of 432 ms.
+
+## Decisions
+
+- **Admit whole transactions in the session.** A node that refuses one read wastes the reads of the other shards.
+- **Measure latency in the session, and send no marks from nodes.** Marks were the first plan and were not built. A node
+  cannot observe its socket buffers, a saturated client loop or its own silence; the sender observes all three. The
+  cost is a baseline for each endpoint, which a session that connects during an overload measures too high.
+- **One window, with a bypass for uncongested shards.** A window for each endpoint needs a permit from each of about 7
+  queues. It was not built.
+- **Permits expire**, instead of being returned and taken again around intent queues and application code.
+- **Refuse only a growing backlog.** A fixed limit on the wait would fail the oldest requests of a bulk load.
+
+## Simulated results
+
+`OverloadTest` has the setup: 3 nodes, 200 µs for each received frame, 3 keys of 30,000, a peak of about 1,600 commits/s.
+The load is 4,800/s for 5 s, then 800/s. Seed 1. Variants were temporary edits.
+
+| Variant | Commits/s in the burst | After the burst | Commits/s in the burst, 150 ms timeouts |
+|---|---|---|---|
+| No admission | 627, 550, 264, 291, 0 | no new transaction commits for 6 s | 97, 0, 0, 0, 0 |
+| Window, oldest first | 1,517 to 1,676 | max latency 1,109, 555, then 53 ms | 214, 19, 0, 14, 0 |
+| Window, newest first, no refusals | 1,532 to 1,624 | the backlog takes all capacity for over 7 s | 963, then 1,538 to 1,583 |
+| All | 1,571 to 1,648 | max latency 140, then 63 ms; none refused | 963, then 1,538 to 1,583 |
+
+So the window provides the goodput, the order provides it under short timeouts, and the refusals provide the recovery.
+With zones 10 ms apart and no CPU limit, results were identical with and without admission. On 9 nodes, with one shard
+at 3,000/s, all transactions on the other shards committed within 26 ms (34 ms before). On 3 nodes they did not: the
+slow leader's shard moved to a node that leads another shard, and up to 70% of them were refused.
+
+## What failed
+
+- Onset after 4 delayed intervals was too slow, because intervals lengthen with the node's loop iterations. Onset by
+  elapsed time raised the first second's goodput under short timeouts from 619 to 963.
+- Latency samples alone missed 8,000/s on one shard: the leader fell silent, lost its leadership, and its successors fell
+  silent too. Goodput by second was 133, 0, 1, the same as without admission. One decrease for a silent backlog gave 393,
+  34, 113. Repeating it every 100 ms gave 737, 1,230, 1,140.
+
+## Real processes
+
+3 nodes of 1 loop on 3 cores, 2 clients on 3 other cores, C1 compiler only, 400,000 keys, `--skew 0`, 2,400/s with
+12,000/s for 5 s. Other work used the same cores (load average 40 to 55 on 32 cores), so these single runs are noisy, had
+elections throughout, and give no peak rate. The burst was a temporary edit of the arrival schedule.
+
+| Run | Commits/s in the burst | Commit p50 in the burst | End-to-end p99 in the next seconds |
+|---|---|---|---|
+| No admission (collapsed in the warm-up already) | 85 to 731 | 913 to 1,958 ms | about 10 s until the end, 8 s later |
+| Before the two fixes above | 2,479 to 4,047 | 29 to 41 ms | 253, 80, 214, 52 ms |
+| Final, on a new cluster | 1,763 to 2,560 | 23 to 28 ms | 1,147, 75, 522, 89, 54 ms |
+
+Recovery aborted 4,332 attempts without admission, and 19 and 52 with it. Its delays therefore got no congestion term of
+their own; they already grow with the peers' round trip. The node's lower bound for reads was not measured by itself.
