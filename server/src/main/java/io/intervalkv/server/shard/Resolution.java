@@ -74,6 +74,10 @@ final class Resolution {
   }
 
   private void finishParticipant(int participantIndex, @Nullable ParticipantState state) {
+    if (context.isStopped()) {
+      // A decision would resume waiting reads, whose store may be receiving a snapshot by now.
+      return;
+    }
     Decision decision =
         state == null || hasDecision ? null : decisionFunction.addState(participantIndex, state);
     if (decision != null) {

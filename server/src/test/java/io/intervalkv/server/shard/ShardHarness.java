@@ -185,6 +185,12 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
     startFromStore();
   }
 
+  /** Ends the term, and discards the store for a snapshot from the next leader. */
+  void beginSnapshotInstall() {
+    leader.stop();
+    state.beginInstall();
+  }
+
   void closeConnection() {
     leader.handleConnectionClosed(1);
   }

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Forgotten;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
@@ -108,6 +109,18 @@ class ShardRecoveryTest {
     shard.advanceMillis(120);
     answerResolver(Aborted.UNSPECIFIED);
     assertThat(read.getResult().value()).isNull();
+  }
+
+  @Test
+  void stoppedLeaderIgnoresLateAnswerToItsResolver() {
+    shard.prepare(shard.createHomeId(), write);
+    ScanRange range = new ScanRange(key, new byte[0], null);
+    Call scan = shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));
+    shard.advanceMillis(120);
+    shard.beginSnapshotInstall();
+    answerResolver(Aborted.UNSPECIFIED);
+    assertThat(scan.reply).isNull();
+    assertThat(shard.sentRequests).isEmpty();
   }
 
   @Test
