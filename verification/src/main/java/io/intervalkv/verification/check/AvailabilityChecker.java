@@ -44,6 +44,10 @@ final class AvailabilityChecker {
 
   static void checkTimeLimits(History history, Findings findings) {
     List<Event.Stall> stalls = history.getEvents(Event.Stall.class);
+    findings.addCount(
+        "recorder_stall_ms",
+        TimeUnit.NANOSECONDS.toMillis(
+            stalls.stream().mapToLong(stall -> stall.endNanos() - stall.beginNanos()).sum()));
     for (Event.LateCall call : history.getEvents(Event.LateCall.class)) {
       long excessNanos =
           getRunningNanos(call.beginNanos(), call.endNanos(), stalls) - call.timeoutNanos();
