@@ -68,6 +68,7 @@ final class ElectionTimer {
   boolean isLeaderAlive() {
     return leaderId != 0
         && !context.host.isSuspected(leaderId)
+        && !context.host.isDelayed(leaderId)
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;
   }
 

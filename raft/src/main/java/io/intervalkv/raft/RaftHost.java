@@ -27,6 +27,14 @@ public interface RaftHost {
   }
 
   /**
+   * Returns whether the leader's latest messages were slow. This is too little evidence for a
+   * campaign, but enough to grant the pre-vote of a member that has more.
+   */
+  default boolean isDelayed(int leaderId) {
+    return false;
+  }
+
+  /**
    * Returns by how much the order in which followers campaign is rotated. It must be equal on all
    * members. Different values spread the groups of a failed node over the survivors.
    */

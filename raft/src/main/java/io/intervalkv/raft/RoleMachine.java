@@ -29,6 +29,9 @@ final class RoleMachine {
   private @Nullable Election election;
   private boolean hasRefusedCandidate;
 
+  /** Whether the latest pre-vote started while this member followed a leader. */
+  private boolean isFirstPreVote;
+
   /** Lasts for the term, also through pre-votes, so that the verified index is not lost. */
   private @Nullable Follower follower;
 
@@ -60,6 +63,9 @@ final class RoleMachine {
       // A replica whose disk has not even stored the term would only delay the election.
       if (electionTimer.isExpired() && canCampaign() && context.termState.isDurable()) {
         startPreVote();
+      } else if (isHeartbeatDue && isFirstPreVote && election != null && election.isPreVote()) {
+        // Followers detect a failure at different times, so an early refusal is not final.
+        election.requestVotes();
       }
     } else if (leader.isStepDownRequired()) {
       abandonRole();
@@ -211,6 +217,10 @@ final class RoleMachine {
           && canCampaign()
           && context.termState.isDurable()) {
         startPreVote();
+      } else if (!request.isPreVote() && isAvailable && !isLogCurrent) {
+        // An append arrived after the pre-vote. The new term has deposed the leader, and the
+        // candidate may be unable to win, so the shard would have no leader for a whole timeout.
+        context.store.runAfterDurable(() -> startPreVoteIfLeaderless(request.term()));
       }
     } else if (request.isPreVote()) {
       context.host.sendMessage(candidateId, new VoteResponse(request.term(), true, true));
@@ -241,8 +251,21 @@ final class RoleMachine {
         && (hasRefusedCandidate || context.isVoter(context.memberId));
   }
 
+  private void startPreVoteIfLeaderless(long term) {
+    if (!context.isClosed
+        && context.getTerm() == term
+        && getRole() == RaftRole.FOLLOWER
+        && follower == null
+        && !context.termState.hasVoted()
+        && canCampaign()) {
+      startPreVote();
+      context.flushScheduler.run();
+    }
+  }
+
   private void startPreVote() {
     hasRefusedCandidate = false;
+    isFirstPreVote = getLeaderId() != 0;
     electionTimer.restartTimeout();
     election = new Election(context, true);
     election.requestVotes();

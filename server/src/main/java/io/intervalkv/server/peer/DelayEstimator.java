@@ -63,6 +63,10 @@ final class DelayEstimator {
             Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);
   }
 
+  long getLastRoundTripNanos() {
+    return lastRoundTripNanos;
+  }
+
   /** Returns the smoothed round trip, or 0 before the first sample. */
   long getRoundTripNanos() {
     return roundTripNanos;

@@ -74,7 +74,7 @@ public final class LoopHealth {
     return !isDraining && !isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
   }
 
-  static boolean isSlow(long delayNanos) {
+  private static boolean isSlow(long delayNanos) {
     return delayNanos > SLOW_DELAY_NANOS;
   }
 

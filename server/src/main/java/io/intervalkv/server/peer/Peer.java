@@ -32,6 +32,9 @@ public final class Peer {
   /** Exclusions are limited to about one part in this many of the time. */
   private static final int EXCLUSION_RATE_DIVISOR = 20;
 
+  /** An exclusion ends at a round trip that is this many times below the one that starts it. */
+  private static final int HYSTERESIS_FACTOR = 2;
+
   private final PeerMonitor monitor;
   private final EventLoop loop;
   private final FailureDetectionSettings settings;
@@ -50,6 +53,7 @@ public final class Peer {
   private long nextTransferNanos;
   private boolean isMissingLocalPings;
   private boolean isExcluded;
+  private boolean isLastRoundTripSlow;
   private boolean isReachable;
   private String lastRefusal = "";
 
@@ -146,6 +150,11 @@ public final class Peer {
     return isExcluded;
   }
 
+  /** Returns whether the latest round trip was much longer than that to the nearest peer. */
+  public boolean isLastRoundTripSlow() {
+    return isLastRoundTripSlow;
+  }
+
   /** Returns the peer's {@link LoopHealth#getPeakDelayNanos}. */
   public long getPeakDelayNanos() {
     return peakDelayNanos;
@@ -164,11 +173,12 @@ public final class Peer {
    * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
    */
   void updateExclusion(long bestRoundTripNanos) {
-    // A peer that reports itself as slow transfers its leaderships, which an exclusion would block.
+    isLastRoundTripSlow =
+        LoopHealth.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+    // Jitter must not end an exclusion before the other followers have started theirs.
+    long roundTripNanos = getSustainedRoundTripNanos() * (isExcluded ? HYSTERESIS_FACTOR : 1);
     boolean isImpaired =
-        isMissingLocalPings
-            || (LoopHealth.isLinkMuchSlower(getSustainedRoundTripNanos(), bestRoundTripNanos)
-                && !LoopHealth.isSlow(peakDelayNanos));
+        isMissingLocalPings || LoopHealth.isLinkMuchSlower(roundTripNanos, bestRoundTripNanos);
     long tickNanos = settings.tickInterval().toNanos();
     // After a local stall, the queued pings describe that stall and not the peer.
     isExcluded =

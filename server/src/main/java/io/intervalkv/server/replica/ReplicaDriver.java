@@ -306,6 +306,11 @@ public final class ReplicaDriver implements RequestTarget {
     }
 
     @Override
+    public boolean isDelayed(int leaderId) {
+      return peers.getPeer(leaderId).isLastRoundTripSlow();
+    }
+
+    @Override
     public int getSuccessionOffset() {
       return successionOffset;
     }
