@@ -115,9 +115,9 @@ class ClusterCommandTest {
   @Test
   void reportsANodesErrorAndSparesTheProcessOfAStalePidFile() throws IOException {
     Path dataDirectory = cluster.getNodes().get(1).getDataDirectory();
-    Files.createDirectories(dataDirectory);
-    Files.writeString(dataDirectory.resolve("node.meta"), "this is not a node record");
-    createCluster().assertError(ExitCode.FAILURE, "node2", "node.meta", "checksum");
+    Files.createDirectories(dataDirectory.getParent());
+    Files.writeString(dataDirectory, "this is not a directory");
+    createCluster().assertError(ExitCode.FAILURE, "node2", dataDirectory.toString());
     assertThat(cluster.getNodes()).noneMatch(NodeProcess::isRunning);
 
     Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();

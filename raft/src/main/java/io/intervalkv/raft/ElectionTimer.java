@@ -98,8 +98,9 @@ final class ElectionTimer {
         Math.floorMod(
             voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
             Math.max(1, voters.size()));
-    return Math.floorMod(
-        distance + context.host.getSuccessionOffset(), Math.max(1, voters.size() - 1));
+    int followerCount = Math.max(1, voters.size() - 1);
+    int rank = Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
+    return context.host.avoidsLeadership() ? followerCount + rank : rank;
   }
 
   /** Returns the largest timeout within the nearest quorum; 0 for a single voter. */

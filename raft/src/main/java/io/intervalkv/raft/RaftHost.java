@@ -42,6 +42,11 @@ public interface RaftHost {
     return 0;
   }
 
+  /** Returns whether this member campaigns only after all other followers of a failed leader. */
+  default boolean avoidsLeadership() {
+    return false;
+  }
+
   /**
    * Runs {@code task} after the current batch of events, never during this call. The replica sends
    * one append per follower, and one acknowledgement, for all events that precede the task.

@@ -316,6 +316,11 @@ public final class ReplicaDriver implements RequestTarget {
     }
 
     @Override
+    public boolean avoidsLeadership() {
+      return environment.getClusterMap().getNode(Endpoints.getNodeId(raft.getMemberId())).avoidsLeadership();
+    }
+
+    @Override
     public void deferTask(Runnable task) {
       loop.execute(task);
     }
