@@ -13,7 +13,9 @@ import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
@@ -287,6 +289,40 @@ class ReportedFaultTest extends ScriptedClusterFixture {
     // A key without a row is valid from the garbage collection version.
     assertThat(readKey(database.beginTransaction(), key.withSort(VALUE)).validFrom())
         .isGreaterThan(secondVersion);
+  }
+
+  @Test
+  void commitsAcrossReplicaSetsAfterTheClocksOfOneWereAhead() {
+    ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
+    SimulatedCluster twoSets =
+        SimulatedCluster.startCluster(
+            1,
+            new ClusterConfiguration(
+                List.of(1, 1, 1, 1, 1, 1),
+                2,
+                3,
+                defaults.networkLatency(),
+                defaults.diskLatency(),
+                defaults.rowCacheBytes(),
+                defaults.restartQuorum(),
+                defaults.tuning()));
+    List<SimulatedNode> firstSet =
+        twoSets.getNodes().stream()
+            .filter(node -> node.getReplicas().stream().anyMatch(replica -> replica.shardId() == 1))
+            .toList();
+    for (long offsetMicros : new long[] {Duration.ofHours(8).toMillis() * 1000, 0}) {
+      firstSet.forEach(node -> node.getMachine().setClockOffsetMicros(offsetMicros));
+      twoSets.getScheduler().advanceTime(Duration.ofSeconds(5));
+    }
+    Transaction transaction =
+        twoSets
+            .waitForResult(twoSets.startClient().connect(DatabaseOptions.DEFAULT))
+            .beginTransaction();
+    for (int index = 0; index < 20; index++) {
+      transaction.put(Key.of("key" + index), VALUE);
+    }
+    assertThat(twoSets.waitForResult(transaction.commitAsync()).getStatus())
+        .isEqualTo(CommitResult.Status.COMMITTED);
   }
 
   @Test

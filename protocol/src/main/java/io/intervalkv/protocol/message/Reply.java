@@ -54,12 +54,15 @@ public sealed interface Reply extends Encodable {
 
   /**
    * Each attempt created before {@code watermarkMicros} is resolved on all shards. 0 if unknown.
+   *
+   * @param clusterMicros the metadata leader's cluster time, which is at least every reported one
    */
-  record WatermarkReply(long watermarkMicros) implements Reply {
+  record WatermarkReply(long watermarkMicros, long clusterMicros) implements Reply {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(4);
       writer.writeLong(watermarkMicros);
+      writer.writeLong(clusterMicros);
     }
   }
 
@@ -141,7 +144,7 @@ public sealed interface Reply extends Encodable {
       case 1 -> new StatusReply(NodeStatus.decode(reader));
       case 2 -> new ReadReply(reader.readList(ReadResult::decode));
       case 3 -> new StateReply(ParticipantState.decode(reader));
-      case 4 -> new WatermarkReply(reader.readNonNegativeLong());
+      case 4 -> new WatermarkReply(reader.readNonNegativeLong(), reader.readNonNegativeLong());
       case 5 ->
           new Failure(
               reader.readEnum(ErrorCode.values()), reader.readVarInt(), reader.readString());

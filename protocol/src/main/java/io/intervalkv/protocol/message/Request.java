@@ -143,13 +143,17 @@ public sealed interface Request extends Encodable {
   /**
    * Tells the metadata shard that no attempt created before {@code resolvedBeforeMicros} is, or
    * will be, undecided on {@code shardId}; answered with {@link Reply.WatermarkReply}.
+   *
+   * @param loggedMicros the latest cluster time in the shard's log
    */
-  record ReportResolved(int shardId, long resolvedBeforeMicros) implements Request {
+  record ReportResolved(int shardId, long resolvedBeforeMicros, long loggedMicros)
+      implements Request {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(7);
       writer.writeVarLong(shardId);
       writer.writeLong(resolvedBeforeMicros);
+      writer.writeLong(loggedMicros);
     }
   }
 
@@ -277,7 +281,9 @@ public sealed interface Request extends Encodable {
               reader.readBoolean());
       case 5 -> new Resolve(AttemptId.decode(reader));
       case 6 -> new GetOutcome(AttemptId.decode(reader));
-      case 7 -> new ReportResolved(reader.readVarInt(), reader.readNonNegativeLong());
+      case 7 ->
+          new ReportResolved(
+              reader.readVarInt(), reader.readNonNegativeLong(), reader.readNonNegativeLong());
       case 8 -> new UpdateIntents(reader.readLong(), reader.readBoolean());
       case 9 ->
           new Scan(

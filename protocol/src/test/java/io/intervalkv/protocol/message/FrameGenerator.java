@@ -65,7 +65,7 @@ final class FrameGenerator {
             new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),
             new Request.GetOutcome(generateId()),
-            new Request.ReportResolved(generateInt(), generateLong()))
+            new Request.ReportResolved(generateInt(), generateLong(), generateLong()))
         .map(request -> new RequestFrame(generateLong(), generateInt(), generateLong(), request))
         .toList();
   }
@@ -82,7 +82,7 @@ final class FrameGenerator {
             new Reply.StateReply(generateDecision()),
             new Reply.StateReply(generateVote()),
             new Reply.StateReply(new ParticipantState.Forgotten()),
-            new Reply.WatermarkReply(generateLong()),
+            new Reply.WatermarkReply(generateLong(), generateLong()),
             new Reply.ScanReply(
                 generateList(
                     () ->

@@ -31,11 +31,11 @@ public final class MetadataStateMachine implements StateMachine {
   @Override
   public LeaderService startLeading(Proposer proposer) {
     if (map != null) {
-      return new WatermarkService(map);
+      return new WatermarkService(context, map);
     }
     ClusterMap foundingMap = context.getClusterMap();
     proposer.propose(foundingMap.encodeToBytes());
-    return new WatermarkService(foundingMap);
+    return new WatermarkService(context, foundingMap);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.TreeMap;
 /**
  * Computes the resolved watermark: the minimum of the data shards' reports. A report stays true
  * forever, so reports are not logged, and the answer of a deposed leader is merely low.
+ *
+ * <p>It also spreads the highest logged time. A logged time never decreases, so after a clock error
+ * on some nodes their shards would otherwise stay ahead, and reject the ids that the others accept.
  */
 final class WatermarkService implements LeaderService {
   private final Map<Integer, Long> reportsByShardId = new HashMap<>();
@@ -22,7 +26,10 @@ final class WatermarkService implements LeaderService {
   /** The multiset of the reports. */
   private final TreeMap<Long, Integer> shardCountsByReport = new TreeMap<>();
 
-  WatermarkService(ClusterMap map) {
+  private final LoopContext context;
+
+  WatermarkService(LoopContext context, ClusterMap map) {
+    this.context = context;
     map.getDataShards().forEach(shard -> reportsByShardId.put(shard.shardId(), 0L));
     shardCountsByReport.put(0L, reportsByShardId.size());
   }
@@ -31,7 +38,9 @@ final class WatermarkService implements LeaderService {
   public void handleRequest(Request request, Responder responder) {
     if (request instanceof Request.ReportResolved report) {
       recordReport(report);
-      responder.sendReply(new Reply.WatermarkReply(shardCountsByReport.firstKey()));
+      context.observeLoggedTime(report.loggedMicros());
+      responder.sendReply(
+          new Reply.WatermarkReply(shardCountsByReport.firstKey(), context.getClusterMicros()));
     } else if (request.hasReply()) {
       responder.sendReply(
           new Reply.Failure(

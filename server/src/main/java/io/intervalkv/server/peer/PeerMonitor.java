@@ -73,7 +73,10 @@ public final class PeerMonitor {
     return clock.hasPeerSample() || peers.isEmpty();
   }
 
-  /** Returns the smoothed round trip to the slowest responsive peer, or 0 if there is none. */
+  /**
+   * Returns the lower median of the smoothed round trips to the responsive peers, or 0 if there is
+   * none. Waits and leases scale with it, so one slow peer must not raise it.
+   */
   public long getRoundTripNanos() {
     return roundTripNanos;
   }
@@ -95,13 +98,16 @@ public final class PeerMonitor {
   /** Pings the peers, and updates the delay estimates and the cluster clock. */
   public void tick(long nowNanos) {
     updateDelays(nowNanos);
-    roundTripNanos = 0;
+    long[] roundTripsNanos = new long[peers.size()];
+    int responsiveCount = 0;
     for (Peer peer : peers.values()) {
       peer.tick(nowNanos);
       if (peer.isResponsive()) {
-        roundTripNanos = Math.max(roundTripNanos, peer.getRoundTripNanos());
+        roundTripsNanos[responsiveCount++] = peer.getRoundTripNanos();
       }
     }
+    Arrays.sort(roundTripsNanos, 0, responsiveCount);
+    roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
     clock.updateMedian();
   }
 

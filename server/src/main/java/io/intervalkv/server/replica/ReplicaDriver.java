@@ -317,7 +317,10 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public boolean avoidsLeadership() {
-      return environment.getClusterMap().getNode(Endpoints.getNodeId(raft.getMemberId())).avoidsLeadership();
+      return environment
+          .getClusterMap()
+          .getNode(Endpoints.getNodeId(raft.getMemberId()))
+          .avoidsLeadership();
     }
 
     @Override

@@ -25,6 +25,11 @@ final class IntentTable {
   private static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final int LEASE_ROUND_TRIP_COUNT = 15;
 
+  /**
+   * A lease outlasts the network problem during which it began, and blocks the key until it ends.
+   */
+  private static final long MAX_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   /** A handover takes a read, a repeated read of the other keys, and a commit. */
   private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
 
@@ -95,7 +100,10 @@ final class IntentTable {
   }
 
   private long getBaseLeaseNanos() {
-    return Math.max(MIN_LEASE_NANOS, LEASE_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos());
+    return Math.clamp(
+        LEASE_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos(),
+        MIN_LEASE_NANOS,
+        MAX_LEASE_NANOS);
   }
 
   private void extendLease(IntentOwner owner) {

@@ -123,7 +123,10 @@ final class RetentionService implements ShardRequester.ReplyHandler {
         .getRequester()
         .sendRequest(
             ClusterMap.METADATA_SHARD_ID,
-            new Request.ReportResolved(context.shard.shardId(), resolvedBeforeMicros),
+            new Request.ReportResolved(
+                context.shard.shardId(),
+                resolvedBeforeMicros,
+                context.applied.getBounds().loggedMicros()),
             context.eventLoop.getMonotonicNanos() + intervalNanos,
             this);
   }
@@ -132,6 +135,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   public void handleReply(Reply reply) {
     if (reply instanceof Reply.WatermarkReply watermark) {
       watermarkMicros = Math.max(watermarkMicros, watermark.watermarkMicros());
+      context.loop.observeLoggedTime(watermark.clusterMicros());
     }
   }
 

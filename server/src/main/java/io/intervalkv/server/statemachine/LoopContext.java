@@ -21,12 +21,13 @@ public interface LoopContext {
   long getClusterMicros();
 
   /**
-   * Reports a cluster time from an applied log entry. If the wall clocks are behind it, the cluster
-   * time continues from it, slightly slower than real time, until they catch up.
+   * Reports a cluster time from an applied log entry, or from another shard. If the wall clocks are
+   * behind it, the cluster time continues from it, slightly slower than real time, until they catch
+   * up.
    */
   void observeLoggedTime(long micros);
 
-  /** Returns the smoothed network round trip to the slowest responsive peer. */
+  /** Returns the smoothed network round trip to a typical responsive peer. */
   long getRoundTripNanos();
 
   RowCache getRowCache();

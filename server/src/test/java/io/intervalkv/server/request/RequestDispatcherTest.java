@@ -30,7 +30,7 @@ class RequestDispatcherTest {
       new Request.Read(0, Request.Read.LATEST, List.of(Key.of("a")));
   private static final Request PREPARE =
       new Request.Prepare(ID, 1, new int[] {SHARD_ID}, 0, 1, 1, 1, List.of(), List.of(), 0);
-  private static final Reply ANSWER = new Reply.WatermarkReply(1);
+  private static final Reply ANSWER = new Reply.WatermarkReply(1, 0);
 
   private final ManualEventLoop loop = new ManualEventLoop(1);
   private final RequestDispatcher dispatcher =

@@ -110,6 +110,8 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   /** A replacement takes effect with the next leader. */
   RowCache rowCache = new RowCache(1 << 20);
 
+  long roundTripNanos;
+
   /** While false, proposals stay uncommitted. */
   boolean isCommitting = true;
 
@@ -314,7 +316,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
     reportedResolvedMicros = Math.max(reportedResolvedMicros, report.resolvedBeforeMicros());
     if (isWatermarkAdvancing) {
       loop.execute(
-          () -> handler.handleReply(new Reply.WatermarkReply(report.resolvedBeforeMicros())));
+          () -> handler.handleReply(new Reply.WatermarkReply(report.resolvedBeforeMicros(), 0)));
     }
   }
 
@@ -353,7 +355,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
 
   @Override
   public long getRoundTripNanos() {
-    return 0;
+    return roundTripNanos;
   }
 
   @Override

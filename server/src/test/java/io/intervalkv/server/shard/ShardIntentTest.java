@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.TaggedValues;
@@ -68,6 +69,16 @@ class ShardIntentTest {
     assertThat(read.reply).isNull();
     shard.advanceMillis(2);
     assertThat(read.reply).isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void intentFromTimeOfSlowNetworkExpiresSoon() {
+    shard.roundTripNanos = 400_000_000;
+    shard.readForUpdate(createClaim(), key);
+    shard.roundTripNanos = 0;
+    shard.advanceMillis(301);
+    assertThat(shard.prepare(shard.createHomeId(), update).getState())
+        .isInstanceOf(ParticipantState.Vote.class);
   }
 
   @Test

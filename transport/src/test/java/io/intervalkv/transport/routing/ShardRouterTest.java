@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Times in these tests are simulated. */
 class ShardRouterTest {
-  private static final Reply SUCCESS = new Reply.WatermarkReply(7);
+  private static final Reply SUCCESS = new Reply.WatermarkReply(7, 0);
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -228,7 +228,7 @@ class ShardRouterTest {
   private void sendRequests(int requestCount) {
     for (int index = 0; index < requestCount; index++) {
       router.sendRequest(
-          1, new Request.ReportResolved(1, index), loop.getNanosAfterMillis(2000), handler);
+          1, new Request.ReportResolved(1, index, 0), loop.getNanosAfterMillis(2000), handler);
     }
   }
 
