@@ -98,14 +98,11 @@ final class OpenLoopDriver {
       }
       return;
     }
-    HotSet hotSet =
-        HotSet.computeHotSet(
-            parameters.seed(),
-            parameters.resourceCount(),
-            timeline.startMillis() + TimeUnit.NANOSECONDS.toMillis(arrivalNanos));
+    long arrivalMillis = timeline.startMillis() + TimeUnit.NANOSECONDS.toMillis(arrivalNanos);
+    HotSet hotSet = computeHotSet(arrivalMillis);
     ReservationRequest request = mix.generateRequest(arrivalNanos, hotSet);
     Recorder secondRecorder =
-        unaffectedRecorder == null || overloadedKeys.isTouchedBy(request.booking(), hotSet)
+        unaffectedRecorder == null || isAffected(request, hotSet, arrivalMillis)
             ? null
             : unaffectedRecorder;
     AttemptObserver observer = recorder.createObserver(arrivalNanos);
@@ -133,6 +130,21 @@ final class OpenLoopDriver {
               }
               inFlightPermits.release();
             });
+  }
+
+  /**
+   * Returns whether {@code request} touches an overloaded key. The keys of the previous hot set
+   * stay overloaded after it has moved, by their queues and by the releases of their bookings.
+   */
+  private boolean isAffected(ReservationRequest request, HotSet hotSet, long arrivalMillis) {
+    return overloadedKeys.isTouchedBy(request.booking(), hotSet)
+        || (request.isRelease()
+            && overloadedKeys.isTouchedBy(
+                request.booking(), computeHotSet(arrivalMillis - HotSet.PERIOD_MILLIS)));
+  }
+
+  private HotSet computeHotSet(long wallClockMillis) {
+    return HotSet.computeHotSet(parameters.seed(), parameters.resourceCount(), wallClockMillis);
   }
 
   private void handleCommit(ReservationRequest request, long arrivalNanos, HotSet hotSet) {
