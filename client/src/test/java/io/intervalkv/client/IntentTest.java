@@ -82,7 +82,7 @@ class IntentTest extends ScriptedSessionFixture {
   void queuesAloneForARefusedKeyAndRemembersIt() {
     var values = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
     Read first = answerRead(1, createRead(1, 9));
-    assertThat(getClaim(first).maxWaitMicros()).isEqualTo(20_000);
+    assertThat(getClaim(first).maxWaitMicros()).isEqualTo(5000);
     takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));
     assertReleased(1, first);
     Call queued = takeCall(Read.class, 2);
@@ -90,8 +90,10 @@ class IntentTest extends ScriptedSessionFixture {
     assertThat(claim.maxWaitMicros()).isBetween(4_900_000, 5_000_000);
     assertThat(claim.ownerId()).isNotEqualTo(getClaim(first).ownerId());
     assertThat(cluster.getCalls(Read.class)).isEmpty();
-    queued.sendReply(new Reply.ReadReply(List.of(createRead(5, 19))));
-    assertThat(getClaim(answerRead(1, createRead(6, 19))).maxWaitMicros()).isEqualTo(20_000);
+    assertThat(claim.isGrantOnly()).isTrue();
+    queued.sendReply(new Reply.ReadReply(List.of()));
+    assertThat(getClaim(answerRead(1, createRead(6, 19))).maxWaitMicros()).isEqualTo(5000);
+    assertThat(getClaim(answerRead(2, createRead(5, 19))).ownerId()).isEqualTo(claim.ownerId());
     assertThat(getResult(values)).map(value -> (int) value.orElseThrow()[0]).containsExactly(6, 5);
 
     var later =
@@ -104,6 +106,25 @@ class IntentTest extends ScriptedSessionFixture {
             KeyOverloadedException.class, error -> assertThat(error.getKey()).isEqualTo(KEY_2));
     loop.advanceMillis(100);
     assertThat(cluster.getCalls(Read.class)).isEmpty();
+  }
+
+  @Test
+  void waitsLongerAfterTwoRefusalsAndRemembersTheLongerQueue() {
+    var values = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
+    answerRead(1, createRead(1, 9));
+    takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));
+    takeCall(Read.class, 2).sendReply(new Reply.ReadReply(List.of()));
+    answerRead(2, createRead(2, 9));
+    takeCall(Read.class, 1).sendReply(new Reply.KeyOverloaded(KEY_1, 30_000));
+    takeCall(Read.class, 1).sendReply(new Reply.ReadReply(List.of()));
+    answerRead(1, createRead(1, 9));
+    assertThat(getClaim(answerRead(2, createRead(2, 9))).maxWaitMicros()).isEqualTo(20_000);
+    assertThat(getResult(values)).hasSize(2);
+
+    var later = database.beginTransaction().getAllForUpdateAsync(List.of(KEY_1, KEY_2));
+    assertThat(((Read) takeCall(Read.class, 2).getRequest()).keys()).containsExactly(KEY_2);
+    assertThat(cluster.getCalls(Read.class)).isEmpty();
+    assertThat(later).isNotDone();
   }
 
   @Test

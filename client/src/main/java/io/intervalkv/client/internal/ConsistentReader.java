@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Calls that are pending together complete together, so concurrent calls are consistent too.
  */
 final class ConsistentReader {
-  /** Bounds the turns on hot keys that one attempt can take and then give up. */
-  private static final int MAX_REFUSAL_COUNT = 8;
-
   /** A common order of acquisition prevents deadlocks within a shard. */
   private static final Comparator<KeyEntry> CLAIM_ORDER =
       Comparator.<KeyEntry, Boolean>comparing(entry -> !entry.isClaimed)
@@ -52,11 +49,10 @@ final class ConsistentReader {
   /** Not above the {@code validThrough} of any entry or scan. */
   private long minValidThrough = Long.MAX_VALUE;
 
-  /** The entry whose request may wait long. Until it is read, nothing else is claimed. */
+  /** The entry whose request may wait long. Until it is answered, nothing else is claimed. */
   private @Nullable KeyEntry queuedEntry;
 
   private long queueStartNanos;
-  private int refusalCount;
   private @Nullable RuntimeException failure;
 
   ConsistentReader(
@@ -184,7 +180,7 @@ final class ConsistentReader {
       queuedEntry = intents.selectQueuedEntry(claimedEntries);
       queueStartNanos = session.getLoop().getMonotonicNanos();
       if (queuedEntry != null && claimedEntries.size() > 1) {
-        sendQueuedRead(queuedEntry);
+        queueForEntry(queuedEntry);
         return;
       }
     }
@@ -194,12 +190,20 @@ final class ConsistentReader {
     reads.forEach(EntryRead::sendEntries);
   }
 
-  private void sendQueuedRead(KeyEntry entry) {
+  private void queueForEntry(KeyEntry entry) {
     queuedEntry = entry;
     queueStartNanos = session.getLoop().getMonotonicNanos();
-    unsentEntries.remove(entry);
-    sentEntries.add(entry);
-    groupEntries(List.of(entry), Request.Read.LATEST).forEach(EntryRead::sendEntries);
+    new GrantRequest(entry.key).sendClaim();
+  }
+
+  private void finishQueueWait() {
+    if (queuedEntry != null) {
+      long nowNanos = session.getLoop().getMonotonicNanos();
+      if (nowNanos - queueStartNanos > intents.getShortWaitNanos()) {
+        session.getHotKeys().addKey(queuedEntry.key, nowNanos - queueStartNanos, nowNanos);
+      }
+      queuedEntry = null;
+    }
   }
 
   private void sendFirstScans() {
@@ -290,13 +294,18 @@ final class ConsistentReader {
   /** Gives up all intents and queues for the refused key alone, unless that was refused. */
   private void handleOverload(Reply.KeyOverloaded overload) {
     Key key = overload.key();
-    session.getHotKeys().addKey(key, session.getLoop().getMonotonicNanos());
+    session
+        .getHotKeys()
+        .addKey(
+            key,
+            TimeUnit.MICROSECONDS.toNanos(overload.expectedWaitMicros()),
+            session.getLoop().getMonotonicNanos());
     KeyEntry refusedEntry =
         sentEntries.stream()
             .filter(entry -> entry.key.equals(key) && !entry.isShown)
             .findFirst()
             .orElse(null);
-    if (queuedEntry != null || refusedEntry == null || ++refusalCount > MAX_REFUSAL_COUNT) {
+    if (queuedEntry != null || refusedEntry == null || !intents.recordRefusal()) {
       String detail =
           "the expected wait for its write intent is "
               + TimeUnit.MICROSECONDS.toMillis(overload.expectedWaitMicros())
@@ -308,7 +317,7 @@ final class ConsistentReader {
     }
     discardUnshownReads();
     intents.releaseIntents();
-    sendQueuedRead(refusedEntry);
+    queueForEntry(refusedEntry);
   }
 
   private void abort(AbortReason reason, @Nullable Key key, String detail) {
@@ -366,6 +375,36 @@ final class ConsistentReader {
     }
   }
 
+  /**
+   * Queues for the intent of a hot key, without reading it. All reads of the attempt then overlap
+   * the commit of the previous owner. A read of the hot key would wait for that commit first, and
+   * so nearly double the time for which the attempt holds the key.
+   */
+  private final class GrantRequest extends ReadScope.ShardRead {
+    private final Key key;
+
+    GrantRequest(Key key) {
+      super(ConsistentReader.this.scope, session.findShardId(key.getHashPosition()));
+      this.key = key;
+    }
+
+    void sendClaim() {
+      IntentClaim claim = intents.createGrantOnlyClaim(shardId, scope.deadlineNanos);
+      sendRequest(
+          new Request.Read(scope.getSessionVersion(), Request.Read.LATEST, List.of(key), claim, 1));
+    }
+
+    @Override
+    boolean acceptReply(Reply reply) {
+      if (!(reply instanceof Reply.ReadReply)) {
+        return false;
+      }
+      finishQueueWait();
+      advanceCalls();
+      return true;
+    }
+  }
+
   /** Reads the entries of one shard. */
   private final class EntryRead extends KeyRead {
     private final List<KeyEntry> entries = new ArrayList<>(2);
@@ -411,12 +450,8 @@ final class ConsistentReader {
 
     @Override
     void finishRead() {
-      if (claimedKeyCount > 0 && queuedEntry != null) {
-        long nowNanos = session.getLoop().getMonotonicNanos();
-        if (nowNanos - queueStartNanos > intents.getShortWaitNanos()) {
-          session.getHotKeys().addKey(queuedEntry.key, nowNanos);
-        }
-        queuedEntry = null;
+      if (claimedKeyCount > 0) {
+        finishQueueWait();
       }
       advanceCalls();
     }

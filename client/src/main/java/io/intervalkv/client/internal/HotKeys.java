@@ -10,23 +10,30 @@ final class HotKeys {
   private static final int MAX_KEY_COUNT = 256;
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** In the order of expiry. */
-  private final Map<Key, Long> expiryNanosByKey = new LinkedHashMap<>();
+  private record Observation(long waitNanos, long expiryNanos) {}
 
-  void addKey(Key key, long nowNanos) {
-    expiryNanosByKey.remove(key);
-    expiryNanosByKey.put(key, nowNanos + RETENTION_NANOS);
-    if (expiryNanosByKey.size() > MAX_KEY_COUNT) {
-      expiryNanosByKey.remove(expiryNanosByKey.keySet().iterator().next());
+  /** In the order of expiry. */
+  private final Map<Key, Observation> observationsByKey = new LinkedHashMap<>();
+
+  /** Records the measured or expected wait for the intent of {@code key}. */
+  void addKey(Key key, long waitNanos, long nowNanos) {
+    observationsByKey.remove(key);
+    observationsByKey.put(key, new Observation(waitNanos, nowNanos + RETENTION_NANOS));
+    if (observationsByKey.size() > MAX_KEY_COUNT) {
+      observationsByKey.remove(observationsByKey.keySet().iterator().next());
     }
   }
 
-  boolean containsKey(Key key, long nowNanos) {
-    Long expiryNanos = expiryNanosByKey.isEmpty() ? null : expiryNanosByKey.get(key);
-    if (expiryNanos != null && nowNanos >= expiryNanos) {
-      expiryNanosByKey.remove(key);
-      return false;
+  /** Returns the last recorded wait for {@code key}, or 0 if it is not known to be hot. */
+  long getWaitNanos(Key key, long nowNanos) {
+    Observation observation = observationsByKey.isEmpty() ? null : observationsByKey.get(key);
+    if (observation == null) {
+      return 0;
     }
-    return expiryNanos != null;
+    if (nowNanos >= observation.expiryNanos) {
+      observationsByKey.remove(key);
+      return 0;
+    }
+    return observation.waitNanos;
   }
 }

@@ -23,11 +23,24 @@ final class IntentSet {
 
   private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
 
+  /**
+   * Up to this many refusals, the short wait is divided by {@link #INITIAL_WAIT_DIVISOR}: to queue
+   * alone costs the attempt a round trip, but to wait blocks its other keys. Later it waits in
+   * full, or else it could never hold two hot keys.
+   */
+  private static final int INITIAL_REFUSAL_COUNT = 2;
+
+  private static final int INITIAL_WAIT_DIVISOR = 4;
+
+  /** Bounds the turns on hot keys that one attempt can take and then give up. */
+  private static final int MAX_REFUSAL_COUNT = 8;
+
   private final Session session;
   private final AttemptContext context;
   private final BitSet shardIds = new BitSet(0);
   private long ownerId = IntentClaim.NO_OWNER;
   private EventLoop.@Nullable Timer renewalTimer;
+  private int refusalCount;
   private boolean isEnded;
 
   IntentSet(Session session, AttemptContext context) {
@@ -48,8 +61,9 @@ final class IntentSet {
   }
 
   /**
-   * Returns the entry that may wait long, or null: the only claimed one, or else the first one that
-   * is known to be hot. There is none while the attempt holds an intent.
+   * Returns the entry that may wait long, or null: the only claimed one, or else the one with the
+   * longest known queue, whose refusal would waste the turns on the others. There is none while the
+   * attempt holds an intent.
    */
   @Nullable KeyEntry selectQueuedEntry(List<KeyEntry> claimedEntries) {
     if (!shardIds.isEmpty()) {
@@ -60,9 +74,11 @@ final class IntentSet {
     }
     long nowNanos = session.getLoop().getMonotonicNanos();
     KeyEntry selected = null;
+    long maxWaitNanos = 0;
     for (KeyEntry entry : claimedEntries) {
-      if (session.getHotKeys().containsKey(entry.key, nowNanos)
-          && (selected == null || entry.key.compareTo(selected.key) < 0)) {
+      long waitNanos = session.getHotKeys().getWaitNanos(entry.key, nowNanos);
+      if (waitNanos > maxWaitNanos) {
+        maxWaitNanos = waitNanos;
         selected = entry;
       }
     }
@@ -83,6 +99,16 @@ final class IntentSet {
 
   /** Returns the claim for a request to {@code shardId}, whose intents must end later. */
   IntentClaim createClaim(int shardId, boolean isLongWait, long deadlineNanos) {
+    return createClaim(shardId, isLongWait, /* isGrantOnly= */ false, deadlineNanos);
+  }
+
+  /** Like {@link #createClaim}, for a request that may wait long and reads nothing. */
+  IntentClaim createGrantOnlyClaim(int shardId, long deadlineNanos) {
+    return createClaim(shardId, /* isLongWait= */ true, /* isGrantOnly= */ true, deadlineNanos);
+  }
+
+  private IntentClaim createClaim(
+      int shardId, boolean isLongWait, boolean isGrantOnly, long deadlineNanos) {
     while (ownerId == IntentClaim.NO_OWNER) {
       ownerId = session.getLoop().getRandom().nextLong();
     }
@@ -91,12 +117,20 @@ final class IntentSet {
       scheduleRenewal();
     }
     long longWaitNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()) / 2;
-    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
+    long shortWaitNanos =
+        getShortWaitNanos() / (refusalCount < INITIAL_REFUSAL_COUNT ? INITIAL_WAIT_DIVISOR : 1);
+    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, shortWaitNanos);
     return new IntentClaim(
         ownerId,
         context.getStartMicros(),
         context.isProtected(),
+        isGrantOnly,
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)));
+  }
+
+  /** Counts a refused short wait, and returns whether the attempt may queue for that key alone. */
+  boolean recordRefusal() {
+    return ++refusalCount <= MAX_REFUSAL_COUNT;
   }
 
   /** Releases all intents. Later claims get a new owner, which no late message can affect. */

@@ -11,9 +11,11 @@ import java.util.concurrent.TimeUnit;
  * @param ownerId random and not 0; identifies the attempt until it has an id
  * @param startMicros server time at the start of the first attempt; older transactions go first
  * @param isRenewed whether the client renews its intents, which gives them a longer lease
+ * @param isGrantOnly whether the request reads nothing, and gets an empty reply with its intents
  * @param maxWaitMicros how long the request may queue for one key
  */
-public record IntentClaim(long ownerId, long startMicros, boolean isRenewed, int maxWaitMicros)
+public record IntentClaim(
+    long ownerId, long startMicros, boolean isRenewed, boolean isGrantOnly, int maxWaitMicros)
     implements Encodable {
   public static final long NO_OWNER = 0;
 
@@ -25,11 +27,16 @@ public record IntentClaim(long ownerId, long startMicros, boolean isRenewed, int
     writer.writeLong(ownerId);
     writer.writeLong(startMicros);
     writer.writeBoolean(isRenewed);
+    writer.writeBoolean(isGrantOnly);
     writer.writeVarLong(maxWaitMicros);
   }
 
   public static IntentClaim decode(BinaryReader reader) {
     return new IntentClaim(
-        reader.readLong(), reader.readNonNegativeLong(), reader.readBoolean(), reader.readVarInt());
+        reader.readLong(),
+        reader.readNonNegativeLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarInt());
   }
 }

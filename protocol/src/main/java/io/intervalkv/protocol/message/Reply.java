@@ -33,7 +33,8 @@ public sealed interface Reply extends Encodable {
 
   /**
    * Results for a non-empty prefix of the requested keys, in their order. The prefix is shorter
-   * than the request if the values are large; the client requests the remaining keys again.
+   * than the request if the values are large; the client requests the remaining keys again. It is
+   * empty only for a claim with {@link IntentClaim#isGrantOnly}.
    */
   record ReadReply(List<ReadResult> results) implements Reply {
     @Override

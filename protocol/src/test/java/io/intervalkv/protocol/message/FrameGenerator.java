@@ -130,7 +130,12 @@ final class FrameGenerator {
   }
 
   private IntentClaim generateClaim() {
-    return new IntentClaim(random.nextLong(), generateLong(), random.nextBoolean(), generateInt());
+    return new IntentClaim(
+        random.nextLong(),
+        generateLong(),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        generateInt());
   }
 
   private ReadResult generateReadResult() {

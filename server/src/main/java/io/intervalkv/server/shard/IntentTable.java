@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -126,6 +127,10 @@ final class IntentTable {
         return;
       }
       grantIntent(owner, state);
+    }
+    if (Objects.requireNonNull(request.claim()).isGrantOnly()) {
+      acquisition.responder.sendReply(new Reply.ReadReply(List.of()));
+      return;
     }
     owner.activeReadCount++;
     new PointRead(context, request, acquisition.responder, owner).start();

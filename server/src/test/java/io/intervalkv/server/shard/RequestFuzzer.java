@@ -145,6 +145,7 @@ final class RequestFuzzer {
             chooseIndex(4),
             chooseVersion(),
             chooseBoolean(),
+            chooseBoolean(),
             (int) Math.min(Integer.MAX_VALUE, chooseNumber()))
         : null;
   }

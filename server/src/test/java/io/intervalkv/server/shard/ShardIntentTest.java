@@ -48,6 +48,27 @@ class ShardIntentTest {
   }
 
   @Test
+  void answersGrantOnlyClaimAtThePreviousVoteAndKeepsItsIntent() {
+    IntentClaim first = createClaim();
+    IntentClaim second = createClaim();
+    shard.readForUpdate(first, key);
+    Call grant =
+        shard.readForUpdate(
+            new IntentClaim(
+                second.ownerId(), second.startMicros(), false, true, second.maxWaitMicros()),
+            key);
+    Call thirdRead = shard.readForUpdate(createClaim(), key);
+    assertThat(grant.reply).isNull();
+    AttemptId id = shard.createHomeId();
+    long lower = shard.prepare(id, 0, List.of(), first, update).getVote().lower();
+    assertThat(grant.reply).isEqualTo(new Reply.ReadReply(List.of()));
+    Call secondRead = shard.readForUpdate(second, key);
+    shard.decide(id, new Committed(lower));
+    assertThat(secondRead.getResult().writeVersion()).isEqualTo(lower);
+    assertThat(thirdRead.reply).isNull();
+  }
+
+  @Test
   void servesOldestTransactionFirst() {
     IntentClaim holder = createClaim();
     IntentClaim older = createClaim();
