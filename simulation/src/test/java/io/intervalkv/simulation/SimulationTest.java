@@ -25,9 +25,15 @@ class SimulationTest {
     return SimulationRunner.runSeeds(1, DETERMINISM_SEED_COUNT, _ -> {}).formatSummary();
   }
 
-  /** A change to the code changes what a seed does, so each of these bugs also has a scripted test. */
+  /**
+   * A change to the code changes what a seed does, so each of these bugs also has a scripted test.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {920, 1008, 1165, 2594, 2992, 3169, 4051, 4527, 4840, 5430, 6543, 8474, 10961, 13389, 13741, 16612, 16657, 16766})
+  @ValueSource(
+      longs = {
+        920, 1008, 1165, 2594, 2992, 3169, 4051, 4527, 4840, 5430, 6543, 8474, 10961, 13389, 13741,
+        16612, 16657, 16766
+      })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
   }
