@@ -29,6 +29,24 @@ class ElectionTest {
   }
 
   @Test
+  void repeatsRefusedPreVoteBeforeNextTimeout() {
+    cluster.blockLink(leader.id, follower.id);
+    cluster.waitUntil(() -> follower.replica.getRole() == RaftRole.PRE_CANDIDATE);
+    cluster.sentEnvelopes.clear();
+    cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS / 2);
+    assertThat(cluster.listSentMessages(leader.id, VoteRequest.class))
+        .contains(new VoteRequest(term + 1, follower.replica.getLastIndex(), term, true));
+  }
+
+  @Test
+  void campaignsAtOnceAfterRefusingCandidateWithShorterLog() {
+    cluster.isolateMember(follower.id);
+    follower.replica.handleMessage(8, new VoteRequest(term + 1, 0, 0, false));
+    follower.store.completeOperations(follower.store.getPendingCount());
+    assertThat(follower.replica.getRole()).isEqualTo(RaftRole.PRE_CANDIDATE);
+  }
+
+  @Test
   void stepsDownWithoutQuorum() {
     cluster.isolateMember(leader.id);
     cluster.waitUntil(() -> leader.notifications.contains("lost"));

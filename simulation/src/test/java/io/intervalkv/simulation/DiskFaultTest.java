@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +211,47 @@ class DiskFaultTest {
     verifyRecovery();
   }
 
+  /** The disk may have lost a vote, and a second vote could give one term two leaders. */
+  @Test
+  void grantsNoVoteInTermThatBeganBeforeRestartCheck() {
+    SimulatedNode voter = holder;
+    SimulatedNode candidate = outsider;
+    long term = findReplica(victim).orElseThrow().term() + 1;
+    List<Boolean> votes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (findRaftMessage(frame, voter) instanceof RaftMessage.VoteResponse response
+                  && frame.target().equals(candidate.getMachine())
+                  && !response.isPreVote()) {
+                votes.add(response.isGranted());
+              }
+            });
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                findRaftMessage(frame, victim) != null
+                    || findRaftMessage(frame, voter) instanceof RaftMessage.VoteRequest);
+    // The candidate requests votes once its term is durable, which is after the voter's check.
+    candidate.getMachine().setDiskLatencyNanos(Duration.ofSeconds(1).toNanos());
+    cluster.waitUntil("a candidate", () -> findReplica(candidate).orElseThrow().term() == term);
+    voter.kill();
+    voter.start();
+    cluster.waitUntil(
+        "the restart check",
+        () ->
+            findReplica(voter)
+                .filter(replica -> replica.role() == ReplicaStatus.Role.CANDIDATE)
+                .isPresent());
+    assertThat(votes).isEmpty();
+
+    cluster.waitUntil("a vote", () -> !votes.isEmpty());
+    assertThat(votes).containsExactly(false);
+    assertThat(findReplica(voter).orElseThrow().term()).isEqualTo(term);
+  }
+
   /** Each restart writes to the log, and the verdict raises the incarnation. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -392,6 +434,14 @@ class DiskFaultTest {
 
   private static Optional<ReplicaStatus> findReplica(SimulatedNode node) {
     return node.getReplicas().stream().filter(replica -> replica.shardId() == SHARD_ID).findFirst();
+  }
+
+  private static @Nullable RaftMessage findRaftMessage(Frame frame, SimulatedNode sender) {
+    return frame.source().equals(sender.getMachine())
+            && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+            && raftFrame.shardId() == SHARD_ID
+        ? raftFrame.message()
+        : null;
   }
 
   private static Optional<DurablePosition> findSenderPosition(Frame frame) {

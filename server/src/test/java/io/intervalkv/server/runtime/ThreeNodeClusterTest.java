@@ -12,9 +12,15 @@ import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +149,49 @@ class ThreeNodeClusterTest {
     assertThat(dataDirectory.resolve("damaged/loop-0/third")).exists();
     cluster.startNodes(1, 2, 3);
     verifyValues();
+  }
+
+  @Test
+  void rebuildsRunningNodeThatReadsCorruptLogEntry() throws IOException, InterruptedException {
+    cluster.stopNodes(3);
+    // The entry exceeds the memory for applied entries, so a leader reads it from its log.
+    byte[] value = new byte[80 << 10];
+    Arrays.fill(value, (byte) '#');
+    Map<Key, byte[]> values = Map.of(Key.of("large"), value);
+    client.commitValues(values);
+    committedValues.putAll(values);
+    verifyValues();
+    cluster.stopNodes(2);
+    assertThat(corruptLogFiles(cluster.getDirectory(1), "#".repeat(1000))).isPositive();
+
+    // Only node 1 can win the election, and it must then send the entry to node 3.
+    cluster.startNodes(3);
+    waitUntil(() -> Files.isDirectory(cluster.getDirectory(1).resolve("damaged")));
+    cluster.startNodes(2);
+    verifyValues();
+    waitUntil(this::hasPreferredLeaders);
+    cluster.stopNodes(2);
+    verifyValues();
+  }
+
+  /** Changes the first byte of {@code content} in each log segment, and returns their count. */
+  private static int corruptLogFiles(Path dataDirectory, String content) throws IOException {
+    int fileCount = 0;
+    for (int loopIndex = 0; loopIndex < TestCluster.LOOP_COUNT; loopIndex++) {
+      try (DirectoryStream<Path> segments =
+          Files.newDirectoryStream(
+              dataDirectory.resolve("loop-" + loopIndex, "log"), "segment-*")) {
+        for (Path segment : segments) {
+          int offset = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(content);
+          if (offset >= 0) {
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+              fileCount += file.write(ByteBuffer.allocate(1), offset);
+            }
+          }
+        }
+      }
+    }
+    return fileCount;
   }
 
   private void commitTransactions(int transactionCount, int valueBytes) {
