@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /**
  * The replicated record of adds that are committed but not yet in a row. Adds commit out of version
@@ -27,6 +29,9 @@ final class CounterLedger {
   private final ShardState state;
   private final Map<AttemptId, CommittedAdds> recordsById = new LinkedHashMap<>();
   private final Map<Key, PriorityQueue<Delta>> deltasByKey = new HashMap<>();
+
+  /** The keys that the current log entry has settled, for records with several adds. */
+  private final Map<AttemptId, Set<Key>> settledKeysById = new LinkedHashMap<>();
 
   private record Delta(long version, long delta, AttemptId id) {}
 
@@ -80,12 +85,36 @@ final class CounterLedger {
   private void removeAdd(AttemptId id, Key key) {
     CommittedAdds record = Objects.requireNonNull(recordsById.get(id));
     if (record.adds().size() == 1) {
-      recordsById.remove(id);
-      state.removeVote(id);
+      removeRecord(id);
+    } else {
+      settledKeysById.computeIfAbsent(id, _ -> new HashSet<>()).add(key);
+    }
+  }
+
+  /**
+   * Ends a log entry. Each record is replaced once: a copy per settled add would take quadratic
+   * time and memory, on every replica and again at each replay of the entry.
+   */
+  void finishEntry() {
+    if (!settledKeysById.isEmpty()) {
+      settledKeysById.forEach(this::removeSettledAdds);
+      settledKeysById.clear();
+    }
+  }
+
+  private void removeRecord(AttemptId id) {
+    recordsById.remove(id);
+    state.removeVote(id);
+  }
+
+  private void removeSettledAdds(AttemptId id, Set<Key> settledKeys) {
+    CommittedAdds record = Objects.requireNonNull(recordsById.get(id));
+    if (settledKeys.size() == record.adds().size()) {
+      removeRecord(id);
       return;
     }
     List<PendingAdd> remainingAdds = new ArrayList<>(record.adds());
-    remainingAdds.removeIf(add -> add.key().equals(key));
+    remainingAdds.removeIf(add -> settledKeys.contains(add.key()));
     CommittedAdds remainder = new CommittedAdds(id, record.version(), remainingAdds);
     recordsById.put(id, remainder);
     state.putVote(id, remainder);

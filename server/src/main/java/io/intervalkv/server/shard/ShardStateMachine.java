@@ -85,6 +85,7 @@ public final class ShardStateMachine implements StateMachine {
         case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
       }
     }
+    counters.finishEntry();
     state.putHeader(new ShardHeader(maxVersion, maxOutcomeCreationMicros, bounds, pins));
     lastCommandIndex = index;
     if (leader != null) {
