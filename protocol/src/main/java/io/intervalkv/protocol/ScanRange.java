@@ -39,6 +39,27 @@ public record ScanRange(Key partition, byte[] startSort, byte @Nullable [] endSo
         && (endSort == null || key.compareSort(endSort) < 0);
   }
 
+  /** Returns whether the range contains one of the ascending {@code keys}, by binary search. */
+  public boolean containsAnyKey(Key[] keys) {
+    int low = 0;
+    int high = keys.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isBeforeStart(keys[middle])) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < keys.length && contains(keys[low]);
+  }
+
+  private boolean isBeforeStart(Key key) {
+    return key.isInSamePartition(partition)
+        ? key.compareSort(startSort) < 0
+        : key.compareTo(partition) < 0;
+  }
+
   public boolean isEmpty() {
     return endSort != null && Arrays.compareUnsigned(startSort, endSort) >= 0;
   }

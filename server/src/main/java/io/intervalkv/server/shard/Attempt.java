@@ -2,7 +2,9 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.server.shard.ShardCommand.Accept;
 import io.intervalkv.server.statemachine.Responder;
@@ -52,6 +54,10 @@ final class Attempt {
   boolean isResolving;
 
   private @Nullable Accept accept;
+
+  /** The written and added keys of the vote; null until a scan needs them. */
+  private Key @Nullable [] sortedModifiedKeys;
+
   private @Nullable Decision decision;
   private CommandLog.@Nullable Batch batch;
 
@@ -75,6 +81,7 @@ final class Attempt {
     }
     validation = null;
     accept = null;
+    sortedModifiedKeys = null;
     heldStates = List.of();
     decision = newDecision;
     batch = decisionBatch;
@@ -91,6 +98,17 @@ final class Attempt {
 
   Accept getAccept() {
     return Objects.requireNonNull(accept, "attempt is not voted");
+  }
+
+  /**
+   * Returns whether this voted attempt writes or adds in {@code range}. One validation asks this
+   * for up to 10,000 ranges, so a linear search of as many keys would stall the event loop.
+   */
+  boolean modifiesRange(ScanRange range) {
+    if (sortedModifiedKeys == null) {
+      sortedModifiedKeys = getAccept().getModifiedKeys().sorted().toArray(Key[]::new);
+    }
+    return range.containsAnyKey(sortedModifiedKeys);
   }
 
   /** Returns the lowest version at which this voted attempt can commit. */

@@ -105,7 +105,7 @@ final class RangeTable {
     }
     List<Attempt> writers = new ArrayList<>();
     for (Attempt attempt : attemptTable.getUndecidedAttempts()) {
-      if (attempt.isVoted() && attempt.getAccept().modifiesRange(range)) {
+      if (attempt.isVoted() && attempt.modifiesRange(range)) {
         writers.add(attempt);
       }
     }

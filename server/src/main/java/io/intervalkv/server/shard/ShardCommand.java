@@ -11,7 +11,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a shard's log. A log entry is a sequence of commands. */
@@ -65,17 +65,13 @@ sealed interface ShardCommand extends Encodable {
       List<PendingWrite> writes,
       List<PendingAdd> adds)
       implements ShardCommand {
-    boolean modifiesRange(ScanRange range) {
-      return modifiesKey(range::contains);
-    }
-
     boolean modifiesNamespace(String namespace) {
-      return modifiesKey(key -> key.getNamespace().equals(namespace));
+      return getModifiedKeys().anyMatch(key -> key.getNamespace().equals(namespace));
     }
 
-    private boolean modifiesKey(Predicate<Key> isSelected) {
-      return writes.stream().anyMatch(write -> isSelected.test(write.key()))
-          || adds.stream().anyMatch(add -> isSelected.test(add.key()));
+    Stream<Key> getModifiedKeys() {
+      return Stream.concat(
+          writes.stream().map(PendingWrite::key), adds.stream().map(PendingAdd::key));
     }
 
     @Override
