@@ -54,7 +54,8 @@ final class LocalEnvironment implements NodeEnvironment {
     loops.add(
         new LoopResources(
             loop,
-            nettyLoop,
+            (address, handshake, listener) ->
+                nettyLoop.connect(address, handshake, new GuardedListener(listener, stopSignal)),
             createExecutor(name + "-log", 1, loop),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
@@ -80,10 +81,17 @@ final class LocalEnvironment implements NodeEnvironment {
   @Override
   public void listen(List<Acceptor> acceptors) {
     try {
-      server = NettyServer.listen(listenAddress, nettyLoops, acceptors);
+      server =
+          NettyServer.listen(
+              listenAddress, nettyLoops, acceptors.stream().map(this::guardAcceptor).toList());
     } catch (BindException exception) {
       throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
     }
+  }
+
+  private Acceptor guardAcceptor(Acceptor acceptor) {
+    return (handshake, connection) ->
+        new GuardedListener(acceptor.accept(handshake, connection), stopSignal);
   }
 
   @Override

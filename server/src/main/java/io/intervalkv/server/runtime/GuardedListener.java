@@ -1,0 +1,32 @@
+package io.intervalkv.server.runtime;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.transport.ConnectionListener;
+
+/**
+ * Drops a connection's events once the node is stopping. Socket input does not pass through the
+ * {@link GuardedEventLoop}, and must not be answered from the state that a fatal error has left.
+ */
+final class GuardedListener implements ConnectionListener {
+  private final ConnectionListener delegate;
+  private final StopSignal stopSignal;
+
+  GuardedListener(ConnectionListener delegate, StopSignal stopSignal) {
+    this.delegate = delegate;
+    this.stopSignal = stopSignal;
+  }
+
+  @Override
+  public void handleFrame(BinaryReader frame) {
+    if (!stopSignal.isStopping()) {
+      delegate.handleFrame(frame);
+    }
+  }
+
+  @Override
+  public void handleClose(String reason, boolean isRefused) {
+    if (!stopSignal.isStopping()) {
+      delegate.handleClose(reason, isRefused);
+    }
+  }
+}

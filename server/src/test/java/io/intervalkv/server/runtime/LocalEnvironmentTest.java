@@ -1,0 +1,70 @@
+package io.intervalkv.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalEnvironmentTest {
+  private final StopSignal stopSignal = new StopSignal();
+  private final List<Integer> receivedFrames = new CopyOnWriteArrayList<>();
+
+  private final ConnectionListener failingListener =
+      new ConnectionListener() {
+        @Override
+        public void handleFrame(BinaryReader frame) {
+          receivedFrames.add(frame.readInt());
+          stopSignal.reportFailure(new IllegalStateException("injected fatal error"));
+        }
+
+        @Override
+        public void handleClose(String reason, boolean isRefused) {}
+      };
+
+  @Test
+  void deliversNoFrameAfterAFatalError(@TempDir Path path) throws Exception {
+    NodeAddress address = new NodeAddress("127.0.0.1", findFreePort());
+    try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
+      LocalEnvironment environment = new LocalEnvironment(address, directory, stopSignal);
+      try {
+        environment.addLoop(new MemoryEngine());
+        environment.listen(List.of((_, _) -> failingListener));
+        NodeEnvironment.LoopResources resources = environment.getLoops().getFirst();
+        resources.eventLoop().execute(() -> sendTwoFrames(resources, address));
+        assertThat(stopSignal.awaitStop(Duration.ofSeconds(30))).isTrue();
+      } finally {
+        environment.stopThreads();
+      }
+    }
+    assertThat(receivedFrames).containsExactly(1);
+  }
+
+  private void sendTwoFrames(NodeEnvironment.LoopResources resources, NodeAddress address) {
+    int endpoint = Endpoints.createEndpoint(1, 0);
+    Handshake handshake = new Handshake(Handshake.Purpose.REQUESTS, 1, endpoint, endpoint);
+    Connection connection = resources.connector().connect(address, handshake, failingListener);
+    connection.send(writer -> writer.writeInt(1));
+    connection.send(writer -> writer.writeInt(2));
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
