@@ -87,7 +87,8 @@ public interface Transaction extends ReadView {
 
   /**
    * Sets a listener for metrics, which receives this attempt's commit result or the abort of one of
-   * its reads. It runs on the event loop before any retry, and must neither block nor throw.
+   * its reads. It runs on the event loop before any retry, and must not block. An exception from it
+   * is logged.
    */
   void setResultListener(Consumer<CommitResult> listener);
 

@@ -40,6 +40,18 @@ class CommitTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void reportsTheCommitAlthoughTheResultListenerThrows() {
+    transaction.setResultListener(
+        ignored -> {
+          throw new IllegalStateException("injected listener failure");
+        });
+    transaction.put(KEY_1, VALUE);
+    var result = transaction.commitAsync();
+    answerState(Prepare.class, 1, createVote(5));
+    assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(5));
+  }
+
+  @Test
   void preparesAHomeShardThatHasNoAccesses() {
     int homeShardId =
         cluster.map.findShard(transaction.getId().attemptId().homePosition()).shardId();

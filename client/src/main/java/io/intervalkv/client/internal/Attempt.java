@@ -26,9 +26,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt of a transaction. Public methods may be called on any thread. */
 final class Attempt implements Transaction {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
+
   static final String EXPIRY_DETAIL =
       "the attempt is older than the limit of "
           + TimeUnit.NANOSECONDS.toSeconds(Limits.MAX_TRANSACTION_NANOS)
@@ -201,7 +205,12 @@ final class Attempt implements Transaction {
 
   /** Passes {@code result} to the listener, and returns it. */
   CommitResult reportResult(CommitResult result) {
-    resultListener.accept(result);
+    try {
+      resultListener.accept(result);
+    } catch (Throwable error) {
+      // Otherwise the result would be lost, and a blocking commit would never return.
+      LOGGER.error("The result listener of a transaction threw an exception", error);
+    }
     return result;
   }
 
