@@ -86,6 +86,25 @@ class RunTransactionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void retriesAnEarlyAbortThatTheBodyWrapsInItsOwnException() {
+    var result =
+        database.runTransactionAsync(
+            transaction ->
+                transaction
+                    .getAsync(KEY_1)
+                    .exceptionally(
+                        error -> {
+                          throw new IllegalStateException("cannot load the order", error);
+                        })
+                    .thenCompose(value -> writeKey(transaction)));
+    takeCall(Request.Read.class, 1)
+        .sendReply(new Reply.Failure(ErrorCode.SNAPSHOT_TOO_OLD, "collected"));
+    answerRead(1, createRead(3, 4));
+    assertThat(answerState(Prepare.class, 1, createVote(5)).attemptNumber()).isEqualTo(2);
+    assertThat(getResult(result)).isEqualTo(1);
+  }
+
+  @Test
   void failsABodyThatNeverCompletes() {
     var timedOut = database.runTransactionAsync(transaction -> new CompletableFuture<String>());
     loop.advanceMillis(10_100);

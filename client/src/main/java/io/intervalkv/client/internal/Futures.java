@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Unwraps the exceptions of futures. */
 final class Futures {
+  /** Ends the search in a cyclic chain of causes. */
+  private static final int MAX_CAUSE_COUNT = 100;
+
   private Futures() {}
 
   /**
@@ -25,6 +28,18 @@ final class Futures {
       }
       throw exception;
     }
+  }
+
+  /** Returns whether {@code cause} is {@code error} or one of its direct or indirect causes. */
+  static boolean isCausedBy(Throwable error, Throwable cause) {
+    Throwable candidate = error;
+    for (int depth = 0; candidate != null && depth < MAX_CAUSE_COUNT; depth++) {
+      if (candidate.equals(cause)) {
+        return true;
+      }
+      candidate = candidate.getCause();
+    }
+    return false;
   }
 
   static Throwable unwrapError(Throwable error) {

@@ -111,7 +111,8 @@ final class TransactionRunner<T extends @Nullable Object> {
     Throwable cause = Futures.unwrapError(error);
     boolean isReadFailure = cause.equals(attempt.getReadFailure());
     attempt.endAttempt();
-    if (isReadFailure && cause instanceof TransactionAbortedException abort) {
+    if (attempt.getReadFailure() instanceof TransactionAbortedException abort
+        && Futures.isCausedBy(cause, abort)) {
       attempt.reportResult(abort.getResult());
       handleAbort(attempt, abort.getResult(), retry);
     } else {
