@@ -81,6 +81,19 @@ class AdmissionTest extends ScriptedSessionFixture {
     assertThatThrownBy(() -> getResult(closedRead)).hasCauseInstanceOf(IllegalStateException.class);
   }
 
+  @Test
+  void abortsWaitingCommitAtCloseWithoutATimer() {
+    Transaction transaction = database.beginTransaction();
+    transaction.put(KEY_1, VALUE);
+    CompletableFuture<CommitResult> commit = transaction.commitAsync();
+
+    database.close();
+    // The session's own event loop terminates now, and discards its timers.
+    loop.advanceMillis(0);
+
+    assertThat(commit).isCompletedWithValueMatching(CommitResult.Aborted.class::isInstance);
+  }
+
   private void moveShard2ToNode2() {
     Transaction transaction = database.beginTransaction();
     CompletableFuture<?> read = transaction.getAsync(KEY_2);

@@ -135,6 +135,11 @@ final class CommitCoordinator {
 
   /** Aborts before any shard holds a key, so that an outage does not spread through held keys. */
   private @Nullable CommitResult findRefusal() {
+    // A closed router fails requests from a timer, which the terminating event loop discards.
+    if (session.isClosed()) {
+      return new CommitResult.Aborted(
+          AbortReason.UNSPECIFIED, null, "the database session is closed");
+    }
     if (session.getRouter().isFull()) {
       return new CommitResult.Aborted(
           AbortReason.OVERLOADED, null, "the client has too many pending requests");
