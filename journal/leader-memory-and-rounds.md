@@ -40,3 +40,7 @@ it waits up to 10 ms for the next one.
 
 **No gain in CPU or latency there**, against the expectation. A node saw about one request per millisecond, so an interval of 1 ms
 merged few of them. The "after" runs followed a restart, with less JIT warm-up.
+
+On one machine at 5,000/s (2M keys), servers sent 17 packets per commit with 3.1 syncs and 2.3 ms of CPU, against 23 to 33
+packets, 3.7 to 4.0 syncs and 1.8 to 2.2 ms for the baseline. Those runs were not side by side, and other changes lie between them.
+The rounds stay for now because they lower the packet and sync counts. Whether they pay has to be measured at full load.

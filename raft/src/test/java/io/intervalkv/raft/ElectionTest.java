@@ -61,6 +61,24 @@ class ElectionTest {
   }
 
   @Test
+  void electsTheFollowerThatDoesNotAvoidLeadership() {
+    for (int index = 0; index < 2; index++) {
+      SimulatedCluster group = new SimulatedCluster(3);
+      SimulatedMember oldLeader = group.waitForLeader();
+      List<SimulatedMember> followers = group.listOtherMembers(oldLeader);
+      group.waitUntil(
+          () ->
+              followers.stream()
+                  .allMatch(
+                      member ->
+                          member.replica.getCommitIndex() == oldLeader.replica.getCommitIndex()));
+      followers.get(index).avoidsLeadership = true;
+      group.crashMember(oldLeader, 0);
+      assertThat(group.waitForLeader()).isSameAs(followers.get(1 - index));
+    }
+  }
+
+  @Test
   void failsOverWithoutSplitVote() {
     for (int seed = 0; seed < 100; seed++) {
       SimulatedCluster group = new SimulatedCluster(seed, 5, SimulatedCluster.SMALL_SETTINGS);

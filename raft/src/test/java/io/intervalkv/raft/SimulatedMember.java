@@ -18,6 +18,7 @@ final class SimulatedMember implements RaftHost {
   boolean isAlive = true;
   boolean isApplyBlocked;
   boolean isConnectionFull;
+  boolean avoidsLeadership;
   Consumer<LogEntry> applyListener = _ -> {};
 
   private final SimulatedCluster cluster;
@@ -45,6 +46,11 @@ final class SimulatedMember implements RaftHost {
       disk.applied = replica.getAppliedPosition();
       disk.stateHash = stateHash;
     }
+  }
+
+  @Override
+  public boolean avoidsLeadership() {
+    return avoidsLeadership;
   }
 
   @Override

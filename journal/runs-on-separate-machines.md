@@ -1,0 +1,37 @@
+# Runs on separate machines
+
+All runs are listed, each made once. The machines are virtual, at least 2 ms apart, and tunnel their traffic through their own
+cores. Latencies are in ms. No run had a violation.
+
+## The baseline on three servers and a client (4 cores each, 12 shards)
+
+| Code | Rate, keys | Commit p50 / p99 | End-to-end p99 | Aborts | Limits |
+|---|---|---|---|---|---|
+| `a721f3a` | 5,000/s, 2M | 11.1 / 104 | 205 | 2.0% | missed |
+| The same, warm JVMs | 5,000/s, 2M | 11.7 / 56 | 131 | 1.6% | missed |
+| `2cb9b02` on ZGC | 5,000/s, 2M | 20.4 / 133 | 268 | 3.4% | missed |
+| `baseline` | 2,000/s, 800,000 | 5.6 / 15 | 41 | 0.6% | held |
+
+`leader-memory-and-rounds.md` has the collector pauses behind the misses. 5,000/s on three nodes is the load per node of
+150,000/s on 90, so this has to be repeated with the present code.
+
+## Stalls on 30 servers (300 shards, 10 keys per transaction, one 8-core client)
+
+| Code, cores per node | Rate | Fault | Result |
+|---|---|---|---|
+| `7584244`, 2 | 2,000/s, plain reads | None | Commit 18.6 / 41, end-to-end p99 114, 5.7% aborts: missed. The client's tunnel processes used 1.3 cores. |
+| `7584244`, 2 | 800/s | 3 follower and 5 leader faults | Every 10 s window held; failover at most 173. One 1 s window of a follower fault had an end-to-end p99 of 107: missed. |
+| `ae7fa3d`, 4 | 2,000/s | None | Commit 14.1 / 30; every 1 s window held; no election |
+| `ae7fa3d`, 4 | 1,000/s | 3 follower faults | Every 1 s window held; no election. Overall commit p99 was 25, against 27 in a 15 s run without faults. |
+| `ae7fa3d`, 4 | 1,000/s | 5 leader faults | **Missed:** the pause took 283, and its 10 s window had an end-to-end p99 of 114. The other four took at most 122. |
+| `ae7fa3d`, 4 | 1,000/s, 3 to 12 keys | 1,000 client deaths a minute | Every 1 s window held; resolved within 620 |
+| `aafea20`, 4 | 1,000/s | The same 5 leader faults | Every 10 s window held; failover at most 164 |
+
+**The miss.** The first guess was a second election, because 15 shards changed leaders instead of 10. The logs showed one election
+each: the paused node shared its shards with the node that avoids leadership, so it led 15. That node won 7 of them, about 16 ms
+after the other survivor. It had never led, so it probably ran the leader's code for the first time, unloaded and uncompiled;
+that was not profiled. It now campaigns last, which is what its flag promises. The same faults at the same times then passed.
+The weakness remains for a node that has just restarted and has to take over.
+
+Even at 400/s the commit median was 9.5 ms, against 5.6 ms on three servers. A commit waits for the slowest of 10 shards. Each commit cost 13 ms of server
+CPU, 70 packets and 28 syncs at 1,000/s, because almost nothing shares a batch at this rate per node.
