@@ -31,6 +31,7 @@ the abort, so "no vote after an abort" is checked only for an abort that is know
 | 1 of 1,000: 920 | A late reply reached the resolver of a deposed leader. Its decision resumed a scan, which read a store that was installing a snapshot, and the node stopped. | A stopped leader ignores replies. `ShardRecoveryTest.stoppedLeaderIgnoresLateAnswerToItsResolver` |
 | 4 of 21,700: 8474, 13389, 16612, 16657 | After clock errors on most nodes of one replica set, its logged time stayed ahead of the other sets, and converged at only 1/64 of real time. No id was acceptable to all shards meanwhile. | The watermark exchange spreads the highest logged time. `ReportedFaultTest.commitsAcrossReplicaSetsAfterTheClocksOfOneWereAhead` |
 | 4 of the same: 3169, 4051, 10961, 16766 | Writes to one key were rejected for seconds after the faults ended. In the trace of 3169, an intent was granted while the slowest peer's round trip was about 230 ms, so its lease of 15 round trips was 3.5 s. The other three have the same symptom, and were not traced to the end. | The round trip is the median over the peers, and a lease is at most 300 ms. `ShardIntentTest.intentFromTimeOfSlowNetworkExpiresSoon` |
+| 1 of 100,000: 78707 | The same kind as 8474. Clock jumps moved from node to node, and a median was wrong so briefly that only a read barrier, not a logged time, was 26 minutes ahead. The other shards refused that shard's versions. | The reported time is at least the max version minus the permitted lead. `ReportedFaultTest.acceptsOnOtherShardsTheVersionsOfBriefClockError` |
 | None; found by reading the code | A read returned a counter row above its barrier once the decision was appended. If that entry was lost, the next leader accepted other adds at or below the row's version. | Such a read commits a second barrier, or returns the row at its own version. `ShardCounterTest.keepsCounterValueOfReadWhenNextLeaderLosesTheDecision` |
 
 ## Counters, scans, snapshots and idempotency keys

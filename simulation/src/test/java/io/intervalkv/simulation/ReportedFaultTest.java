@@ -326,6 +326,21 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void acceptsOnOtherShardsTheVersionsOfBriefClockError() {
+    cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    long firstVersion = commitWrite(database);
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(3_600_000_000L));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+    readKey(database.beginTransaction(), key);
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(0));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(6));
+    Database session = connectNewSession();
+    readKey(session.beginTransaction(), key);
+    assertThat(commitWrite(session)).isGreaterThan(firstVersion + 3_000_000_000L);
+    assertThat(readKey(session.beginTransaction(), keys.getLast()).value()).isEmpty();
+  }
+
+  @Test
   void refusesFarFutureTokenWithoutEffectOnLaterVersions() {
     long version = commitWrite(database);
     TransactionOptions options =

@@ -144,7 +144,7 @@ public sealed interface Request extends Encodable {
    * Tells the metadata shard that no attempt created before {@code resolvedBeforeMicros} is, or
    * will be, undecided on {@code shardId}; answered with {@link Reply.WatermarkReply}.
    *
-   * @param loggedMicros the latest cluster time in the shard's log
+   * @param loggedMicros the latest cluster time that the shard's log holds or implies
    */
   record ReportResolved(int shardId, long resolvedBeforeMicros, long loggedMicros)
       implements Request {

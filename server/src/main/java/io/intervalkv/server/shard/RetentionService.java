@@ -118,15 +118,18 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     for (ShardCommand.Accept accept : context.applied.getUndecidedVotes()) {
       resolvedBeforeMicros = Math.min(resolvedBeforeMicros, accept.id().creationMicros());
     }
+    // A brief clock error can leave versions ahead of every logged time, and the other shards would
+    // refuse them. A version that was within the permitted lead never moves the time.
+    long loggedMicros =
+        Math.max(
+            context.applied.getBounds().loggedMicros(),
+            subtractDuration(context.applied.getMaxVersion(), context.settings.maxClockLead()));
     context
         .loop
         .getRequester()
         .sendRequest(
             ClusterMap.METADATA_SHARD_ID,
-            new Request.ReportResolved(
-                context.shard.shardId(),
-                resolvedBeforeMicros,
-                context.applied.getBounds().loggedMicros()),
+            new Request.ReportResolved(context.shard.shardId(), resolvedBeforeMicros, loggedMicros),
             context.eventLoop.getMonotonicNanos() + intervalNanos,
             this);
   }
