@@ -58,6 +58,23 @@ that a host stall of 50 ms plus one tick does not reach. The cost is 50% more pi
 - Relaying after 100 ms of silence sent duplicates to a leader that was merely slow. The client now probes it first.
 - Mutual pre-vote refusal by member id was rejected by reasoning: a member that receives nothing would block the others.
 
+## The tail with a link of +25 ms
+
+The tables above use four seeds, which hid a tail. The exclusion ended when the leader reported itself as slow, so the
+shard depended on a transfer over the slow link. Followers also detect the fault at different times, and each refused
+pre-vote or vote cost a whole timeout. Each row includes the previous ones; each seed runs once with and once without uptime.
+
+| Change | Runs above 250 ms | Slowest |
+|---|---|---|
+| None | 9 of 80 | 427 ms |
+| The exclusion continues when the leader reports itself as slow | 8 of 120 | 486 ms |
+| Hysteresis, a repeated first pre-vote, and a grant after one slow round trip | 7 of 240 | 645 ms |
+| A member that refuses a vote because of its longer log campaigns at once | 0 of 320 | 215 ms |
+
+Back-to-back stalls of 50 ms still exceed the limit in 1 of 80 runs (253 ms). Granting pre-votes on the leader's reported
+delay did not remove that (2 of 400 runs), so it was not kept. A transfer on slow append acknowledgements was rejected by
+reasoning: the leader cannot distinguish its own throttled link from overload, which would then move leaders.
+
 ## Real processes
 
 `bench reservation --nodes 3 --shards 12 --keys 200000 --rate 2000 --seconds 20`, on a shared 32-core machine, so noisy.

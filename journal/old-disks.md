@@ -52,7 +52,7 @@ Seeds 1 to 2,000 passed with the new faults: 876 restores of old copies, 822 cor
 ran in only 19 of them, so scripted tests are what protects it. In the simulator, all shards have a leader within 1 s of a power
 loss of all nodes, also with one empty, old or corrupt disk. The cost of the position on each Raft frame was not benchmarked.
 
-| Temporary patch | Failures among the 23 cases of `DiskFaultTest` |
+| Temporary patch | Failures among the first 23 cases of `DiskFaultTest` |
 |---|---|
 | Vote with an old disk: no recovery mode after a restart | 14 |
 | Ignore witnessed positions | 5 |
@@ -63,4 +63,4 @@ loss of all nodes, also with one empty, old or corrupt disk. The cost of the pos
 | No vote floor | 5 |
 | Treat copies as originals | 2 |
 | Acknowledge without `fdatasync` | 21 |
-| Do not forfeit the vote | 0. A Raft test covers `forfeitVote`, but nothing covers its call |
+| Do not forfeit the vote | 0. The later case `grantsNoVoteInTermThatBeganBeforeRestartCheck` fails |

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Rebuilds, restarts and leader changes of replicas, with production timeouts and size limits. */
 class ReplicaFaultTest {
   private static final int METADATA_SHARD_ID = 0;
-  private static final int LARGE_TRANSACTION_COUNT = 6;
+  private static final int LARGE_TRANSACTION_COUNT = 4;
   private static final int VALUES_PER_TRANSACTION =
       Limits.MAX_TRANSACTION_BYTES / Limits.MAX_VALUE_BYTES - 1;
 

@@ -71,11 +71,7 @@ public final class LoopHealth {
 
   /** Returns whether a peer with the given peak delay is far from handing leadership back. */
   public boolean isComparable(long peerPeakDelayNanos) {
-    return !isDraining && !isMuchFaster(peerPeakDelayNanos);
-  }
-
-  boolean isMuchFaster(long peerPeakDelayNanos) {
-    return isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
+    return !isDraining && !isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
   }
 
   private static boolean isSlow(long delayNanos) {

@@ -150,9 +150,9 @@ public final class Peer {
     return isExcluded;
   }
 
-  /** Returns whether the latest round trip, or the delay that the peer reports, is long. */
-  public boolean isDelayed() {
-    return isLastRoundTripSlow || monitor.getHealth().isMuchFaster(peakDelayNanos);
+  /** Returns whether the latest round trip was much longer than that to the nearest peer. */
+  public boolean isLastRoundTripSlow() {
+    return isLastRoundTripSlow;
   }
 
   /** Returns the peer's {@link LoopHealth#getPeakDelayNanos}. */

@@ -307,7 +307,7 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public boolean isDelayed(int leaderId) {
-      return peers.getPeer(leaderId).isDelayed();
+      return peers.getPeer(leaderId).isLastRoundTripSlow();
     }
 
     @Override
