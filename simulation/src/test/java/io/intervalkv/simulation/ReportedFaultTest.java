@@ -123,10 +123,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
 
   @Test
   void keepsAbortWhenPrepareArrivesAfterItsRecordIsForgotten() {
-    FrameRule prepares =
-        cluster
-            .getNetwork()
-            .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(2));
+    FrameRule prepares = holdPrepares(2);
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
     expireRecordsOfSecondShard();
     assertThat(cluster.getServerEventCount("recovery_rejections")).isEqualTo(1);
@@ -142,10 +139,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   @ParameterizedTest
   @ValueSource(classes = {Request.Prepare.class, Request.Resolve.class})
   void rejectsNoLateRequestForCommittedIdThatIsForgotten(Class<? extends Request> lateRequestType) {
-    FrameRule votes =
-        cluster
-            .getNetwork()
-            .holdFrames(frame -> frame.isReplyTo(Request.Prepare.class) && frame.hasShard(2));
+    FrameRule votes = holdVotes(2);
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
     cluster.waitUntil("the vote of shard 2", () -> !votes.getHeldFrames().isEmpty());
     FrameRule lateRequests =
@@ -253,9 +247,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
 
   @Test
   void decidesAbandonedVotesOnKeysThatNobodyTouches() {
-    cluster
-        .getNetwork()
-        .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(2));
+    holdPrepares(2);
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
       Transaction transaction = database.beginTransaction();

@@ -5,9 +5,11 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.network.FrameRule;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,18 @@ abstract class ScriptedClusterFixture {
             key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == shardId)
         .findFirst()
         .orElseThrow();
+  }
+
+  FrameRule holdPrepares(int shardId) {
+    return cluster
+        .getNetwork()
+        .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(shardId));
+  }
+
+  FrameRule holdVotes(int shardId) {
+    return cluster
+        .getNetwork()
+        .holdFrames(frame -> frame.isReplyTo(Request.Prepare.class) && frame.hasShard(shardId));
   }
 
   Transaction beginWriteOfBothKeys() {

@@ -31,10 +31,7 @@ import org.junit.jupiter.api.Test;
 class ScriptedRaceTest extends ScriptedClusterFixture {
   @Test
   void rejectsPrepareThatArrivesAfterRecovery() {
-    FrameRule prepares =
-        cluster
-            .getNetwork()
-            .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && frame.hasShard(2));
+    FrameRule prepares = holdPrepares(2);
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
     cluster.waitUntil(
         "a rejection by recovery", () -> cluster.getServerEventCount("recovery_rejections") == 1);
@@ -46,10 +43,7 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
 
   @Test
   void reportsVersionOfRecoveryAfterLostVote() {
-    FrameRule votes =
-        cluster
-            .getNetwork()
-            .holdFrames(frame -> frame.isReplyTo(Request.Prepare.class) && frame.hasShard(2));
+    FrameRule votes = holdVotes(2);
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
     cluster.waitUntil(
         "a commit by recovery",

@@ -151,7 +151,7 @@ public final class NodeProcess {
             process -> {
               process.destroy();
               // A paused process handles SIGTERM only after SIGCONT. It may have exited already.
-              trySendSignal(process, "CONT");
+              Signals.trySendSignal(process, "CONT");
               if (!Polling.waitUntil(() -> hasExited(process), EXIT_TIMEOUT)) {
                 killProcess(process);
               }
@@ -272,24 +272,9 @@ public final class NodeProcess {
   }
 
   private void sendSignal(String signalName) {
-    if (!findProcess().map(process -> trySendSignal(process, signalName)).orElse(false)) {
+    if (!findProcess().map(process -> Signals.trySendSignal(process, signalName)).orElse(false)) {
       throw new LocalClusterException(
           "cannot send SIG" + signalName + ": " + this + " does not run");
-    }
-  }
-
-  /** Uses the shell's built-in command, because minimal systems have no kill executable. */
-  private static boolean trySendSignal(ProcessHandle process, String signalName) {
-    try {
-      return new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + process.pid())
-              .redirectError(Redirect.DISCARD)
-              .start()
-              .onExit()
-              .join()
-              .exitValue()
-          == 0;
-    } catch (IOException exception) {
-      throw new LocalClusterException("cannot run sh: " + exception, exception);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.verification.load;
 
+import io.intervalkv.bench.cluster.Signals;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionAbortedException;
@@ -131,12 +132,9 @@ final class ClientDeaths {
     }
   }
 
-  private static void sendSignal(Process child, String signal)
-      throws IOException, InterruptedException {
-    int exitCode =
-        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + child.pid()).start().waitFor();
-    if (exitCode != 0) {
-      throw new IOException("kill -" + signal + " " + child.pid() + " exited with " + exitCode);
+  private static void sendSignal(Process child, String signal) throws IOException {
+    if (!Signals.trySendSignal(child.toHandle(), signal)) {
+      throw new IOException("cannot send SIG" + signal + " to process " + child.pid());
     }
   }
 
