@@ -82,8 +82,8 @@ public record Verification(
               progress.accept(
                   "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
       SplittableRandom random = new SplittableRandom(seed);
-      long endNanos = recorder.getNanos() + duration.toNanos();
       load.start(requestsPerSecond, random.split());
+      long endNanos = recorder.getNanos() + duration.toNanos();
       boolean isClusterIntact = true;
       if (cluster == null) {
         reportProgressUntil(endNanos, () -> false, recorder, timedProgress);

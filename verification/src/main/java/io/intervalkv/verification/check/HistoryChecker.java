@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /** Checks a record against all guarantees, in O(n log n) time for n reads and writes. */
 public final class HistoryChecker {
-  private static final int MIN_COMMIT_COUNT = 100;
+  /** The warm-up, which has no faults and no concurrency, contributes up to half of these. */
+  private static final int MIN_COMMIT_COUNT = 200;
 
   private HistoryChecker() {}
 

@@ -46,7 +46,7 @@ public sealed interface Event
   record LateCall(String method, long beginNanos, long endNanos, long timeoutNanos)
       implements Event {}
 
-  /** The recording threads could not run, so this interval does not count against a time limit. */
+  /** The recording process did not run, so this interval does not count against a time limit. */
   record Stall(long beginNanos, long endNanos) implements Event {}
 
   /** A violation that is evident without the rest of the record. */

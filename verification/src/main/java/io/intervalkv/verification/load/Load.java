@@ -20,6 +20,8 @@ public final class Load implements AutoCloseable {
   private static final int SESSION_COUNT = 8;
   private static final int WORKER_COUNT = 64;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+  private static final int WARM_UP_REQUEST_COUNT = 100;
+  private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(10);
   private static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofMillis(400);
 
   /** The long hold outlasts the versions that shards keep without a pin. */
@@ -54,6 +56,7 @@ public final class Load implements AutoCloseable {
 
   /** Starts at most {@code requestsPerSecond} on average. A blocked worker skips its requests. */
   public void start(int requestsPerSecond, SplittableRandom random) {
+    runWarmUp(random.split());
     double meanPeriodNanos = 1e9 * WORKER_COUNT / requestsPerSecond;
     for (int index = 0; index < WORKER_COUNT; index++) {
       Session session = sessions.get(index % SESSION_COUNT);
@@ -77,6 +80,23 @@ public final class Load implements AutoCloseable {
       pinnedSnapshotReaders.add(reader);
       startLoop(reader::readNextSnapshot);
     }
+  }
+
+  /**
+   * Runs recorded requests one at a time. On a small machine, workers that all start in a cold JVM
+   * wait for each other's class loading for longer than the slack of their timeouts.
+   */
+  private void runWarmUp(SplittableRandom random) {
+    long endNanos = recorder.getNanos() + MAX_WARM_UP_DURATION.toNanos();
+    Runnable requests =
+        () -> {
+          for (int count = 0;
+              count < WARM_UP_REQUEST_COUNT && recorder.getNanos() < endNanos;
+              count++) {
+            runRandomRequest(pickSession(random), random);
+          }
+        };
+    Threads.joinAll(List.of(Threads.startThread(recorder, requests)), STOP_TIMEOUT);
   }
 
   private void startLoop(Runnable step) {

@@ -32,8 +32,8 @@ public final class Recorder implements AutoCloseable {
 
   public Recorder(Writer writer) {
     this.writer = writer;
-    // The callers are virtual threads, which also wait when all their carrier threads are busy.
-    Thread.ofVirtual().name("stall-detector").start(this::recordStalls);
+    // The client cannot delay a platform thread, so it cannot cause a stall that excuses its calls.
+    Thread.ofPlatform().daemon().name("stall-detector").start(this::recordStalls);
   }
 
   public long getNanos() {

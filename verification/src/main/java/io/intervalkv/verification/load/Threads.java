@@ -15,9 +15,13 @@ public final class Threads {
     }
   }
 
-  /** Starts a virtual thread whose uncaught exception fails the run. */
+  /**
+   * Starts a thread whose uncaught exception fails the run. It is a platform thread because virtual
+   * threads are not preempted: their wait for a carrier would count as the client's latency.
+   */
   public static Thread startThread(Recorder recorder, Runnable task) {
-    return Thread.ofVirtual()
+    return Thread.ofPlatform()
+        .daemon()
         .uncaughtExceptionHandler((_, exception) -> recorder.recordUnexpected(exception))
         .start(task);
   }
