@@ -33,10 +33,12 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskFaultProcessTest {
   private static final int SHARD_COUNT = 2;
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
-  private static final DatabaseOptions SHORT_TIMEOUTS =
-      DatabaseOptions.DEFAULT
-          .withTimeout(Duration.ofSeconds(3))
-          .withConnectTimeout(Duration.ofSeconds(1));
+  private static final DatabaseOptions LONG_TIMEOUT =
+      DatabaseOptions.DEFAULT.withTimeout(WAIT_TIMEOUT).withConnectTimeout(WAIT_TIMEOUT);
+
+  /** For calls that are expected to time out. A cold server can take longer to succeed. */
+  private static final DatabaseOptions SHORT_TIMEOUT =
+      LONG_TIMEOUT.withTimeout(Duration.ofSeconds(3));
 
   @TempDir private Path directory;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -63,7 +65,7 @@ class DiskFaultProcessTest {
       victim.start();
       outsider.start();
       waitForLogText(outsider, "votes again, although only 1 of its 2");
-      try (Database reader = Database.connect(cluster.getConnectString(), SHORT_TIMEOUTS)) {
+      try (Database reader = Database.connect(cluster.getConnectString(), SHORT_TIMEOUT)) {
         assertThatThrownBy(() -> verifyValues(reader))
             .isInstanceOf(DatabaseUnavailableException.class);
       }
@@ -147,9 +149,10 @@ class DiskFaultProcessTest {
                 mountPoint.toString()));
     Path logFile = directory.resolve("server.log");
     Process server = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
-    try (Database database =
-        Database.connect(address, SHORT_TIMEOUTS.withConnectTimeout(WAIT_TIMEOUT))) {
-      commitValues(database, 100);
+    try (Database database = Database.connect(address, SHORT_TIMEOUT)) {
+      try (Database firstDatabase = Database.connect(address, LONG_TIMEOUT)) {
+        commitValues(firstDatabase, 100);
+      }
       Path filler = Path.of("/proc/" + server.pid() + "/root" + mountPoint, "filler");
       assertThatThrownBy(() -> fillDisk(filler)).isInstanceOf(IOException.class);
 
@@ -161,8 +164,7 @@ class DiskFaultProcessTest {
       assertThat(logFile).content().contains("No space left on device", "is full");
 
       Files.delete(filler);
-      try (Database newDatabase =
-          Database.connect(address, DatabaseOptions.DEFAULT.withConnectTimeout(WAIT_TIMEOUT))) {
+      try (Database newDatabase = Database.connect(address, LONG_TIMEOUT)) {
         commitValues(newDatabase, 100_000);
         verifyValues(newDatabase);
       }
