@@ -30,7 +30,7 @@ needs no sync. It would take the followers' `fdatasync` out of read latency, and
   between gets a version below the barrier (`ShardReadTest.ordersWriterAfterReadWhoseBarrierIsUncommitted`).
 - A read waits for an undecided writer even if that writer's `lower` is above the barrier. Returning the old value would
   be serializable, but the writer's client may have been told "committed", and reads are promised to be fresh.
-- The design continues such a read as "a read at the new row's version", with another barrier. The code returns the row
+- The initial design continues such a read as "a read at the new row's version", with another barrier. The code returns the row
   as valid at exactly its own version, without one. Two writes of a key never share a version, so that claim needs no
   promise from any leader.
 - An evicted key folds its read version into one default for the shard, not into hashed slots. Eviction is in

@@ -15,7 +15,7 @@ attacks and the options. `rule-removal.md` shows which check detects the removal
 | A key is inserted and deleted again after the scan, so a second scan looks the same. | Validation looks for the lowest version above the scan, tombstones included, and does not compare results. | `boundsScanBelowPhantomOnlyInsideTheRange` |
 | A write commits after the validation has searched the store, while it waits. | The validation subscribes to writes before it searches. | `seesInsertThatCommitsWhileValidationWaits` |
 | A tombstone in the range was collected, so the page seems valid from an earlier version. | A page is valid from the GC version at the earliest. | Simulator |
-| A pin's barrier is below an acknowledged commit whose `lower` came from a session version ahead of the clock. The design's "highest of the fresh barriers" misses that commit. | Each shard's answer also covers its undecided votes. | `pinCoversAcknowledgedCommitAndLastsUntilItExpires` |
+| A pin's barrier is below an acknowledged commit whose `lower` came from a session version ahead of the clock. The initial design's "highest of the fresh barriers" misses that commit. | Each shard's answer also covers its undecided votes. | `pinCoversAcknowledgedCommitAndLastsUntilItExpires` |
 
 Options for conflict detection, by reasoning only. Whole partitions are simplest, but an outbox's consumer at the head
 would conflict with every producer at the tail. A per-partition history of recent writes needs a bound, and a long
@@ -41,7 +41,7 @@ add. It then runs a second round at that version. Two rounds suffice, because la
 **A bug that the paper attack missed.** A point read returns a row above its barrier as valid at that row's own version
 (`reads-without-leases.md`), and counters inherited this shortcut. It rests on two writes of a key never sharing a version, which
 is false for adds. If the decision's entry was lost, the next leader accepted other adds at or below that version, and the value
-that was read never existed. It was found in review, while the simulator was extended; no random seed finds it. The design's
+that was read never existed. It was found in review, while the simulator was extended; no random seed finds it. The initial design's
 second barrier, which looked redundant, is back for counters (`bc394ad`).
 
 ## Intents

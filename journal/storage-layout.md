@@ -74,7 +74,7 @@ RocksDB's `options.h` says that automatic flushes then cover all column families
 
 ## Open costs
 
-- Hits take about twice the seek time of the design notes. The tables still held the overwritten rows and their tombstones,
+- Hits take about twice the seek time of the initial design notes. The tables still held the overwritten rows and their tombstones,
   but that cause is not confirmed.
 - A lookup that needs only the version still reads the value, also from a blob file. A separate entry for large values
   would avoid that, at the price of a second deletion or a lookup during garbage collection.

@@ -34,7 +34,7 @@ writes of a key, and a gap is what lets a transaction with an overwritten read c
 notes give, from a model at 1M keys and 50,000/s: 7.5% aborts with plain validation, 3.5% with intervals, waits and the
 lowest version, 1.9% with the preferred version. These are not measurements of this code.
 
-## What the implementation added to the design
+## What the implementation added to the initial design
 
 - **Votes log the version that each write supersedes.** The exclusive hold guarantees it. Followers then apply without a
   lookup, and garbage collection deletes exact rows without a scan.
