@@ -89,3 +89,14 @@ reasoning: the leader cannot distinguish its own throttled link from overload, w
 Only the last run recorded a time series: p99 was 21 ms in the second of the kill, 52 ms in a second without any event, and
 66 and 55 ms two to three seconds after the restart. The machine was oversubscribed, which may explain these peaks and the
 extra elections, but these runs do not separate that from the cost of the restarted node's catch-up.
+
+## Backoff after repeated changes of leader
+
+`OverloadTest.servesOtherShardsWhileOneShardIsFlooded` began to fail after an unrelated change of timing (the round trip became a
+median). Undoing that change made its seed pass, but by luck: over 8 seeds, the flooded shard committed under 1,600 transactions
+in 3 s in 3 seeds before the change and in 2 after it, with 11 to 17 elections. The flood follows the leadership, so each new
+leader looks slow and is replaced in turn.
+
+`ElectionBackoff` now leaves a slow leader in place after two changes within 3 s, and doubles the timeout with each further one. A
+closed connection still counts at once. All 16 seeds then had 6 or 7 elections, the 4 initial ones included. 15 committed 2,214 to
+3,877 transactions. **Seed 4 committed only 47**, for a reason other than elections, which is not found yet.

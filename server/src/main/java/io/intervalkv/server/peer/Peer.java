@@ -139,7 +139,12 @@ public final class Peer {
 
   /** Returns whether followers should replace this peer without waiting for a timeout. */
   public boolean isSuspected() {
-    return isExcluded() || (!isReachable && lastPingArrivalNanos != 0);
+    return isExcluded() || isDisconnected();
+  }
+
+  /** Returns whether the connection to the peer has closed, after it had worked. */
+  public boolean isDisconnected() {
+    return !isReachable && lastPingArrivalNanos != 0;
   }
 
   /**

@@ -13,14 +13,17 @@ final class ExcludedLeaderFilter {
   private record WithheldAppend(Peer sender, RaftMessage message) {}
 
   private final RaftReplica raft;
+  private final ElectionBackoff backoff;
   private @Nullable WithheldAppend lastAppend;
 
-  ExcludedLeaderFilter(RaftReplica raft) {
+  ExcludedLeaderFilter(RaftReplica raft, ElectionBackoff backoff) {
     this.raft = raft;
+    this.backoff = backoff;
   }
 
   void handleMessage(Peer sender, RaftMessage message) {
-    boolean isExcluded = sender.isExcluded() && message.term() == raft.getTerm();
+    boolean isExcluded =
+        sender.isExcluded() && !backoff.isActive() && message.term() == raft.getTerm();
     if (isExcluded && message instanceof RaftMessage.AppendRequest) {
       lastAppend = new WithheldAppend(sender, message);
     } else if (!isExcluded || !(message instanceof RaftMessage.Heartbeat)) {

@@ -66,6 +66,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final List<PreferredLeaderTransfer> preferredLeaderTransfers;
   private final SlowLeaderTransfer slowLeaderTransfer;
   private final int successionOffset;
+  private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final long startupTimeoutNanos;
   private StateMachine stateMachine;
   private Membership appliedMembership;
@@ -107,7 +108,7 @@ public final class ReplicaDriver implements RequestTarget {
                 /* isRecovering= */ true,
                 recovered.isInstallInterrupted()));
     int shardId = shard.shardId();
-    leaderFilter = new ExcludedLeaderFilter(raft);
+    leaderFilter = new ExcludedLeaderFilter(raft, electionBackoff);
     environment.getRestartCheck().addReplica(shardId, raft);
     gate = new RequestGate(environment, raft, peers);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
@@ -138,6 +139,7 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   public void tick(long nowNanos) {
+    electionBackoff.tick(raft.getLeaderId(), nowNanos);
     leaderFilter.tick();
     raft.tick(nowNanos);
     startServiceIfReady();
@@ -287,7 +289,7 @@ public final class ReplicaDriver implements RequestTarget {
     public long getElectionTimeoutNanos(int memberId) {
       Peer peer = peers.getPeer(memberId);
       if (hasKnownLeader || raft.getRole() == RaftRole.CANDIDATE) {
-        return peer.getElectionTimeoutNanos();
+        return electionBackoff.scaleTimeout(peer.getElectionTimeoutNanos());
       }
       // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
       // cannot disturb an existing leader.
@@ -302,12 +304,13 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public boolean isSuspected(int leaderId) {
-      return peers.getPeer(leaderId).isSuspected();
+      Peer peer = peers.getPeer(leaderId);
+      return electionBackoff.isActive() ? peer.isDisconnected() : peer.isSuspected();
     }
 
     @Override
     public boolean isDelayed(int leaderId) {
-      return peers.getPeer(leaderId).isLastRoundTripSlow();
+      return !electionBackoff.isActive() && peers.getPeer(leaderId).isLastRoundTripSlow();
     }
 
     @Override
