@@ -99,4 +99,5 @@ leader looks slow and is replaced in turn.
 
 `ElectionBackoff` now leaves a slow leader in place after two changes within 3 s, and doubles the timeout with each further one. A
 closed connection still counts at once. All 16 seeds then had 6 or 7 elections, the 4 initial ones included. 15 committed 2,214 to
-3,877 transactions. **Seed 4 committed only 47**, for a reason other than elections, which is not found yet.
+3,877 transactions. **Seed 4 committed only 47**, and had no serving leader for the last 2.5 s. That began with
+a second slow-leader transfer and 1,025 requests relayed by a follower, so the relay probably multiplies the flood. Not fixed.
