@@ -32,6 +32,7 @@ the abort, so "no vote after an abort" is checked only for an abort that is know
 | 4 of 21,700: 8474, 13389, 16612, 16657 | After clock errors on most nodes of one replica set, its logged time stayed ahead of the other sets, and converged at only 1/64 of real time. No id was acceptable to all shards meanwhile. | The watermark exchange spreads the highest logged time. `ReportedFaultTest.commitsAcrossReplicaSetsAfterTheClocksOfOneWereAhead` |
 | 4 of the same: 3169, 4051, 10961, 16766 | Writes to one key were rejected for seconds after the faults ended. In the trace of 3169, an intent was granted while the slowest peer's round trip was about 230 ms, so its lease of 15 round trips was 3.5 s. The other three have the same symptom, and were not traced to the end. | The round trip is the median over the peers, and a lease is at most 300 ms. `ShardIntentTest.intentFromTimeOfSlowNetworkExpiresSoon` |
 | 1 of 100,000: 78707 | The same kind as 8474. Clock jumps moved from node to node, and a median was wrong so briefly that only a read barrier, not a logged time, was 26 minutes ahead. The other shards refused that shard's versions. | The reported time is at least the max version minus the permitted lead. `ReportedFaultTest.acceptsOnOtherShardsTheVersionsOfBriefClockError` |
+| 1 of the next 100,000: 55438 | Replicas fell ever further behind in applying. The simulator requests a checksum every 23 ms, and on this seed's 4 ms disk those tasks filled the state writer's queue. Only the network request was limited to one at a time. | Every checksum computation is. The seed is in `SimulationTest.passesSeedThatOnceFailed` |
 | None; found by reading the code | A read returned a counter row above its barrier once the decision was appended. If that entry was lost, the next leader accepted other adds at or below the row's version. | Such a read commits a second barrier, or returns the row at its own version. `ShardCounterTest.keepsCounterValueOfReadWhenNextLeaderLosesTheDecision` |
 
 ## Counters, scans, snapshots and idempotency keys

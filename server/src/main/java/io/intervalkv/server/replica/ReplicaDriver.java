@@ -197,12 +197,9 @@ public final class ReplicaDriver implements RequestTarget {
               ErrorCode.OVERLOADED, "the replica has no state yet, or computes another checksum"));
       return;
     }
-    isComputingChecksum = true;
-    state.computeChecksum(
-        result -> {
-          isComputingChecksum = false;
-          request.sendReply(new Reply.ChecksumReply(result.appliedIndex(), result.checksum()));
-        });
+    computeChecksum(
+        (_, result) ->
+            request.sendReply(new Reply.ChecksumReply(result.appliedIndex(), result.checksum())));
   }
 
   private boolean hasAppliedState() {
@@ -245,10 +242,18 @@ public final class ReplicaDriver implements RequestTarget {
         gate.getContendedKeys());
   }
 
-  /** Calls {@code callback} with the shard id, unless the replica has no applied state. */
+  /**
+   * Calls {@code callback} with the shard id, unless the replica has no applied state or is
+   * computing a checksum already. Unbounded computations would delay the store's writes.
+   */
   public void computeChecksum(BiConsumer<Integer, ReplicaChecksum> callback) {
-    if (hasAppliedState()) {
-      state.computeChecksum(checksum -> callback.accept(shard.shardId(), checksum));
+    if (hasAppliedState() && !isComputingChecksum) {
+      isComputingChecksum = true;
+      state.computeChecksum(
+          checksum -> {
+            isComputingChecksum = false;
+            callback.accept(shard.shardId(), checksum);
+          });
     }
   }
 
