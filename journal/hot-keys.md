@@ -1,0 +1,133 @@
+# Hot keys
+
+## Problem
+
+Optimistic validation collapses on contended keys. The design has five mechanisms against that, chosen with a model. This
+entry measures each in the product, and records a policy change that the measurements forced. Real runs used an otherwise
+idle 32-core virtual machine. The proxy adds about 0.5 ms, so `--round-trip-ms 1.5` gives a round trip of 2 ms
+([performance](../docs/performance.md#the-round-trip)).
+
+## Each mechanism
+
+`bench reservation --rate 1000 --keys 20000 --round-trip-ms 1.5 --seconds 10 --seed 1`, with the policy of `6dfb42f`. That
+is 20 times the average contention of the full scale. The hottest key is offered about 5, 50, 75 and 280 writes/s at the
+four skews. Each cell is one run, and three ran at a time on 10 or 11 cores each. None violated an invariant.
+
+The variants come from a temporary patch of four lines, selected by a system property:
+
+| Without | Patch |
+|---|---|
+| Intervals | `ValidationPass.requireBelow` rejects, instead of setting an upper bound. |
+| Waiting | `PrepareValidation.isTimedOut` starts as true. Reads still wait for undecided writers, as safety requires. |
+| Preferred version | `DecisionFunction` returns the highest `lower`. |
+| Retry intents | `AttemptContext.wasWritten` and `isProtected` return false. |
+
+Hints and counters are flags of the benchmark. Backoff and the retry budget are in all variants.
+
+Aborted attempts, and in parentheses failed requests, if there were any:
+
+| Variant | Skew 0 | 0.5 | 0.6 | 0.99 |
+|---|---|---|---|---|
+| Plain optimistic validation | 25.2% | 38.4% | 40.4% (2.5%) | 45.9% (57.7%) |
+| Preferred version alone (a repeat of plain) | 19.8% | 39.8% | 40.7% (4.5%) | 45.6% (52.5%) |
+| Intervals alone | 23.1% | 39.3% | 38.5% (2.5%) | 45.9% (49.7%) |
+| Waiting alone | 11.9% | 23.5% | 39.3% | 44.4% (57.9%) |
+| Retry intents alone | 16.7% | 30.2% | 38.8% | 54.5% (27.6%) |
+| Hints alone | 10.5% | 20.0% | 30.8% | 43.2% (19.2%) |
+| Counters alone | 0.0% | 0.0% | 0.0% | 0.0% |
+| Intervals, preferred version | 19.1% | 37.6% | 39.0% (1.8%) | 43.7% (60.8%) |
+| Intervals, waiting | 9.2% | 19.7% | 35.1% | 39.9% (44.5%) |
+| Intervals, waiting, preferred version (IWP) | 6.3% | 15.8% | 38.7% | 41.9% (50.6%) |
+| IWP, retry intents (`--no-hints`) | 5.9% | 11.6% | 18.6% | 44.3% (9.5%) |
+| IWP, hints | 0.3% | 1.3% | 2.5% | 13.9% (11.4%) |
+| **IWP, hints, retry intents (the default)** | 0.4% | 1.0% | 2.5% | 15.1% (7.3%) |
+| The default with `--counters` | 0.0% | 0.0% | 0.0% | 0.0% |
+
+Commit p50 / p99; end-to-end p50 / p99, in ms:
+
+| Variant | Skew 0 | 0.5 | 0.6 | 0.99 |
+|---|---|---|---|---|
+| Plain optimistic validation | 6.2 / 14; 14 / 113 | 5.6 / 10; 13 / 2,163 | 5.5 / 10; 13 / 3,490 | 5.3 / 10; 13 / 6,619 |
+| Preferred version alone (a repeat of plain) | 5.7 / 10; 12 / 59 | 5.6 / 10; 12 / 872 | 5.5 / 10; 13 / 3,818 | 5.0 / 8; 12 / 6,423 |
+| Intervals alone | 6.1 / 15; 13 / 346 | 5.6 / 10; 12 / 1,036 | 5.6 / 11; 13 / 3,555 | 5.3 / 9; 12 / 7,307 |
+| Waiting alone | 6.4 / 24; 13 / 62 | 6.0 / 18; 12 / 95 | 7.5 / 21; 15 / 1,958 | 6.9 / 18; 15 / 7,275 |
+| Retry intents alone | 5.8 / 10; 12 / 44 | 5.7 / 11; 13 / 152 | 5.8 / 10; 15 / 2,769 | 5.5 / 10; 363 / 5,046 |
+| Hints alone | 5.9 / 11; 13 / 45 | 5.8 / 11; 13 / 428 | 5.7 / 12; 16 / 3,146 | 5.5 / 10; 29 / 5,079 |
+| Counters alone | 5.8 / 12; 9 / 18 | 5.8 / 11; 8 / 16 | 5.6 / 11; 8 / 16 | 5.5 / 12; 8 / 17 |
+| Intervals, preferred version | 5.8 / 10; 12 / 55 | 5.7 / 12; 13 / 610 | 5.6 / 10; 13 / 3,588 | 5.4 / 10; 13 / 7,701 |
+| Intervals, waiting | 6.0 / 15; 12 / 45 | 6.1 / 18; 12 / 344 | 7.2 / 24; 14 / 2,007 | 7.3 / 20; 15 / 6,586 |
+| Intervals, waiting, preferred version (IWP) | 6.1 / 16; 12 / 40 | 6.0 / 19; 12 / 215 | 7.5 / 23; 14 / 631 | 7.6 / 20; 16 / 6,849 |
+| IWP, retry intents (`--no-hints`) | 5.9 / 14; 12 / 33 | 5.9 / 16; 12 / 50 | 5.9 / 16; 13 / 594 | 5.9 / 19; 24 / 4,522 |
+| IWP, hints | 6.0 / 13; 13 / 28 | 5.7 / 14; 13 / 37 | 5.9 / 16; 13 / 99 | 6.1 / 18; 21 / 4,850 |
+| **IWP, hints, retry intents (the default)** | 6.0 / 15; 13 / 32 | 5.7 / 14; 13 / 35 | 6.0 / 16; 14 / 64 | 6.1 / 19; 19 / 4,031 |
+| The default with `--counters` | 5.7 / 11; 9 / 16 | 5.5 / 11; 9 / 17 | 5.6 / 11; 8 / 16 | 5.4 / 11; 8 / 15 |
+
+The first two rows behave alike by construction, so they show the noise: up to 5 points of aborts, and a factor of 2.5 in
+the end-to-end p99. The first three runs (plain, intervals and waiting at skew 0) started together and had slower commits,
+which overstates their aborts. Near 40%, the retry budget caps the aborts, and latency and failures show the rest.
+
+- **Intervals gain nothing measurable by themselves,** with or without the preferred version. With waiting and the
+  preferred version, they cut the aborts of waiting alone from 23.5% to 15.8% at skew 0.5.
+- **Waiting** removes about 40% of the aborts up to skew 0.5, and adds about 8 ms to the commit p99.
+- **The preferred version** needs both: 9.2% to 6.3% at skew 0, and 19.7% to 15.8% at 0.5. At 0.6 and 0.99 it gains no aborts.
+- **Hints** alone halve the aborts, because the keys that are only read still conflict. With IWP, they remove over 90% up to
+  skew 0.6.
+- **Retry intents** help applications without hints: 38.7% to 18.6% at skew 0.6. Beside hints they matter only at 0.99,
+  where failures fall from 11.4% to 7.3%.
+- **Counters** need none of the others, and no skew affects them. Their transactions also read no resources.
+
+Each mechanism gains in some combination, so none was removed.
+
+## An overloaded key slowed other requests
+
+At `--skew 0.99`, the requests that avoid all keys above 60 writes/s had an end-to-end p99 of seconds. There were two causes.
+
+**The benchmark misclassified requests.** After the hot set moves, releases still queue for its former overloaded keys,
+and counted as unaffected. They now count as affected (`64ac2ea`). This changes the measurement in the product's favor;
+all figures below have the new rule.
+
+**Keys below 60 writes/s were saturated.** One key alone commits 110 to 140 times a second, but in transactions of many
+keys it reached only 40 to 53. The next owner's read waited for the previous commit, and only then were its other keys
+read. The owner also waits for other hot keys while it holds this one.
+
+Policies were compared in the simulator, with a temporary driver: bookings only, a fixed hot set, 2,000/s, 1.25 ms each
+way, 6 measured seconds, two seeds.
+
+| Policy | Skew 0.99, 800,000 keys: commits/s of the hottest key | p99 of unaffected, ms | Skew 0.5, 40,000 keys: aborts of unaffected | p99 of unaffected, ms |
+|---|---|---|---|---|
+| Before | 43, 40 | 1,554, 1,454 | 5.1%, 5.3% | 1,835, 1,857 |
+| 1. Get the hot key's intent without a value, then read all keys together | 57, 54 | 525, 426 | 4.9%, 5.9% | 405, 214 |
+| 2. Also queue for the key with the longest queue, not the lowest key | 60, 51 | 348, 430 | 5.2%, 5.7% | 162, 232 |
+| 3. Also wait only a quarter as long with other keys held, for two refusals | 66, 69 | 255, 591 | 4.1%, 4.4% | 131, 182 |
+| **As committed:** 3, but a key counts as hot only after the full short wait or a refusal | 72, 66 | 335, 360 | 4.1%, 4.2% | 161, 130 |
+| 2, with half the wait | 63, 60 | 649, 486 | 4.6%, 4.6% | 187, 211 |
+| 2, with a quarter of the wait always | 66, 65 | 224, 258 | 4.3%, 4.1% | 121, 120 |
+| 2, with a quarter of the wait for four refusals | 67, 66 | 379, 328 | 4.5%, 4.2% | 161, 192 |
+| The last row, and claim all reads after four conflicts instead of two | 65, 64 | 922, 783 | 4.3%, 4.5% | 293, 195 |
+
+Change 1 is most of the gain. Change 2 is within the noise here; at 3,000/s and 1 ms it raised the hottest key from 66 and
+63 commits/s to 75 and 71. A quarter of the wait at all times has the best p99, but only because transactions with two hot
+keys then fail: 0.4 to 1% of those on the hottest key, at a load where no other row from 1 on has a failure.
+
+Wrong guesses: an unlimited retry budget gave identical results. A limit of 1.25 s instead of 5 s for the long wait halved
+the hottest key's commits; the reason was not traced.
+
+Real runs at 2,000/s, `--skew 0.99` and a round trip of 2.5 ms, one each:
+
+| Policy | End-to-end p99 of unaffected | Failures of all requests |
+|---|---|---|
+| Before | 2,425 ms | 10.5% |
+| 1 and 2 | 946 ms | 10.8% |
+| 1, 2 and a quarter of the wait always | 758 ms | 8.4% |
+| As committed | 157 ms | 6.0% |
+
+Four earlier runs at 3,000/s, two at a time while the host withheld CPU, had a commit p50 of 13 to 17 ms. They gave 5.1 s
+before, and 3.1 to 4.5 s for three variants: at that latency a key at 60 writes/s is overloaded under all of them.
+
+## What remains
+
+At 2 ms, the committed policy gave 69, 111 and 449 ms in three runs, against a limit of 100 ms. A key in this workload
+commits only about 70 times a second, so keys just below 60 writes/s are near saturation, and the p99 is unstable.
+
+Not tried: a writer waits for the undecided readers of its key, and holds the intent meanwhile. A reader of a claimed key
+could take an upper bound instead of a hold. That changes a safety rule, and needs its own proof.
