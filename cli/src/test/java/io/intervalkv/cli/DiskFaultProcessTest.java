@@ -153,6 +153,7 @@ class DiskFaultProcessTest {
       try (Database firstDatabase = Database.connect(address, LONG_TIMEOUT)) {
         commitValues(firstDatabase, 100);
       }
+      commitValues(database, 100);
       Path filler = Path.of("/proc/" + server.pid() + "/root" + mountPoint, "filler");
       assertThatThrownBy(() -> fillDisk(filler)).isInstanceOf(IOException.class);
 
@@ -164,7 +165,8 @@ class DiskFaultProcessTest {
       assertThat(logFile).content().contains("No space left on device", "is full");
 
       Files.delete(filler);
-      try (Database newDatabase = Database.connect(address, LONG_TIMEOUT)) {
+      try (Database newDatabase =
+          Database.connect(address, DatabaseOptions.DEFAULT.withConnectTimeout(WAIT_TIMEOUT))) {
         commitValues(newDatabase, 100_000);
         verifyValues(newDatabase);
       }

@@ -48,13 +48,19 @@ public final class HistoryChecker {
     Set<String> finalKeys = new HashSet<>();
     Map<String, Boolean> hasSuccessByWorkload = new TreeMap<>();
     long unresolvedCount = 0;
+    long warmUpEndNanos =
+        history.getEvents(Event.WarmUpEnd.class).stream()
+            .mapToLong(Event.WarmUpEnd::timeNanos)
+            .max()
+            .orElse(0);
     for (ResolvedAttempt resolved : history.getAttempts()) {
       Attempt attempt = resolved.attempt;
       findings.addCount(attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);
       findings.addCount("read_count", attempt.reads().size());
       hasSuccessByWorkload.merge(
           attempt.workload(),
-          resolved.isCommitted() || !attempt.reads().isEmpty(),
+          attempt.beginNanos() >= warmUpEndNanos
+              && (resolved.isCommitted() || !attempt.reads().isEmpty()),
           Boolean::logicalOr);
       attempt.writes().forEach(write -> writtenKeys.add(write.key()));
       if (attempt.workload().equals(Attempt.FINAL_READ)) {

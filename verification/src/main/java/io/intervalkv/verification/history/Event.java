@@ -15,6 +15,7 @@ public sealed interface Event
         Event.ClientDeath,
         Event.LateCall,
         Event.Stall,
+        Event.WarmUpEnd,
         Event.Anomaly,
         Event.RunEnd {
 
@@ -48,6 +49,11 @@ public sealed interface Event
 
   /** The recording process did not run, so this interval does not count against a time limit. */
   record Stall(long beginNanos, long endNanos) implements Event {}
+
+  /**
+   * Earlier attempts ran one at a time, so they do not show that a workload succeeds under load.
+   */
+  record WarmUpEnd(long timeNanos) implements Event {}
 
   /** A violation that is evident without the rest of the record. */
   record Anomaly(long timeNanos, ViolationKind kind, String detail) implements Event {}

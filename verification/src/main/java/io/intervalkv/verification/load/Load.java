@@ -5,6 +5,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.KeyNames;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class Load implements AutoCloseable {
   /** Starts at most {@code requestsPerSecond} on average. A blocked worker skips its requests. */
   public void start(int requestsPerSecond, SplittableRandom random) {
     runWarmUp(random.split());
+    recorder.record(new Event.WarmUpEnd(recorder.getNanos()));
     double meanPeriodNanos = 1e9 * WORKER_COUNT / requestsPerSecond;
     for (int index = 0; index < WORKER_COUNT; index++) {
       Session session = sessions.get(index % SESSION_COUNT);
