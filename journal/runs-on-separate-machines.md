@@ -35,3 +35,18 @@ The weakness remains for a node that has just restarted and has to take over.
 
 Even at 400/s the commit median was 9.5 ms, against 5.6 ms on three servers. A commit waits for the slowest of 10 shards. Each commit cost 13 ms of server
 CPU, 70 packets and 28 syncs at 1,000/s, because almost nothing shares a batch at this rate per node.
+
+## The independent check on 9 servers (2 cores each, 36 shards, one client)
+
+| Code | Duration | Faults | Result |
+|---|---|---|---|
+| `d93dfa8` | 330 s | Power loss of one node and twice of all, partitions, a replaced machine, clock jumps, packet loss | Passed; 123,201 commits |
+| `4c16bd2` | 1,830 s | About 100, mostly drawn at random: the same kinds with two replaced machines, pauses and slow disks | **Failed** with two findings; 765,103 commits, 22,586 unknown outcomes, 771 client deaths, no finding about data |
+
+Both findings came in the last 15 s, during three power losses of all nodes in a row.
+
+- **`pinSnapshot` returned after 6 s, with a timeout of 3 s.** After a failure it waited for the removal of its pins, with a new
+  timeout. It now fails at its own deadline (`PinnedSnapshotTest.failsAtItsDeadlineAlthoughTheRemovalGetsNoReply`).
+- **A fault of the checker:** it parsed the half-written last line of a client that it had killed. It now drops an unterminated line.
+
+The 30 minutes have to be repeated on the fixed code. Seeds 1 to 100,000 of the simulator pass on `05eab08`.

@@ -54,6 +54,14 @@ class PinnedSnapshotTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void failsAtItsDeadlineAlthoughTheRemovalGetsNoReply() {
+    CompletableFuture<PinnedSnapshot> result = database.pinSnapshotAsync(DURATION);
+    answerPin(1, new Reply.PinReply(5));
+    loop.advanceMillis((int) DatabaseOptions.DEFAULT.timeout().toMillis() + 200);
+    assertThat(result).isCompletedExceptionally();
+  }
+
+  @Test
   void removesThePinOnlyWhenItsCreatorCloses() {
     PinnedSnapshot snapshot = pinSnapshot();
     database.openSnapshot(snapshot.getToken()).close();

@@ -24,6 +24,7 @@ final class PinCall {
   private final Consumer<PinCall> completionHandler;
   private final List<Integer> confirmedShardIds = new ArrayList<>();
   private final List<Integer> silentShardIds = new ArrayList<>();
+  private long deadlineNanos;
   private int pendingCount;
   private long maxVersion;
   private @Nullable RuntimeException failure;
@@ -84,7 +85,12 @@ final class PinCall {
       result.complete(new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion));
       return;
     }
-    // Waiting for the silent shards would double the timeout. At worst their pins expire.
+    // The removal continues after the call's deadline. At worst the pins expire.
+    session
+        .getLoop()
+        .schedule(
+            Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()),
+            () -> result.completeExceptionally(creationFailure));
     Request.Pin removal = createRemoval(request.pinId());
     new PinCall(session, removal, call -> {}).sendRequests(silentShardIds);
     new PinCall(session, removal, call -> result.completeExceptionally(creationFailure))
@@ -98,7 +104,7 @@ final class PinCall {
       return;
     }
     pendingCount = shardIds.size();
-    long deadlineNanos =
+    deadlineNanos =
         session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
     for (int shardId : shardIds) {
       session.getRouter().sendRequest(shardId, request, deadlineNanos, new ShardHandler(shardId));

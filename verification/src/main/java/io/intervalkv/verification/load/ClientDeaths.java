@@ -24,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Ends clients while they commit, and measures how long their keys stay blocked. */
 final class ClientDeaths {
@@ -115,10 +116,22 @@ final class ClientDeaths {
     attempts.forEach(load.getResolver()::trackAttempt);
   }
 
+  /** Returns null at the end, and drops the unterminated line that a killed process can leave. */
+  private static @Nullable String readWholeLine(BufferedReader reader) throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int character = reader.read(); character != '\n'; character = reader.read()) {
+      if (character < 0) {
+        return null;
+      }
+      line.append((char) character);
+    }
+    return line.toString();
+  }
+
   private void copyAttempts(
       Process child, long startNanos, Queue<Attempt> attempts, CountDownLatch remainingAttempts) {
     try (BufferedReader lines = child.inputReader(StandardCharsets.UTF_8)) {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      for (String line = readWholeLine(lines); line != null; line = readWholeLine(lines)) {
         // The JVM also prints its warnings to stdout.
         if (line.startsWith("{") && RecordFormat.parseEvent(line) instanceof Attempt attempt) {
           // The child's clock has another origin, so use an interval that contains the attempt.
