@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 All runs are listed, each made once. The machines are virtual, at least 2 ms apart, and tunnel their traffic through their own
-cores. Latencies are in ms. No run had a violation.
+cores. Latencies are in ms. No benchmark run had a violation.
 
 ## The baseline on three servers and a client (4 cores each, 12 shards)
 
@@ -49,4 +49,5 @@ Both findings came in the last 15 s, during three power losses of all nodes in a
   timeout. It now fails at its own deadline (`PinnedSnapshotTest.failsAtItsDeadlineAlthoughTheRemovalGetsNoReply`).
 - **A fault of the checker:** it parsed the half-written last line of a client that it had killed. It now drops an unterminated line.
 
-The 30 minutes have to be repeated on the fixed code. Seeds 1 to 100,000 of the simulator pass on `05eab08`.
+The fixed code (`3a19c22`) passed 150 s with five power losses of all nodes, but the 30 minutes have to be repeated on it.
+Seeds 1 to 100,000 of the simulator pass on `05eab08`.
