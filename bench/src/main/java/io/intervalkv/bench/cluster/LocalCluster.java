@@ -35,7 +35,8 @@ public final class LocalCluster implements AutoCloseable {
       Path directory,
       LocalClusterSettings settings,
       boolean isTemporary,
-      Set<ClusterFeature> features) {
+      Set<ClusterFeature> features,
+      CpuList cpus) {
     this.directory = directory;
     this.settings = settings;
     this.isTemporary = isTemporary;
@@ -45,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
             : null;
     this.nodes =
         IntStream.rangeClosed(1, settings.nodeCount())
-            .mapToObj(number -> new NodeProcess(directory, settings, number, isTemporary, features))
+            .mapToObj(
+                number -> new NodeProcess(directory, settings, number, isTemporary, features, cpus))
             .toList();
   }
 
@@ -67,11 +69,21 @@ public final class LocalCluster implements AutoCloseable {
   /** Like {@link #startTemporary(LocalClusterSettings)}, with support for more faults. */
   public static LocalCluster startTemporary(
       LocalClusterSettings settings, Set<ClusterFeature> features) {
+    return startTemporary(settings, features, CpuList.INHERITED);
+  }
+
+  /** Like {@link #startTemporary(LocalClusterSettings, Set)}, with all nodes on {@code cpus}. */
+  public static LocalCluster startTemporary(
+      LocalClusterSettings settings, Set<ClusterFeature> features, CpuList cpus) {
     LocalCluster cluster;
     try {
       cluster =
           new LocalCluster(
-              Files.createTempDirectory("intervalkv-").toRealPath(), settings, true, features);
+              Files.createTempDirectory("intervalkv-").toRealPath(),
+              settings,
+              true,
+              features,
+              cpus);
     } catch (IOException exception) {
       throw new LocalClusterException("cannot create a directory: " + exception, exception);
     }
@@ -90,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster open(Path directory, LocalClusterSettings settings) {
     try {
       Files.createDirectories(directory);
-      return new LocalCluster(directory.toRealPath(), settings, false, Set.of());
+      return new LocalCluster(directory.toRealPath(), settings, false, Set.of(), CpuList.INHERITED);
     } catch (IOException exception) {
       throw new LocalClusterException(
           "cannot create the directory " + directory + ": " + exception, exception);

@@ -54,6 +54,11 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
     return create(nodeCount, shardCount, LoopbackPorts.findFreeRange(nodeCount));
   }
 
+  /** Returns these settings with one event loop for each CPU that only the nodes use. */
+  public LocalClusterSettings withDedicatedCpus(int cpuCount) {
+    return withLoopCount(Math.clamp(cpuCount / nodeCount, 1, MAX_DEFAULT_LOOP_COUNT));
+  }
+
   public LocalClusterSettings withLoopCount(int newLoopCount) {
     return new LocalClusterSettings(nodeCount, shardCount, basePort, newLoopCount);
   }

@@ -28,6 +28,7 @@ public final class NodeProcess {
   private final Path directory;
   private final boolean isTemporary;
   private final Set<ClusterFeature> features;
+  private final CpuList cpus;
 
   /** The last process that this object started. Otherwise the pid file identifies the process. */
   private @Nullable Process child;
@@ -41,7 +42,9 @@ public final class NodeProcess {
       LocalClusterSettings settings,
       int number,
       boolean isTemporary,
-      Set<ClusterFeature> features) {
+      Set<ClusterFeature> features,
+      CpuList cpus) {
+    this.cpus = cpus;
     this.features = features;
     this.number = number;
     this.settings = settings;
@@ -128,7 +131,7 @@ public final class NodeProcess {
       }
       childLogOffset = getLogFile().toFile().length();
       child =
-          builder
+          cpus.pinProcess(builder)
               .redirectInput(new File("/dev/null"))
               .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
               .redirectErrorStream(true)

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.Burst;
@@ -21,6 +22,7 @@ public record BenchmarkSettings(
     int warmupSeconds,
     int seconds,
     int clientProcessCount,
+    CpuList clientCpus,
     Fault fault,
     boolean isHistoryChecked,
     int keysPerTransaction,
@@ -90,8 +92,8 @@ public record BenchmarkSettings(
   }
 
   /** Uses two processes or more if there are enough cores, so that sessions contend. */
-  public static int computeDefaultClientProcessCount(int rate) {
-    int maxCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 256);
+  public static int computeDefaultClientProcessCount(int rate, CpuList cpus) {
+    int maxCount = Math.clamp(cpus.countCpus() / (cpus.isInherited() ? 3 : 2), 1, 256);
     int count = Math.max(2, Math.ceilDiv(rate, RATE_PER_CLIENT_PROCESS));
     return Math.max(1, Math.min(count, Math.min(maxCount, rate)));
   }

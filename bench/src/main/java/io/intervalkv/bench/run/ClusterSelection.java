@@ -1,6 +1,7 @@
 package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -15,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * The cluster of a run. Error messages name the flags.
  *
  * @param connectString null for a temporary cluster, which the other components describe
+ * @param loopCount the event loops of each node; null for the default
  */
 public record ClusterSelection(
-    @Nullable String connectString, int nodeCount, int shardCount, double roundTripMillis) {
+    @Nullable String connectString,
+    int nodeCount,
+    int shardCount,
+    double roundTripMillis,
+    CpuList serverCpus,
+    @Nullable Integer loopCount) {
   private static final int MAX_ROUND_TRIP_MILLIS = 200;
 
   public ClusterSelection {
@@ -28,6 +35,10 @@ public record ClusterSelection(
     }
     if (connectString != null) {
       NodeAddress.parseList(connectString);
+      if (!serverCpus.isInherited() || loopCount != null) {
+        throw new IllegalArgumentException(
+            "--server-cpus and --loops need a temporary cluster and no --connect");
+      }
       if (roundTripMillis > 0) {
         throw new IllegalArgumentException(
             "--round-trip-ms needs a temporary cluster and no --connect");
@@ -42,15 +53,20 @@ public record ClusterSelection(
       return null;
     }
     LocalClusterSettings settings = LocalClusterSettings.createWithFreePorts(nodeCount, shardCount);
+    if (loopCount != null) {
+      settings = settings.withLoopCount(loopCount);
+    } else if (!serverCpus.isInherited()) {
+      settings = settings.withDedicatedCpus(serverCpus.countCpus());
+    }
     progress.accept(
         "Starting a temporary cluster with %d nodes and %d shards"
             .formatted(nodeCount, shardCount));
     if (roundTripMillis == 0) {
-      return LocalCluster.startTemporary(settings, faultFeatures);
+      return LocalCluster.startTemporary(settings, faultFeatures, serverCpus);
     }
     Set<ClusterFeature> features = EnumSet.of(ClusterFeature.NETWORK_FAULTS);
     features.addAll(faultFeatures);
-    LocalCluster cluster = LocalCluster.startTemporary(settings, features);
+    LocalCluster cluster = LocalCluster.startTemporary(settings, features, serverCpus);
     cluster.getNetwork().setRoundTrip(Duration.ofNanos(Math.round(roundTripMillis * 1e6)));
     return cluster;
   }

@@ -212,7 +212,8 @@ public final class ReservationBenchmark {
                 rate,
                 burst,
                 overloadedKeys,
-                settings.isHistoryChecked())));
+                settings.isHistoryChecked()),
+            settings.clientCpus()));
   }
 
   /** Returns the number of data shards that the faulted nodes led. */

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.worker;
 
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.JavaCommand;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.verification.LoggedRequest;
@@ -29,14 +30,15 @@ public final class WorkerProcess implements AutoCloseable {
   private final Process process;
   private final WorkerProtocol protocol;
 
-  public WorkerProcess(WorkerSettings settings) throws IOException {
+  public WorkerProcess(WorkerSettings settings, CpuList cpus) throws IOException {
     this.settings = settings;
     logFile = Files.createTempFile("intervalkv-bench-", ".log");
     logFile.toFile().deleteOnExit();
     logInput = Files.newInputStream(logFile);
     process =
-        JavaCommand.createProcessBuilder(
-                MAX_HEAP_MEBIBYTES, WorkerMain.class.getName(), List.of(logFile.toString()))
+        cpus.pinProcess(
+                JavaCommand.createProcessBuilder(
+                    MAX_HEAP_MEBIBYTES, WorkerMain.class.getName(), List.of(logFile.toString())))
             .redirectError(Redirect.INHERIT)
             .start();
     protocol = new WorkerProtocol(process.getInputStream(), process.getOutputStream());

@@ -1,5 +1,6 @@
 package io.intervalkv.cli.bench;
 
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.measurement.PerformanceSummary;
@@ -39,7 +40,9 @@ public final class DemoCommand implements Callable<Integer> {
                 null,
                 LocalClusterSettings.DEFAULT_NODE_COUNT,
                 LocalClusterSettings.DEFAULT_SHARD_COUNT,
-                0),
+                0,
+                CpuList.INHERITED,
+                null),
             BenchmarkSettings.computeDefaultKeyCount(rate),
             BenchmarkSettings.DEFAULT_CAPACITY,
             BenchmarkSettings.DEFAULT_SKEW,
@@ -47,7 +50,8 @@ public final class DemoCommand implements Callable<Integer> {
             rate,
             WARMUP_SECONDS,
             SECONDS,
-            BenchmarkSettings.computeDefaultClientProcessCount(rate),
+            BenchmarkSettings.computeDefaultClientProcessCount(rate, CpuList.INHERITED),
+            CpuList.INHERITED,
             Fault.KILL_LEADER,
             true,
             ReservationParameters.RANDOM_KEY_COUNT,

@@ -1,5 +1,6 @@
 package io.intervalkv.cli.bench;
 
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
@@ -80,6 +81,12 @@ final class ReservationCommand implements Callable<Integer> {
   @Nullable Integer clientProcessCount;
 
   @Option(
+      names = "--client-cpus",
+      paramLabel = "LIST",
+      description = "Pin the load-generating JVMs to these CPUs, such as 16-31.")
+  String clientCpus = CpuList.INHERITED.text();
+
+  @Option(
       names = "--fault",
       paramLabel = "NAME",
       description =
@@ -134,6 +141,7 @@ final class ReservationCommand implements Callable<Integer> {
         burstRate == null
             ? Burst.NONE
             : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
+    CpuList cpus = new CpuList(clientCpus);
     return new BenchmarkSettings(
         options.selectCluster(),
         Objects.requireNonNullElse(keyCount, BenchmarkSettings.computeDefaultKeyCount(rate)),
@@ -144,7 +152,8 @@ final class ReservationCommand implements Callable<Integer> {
         options.warmupSeconds,
         options.seconds,
         Objects.requireNonNullElse(
-            clientProcessCount, BenchmarkSettings.computeDefaultClientProcessCount(rate)),
+            clientProcessCount, BenchmarkSettings.computeDefaultClientProcessCount(rate, cpus)),
+        cpus,
         Fault.parseFault(fault),
         Objects.requireNonNullElse(
             isHistoryChecked,

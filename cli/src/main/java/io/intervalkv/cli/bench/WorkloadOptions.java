@@ -1,5 +1,6 @@
 package io.intervalkv.cli.bench;
 
+import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.workload.UpdateMode;
@@ -26,6 +27,18 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "Shards of the temporary cluster. Default: 12.")
   @Nullable Integer shardCount;
+
+  @Option(
+      names = "--server-cpus",
+      paramLabel = "LIST",
+      description = "Pin the nodes of the temporary cluster to these CPUs, such as 0-15.")
+  String serverCpus = CpuList.INHERITED.text();
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loops of each node of the temporary cluster. Default: from the CPUs.")
+  @Nullable Integer loopCount;
 
   @Option(
       names = "--round-trip-ms",
@@ -65,7 +78,9 @@ final class WorkloadOptions {
         connectString,
         Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
         Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
-        roundTripMillis);
+        roundTripMillis,
+        new CpuList(serverCpus),
+        loopCount);
   }
 
   UpdateMode getUpdateMode() {
