@@ -7,8 +7,8 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Checks and selects TCP ports on the loopback interface. */
-final class LoopbackPorts {
-  static final String HOST = "127.0.0.1";
+public final class LoopbackPorts {
+  public static final String HOST = "127.0.0.1";
 
   // Below the ephemeral range, where an outgoing connection could take a killed node's port.
   private static final int MIN_PORT = 10_000;
@@ -18,7 +18,7 @@ final class LoopbackPorts {
   private LoopbackPorts() {}
 
   /** Returns the first of {@code portCount} consecutive ports that are free now. */
-  static int findFreeRange(int portCount) {
+  public static int findFreeRange(int portCount) {
     IOException lastException = null;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount);

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** Waits for conditions of other processes, which offer no notification. */
-final class Polling {
+public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(20);
 
   private Polling() {}
 
   /** Returns true as soon as {@code condition} holds, or false after {@code timeout}. */
-  static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+  public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {

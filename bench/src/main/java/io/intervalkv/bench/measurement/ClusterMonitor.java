@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Measures the servers by polling their status, on a session of its own. Thread-safe. */
-public final class ClusterMonitor implements AutoCloseable {
+public final class ClusterMonitor implements StoreMonitor {
   /** Below the poll interval, so that a paused node does not delay the next sample. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(800);
 
@@ -46,7 +46,12 @@ public final class ClusterMonitor implements AutoCloseable {
         Database.connect(connectString, DatabaseOptions.DEFAULT.withStatusTimeout(STATUS_TIMEOUT));
   }
 
-  /** Samples the counters from the start to the end of the measured period. */
+  @Override
+  public int getNodeCount() {
+    return database.getClusterMap().getNodes().size();
+  }
+
+  @Override
   public void measureServers(Timeline timeline) throws InterruptedException {
     long startMillis = timeline.getMeasurementStartMillis();
     long previousElectionCount = 0;
@@ -112,6 +117,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  @Override
   public synchronized ServerMeasurements getMeasurements() {
     return new ServerMeasurements(
         counters.getTotal(CounterNames.CPU_MICROS),

@@ -4,6 +4,7 @@ import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -34,7 +35,9 @@ public record ClusterSelection(
               .formatted(roundTripMillis, MAX_ROUND_TRIP_MILLIS));
     }
     if (connectString != null) {
-      NodeAddress.parseList(connectString);
+      if (PeerDriver.findDriver(connectString).isEmpty()) {
+        NodeAddress.parseList(connectString);
+      }
       if (!serverCpus.isInherited() || loopCount != null) {
         throw new IllegalArgumentException(
             "--server-cpus and --loops need a temporary cluster and no --connect");

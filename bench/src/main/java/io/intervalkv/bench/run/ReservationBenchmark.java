@@ -9,13 +9,14 @@ import io.intervalkv.bench.measurement.ClientMeasurements;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ShardStalls;
+import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
-import io.intervalkv.bench.store.BulkAccess;
-import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.ReservationVerifier;
+import io.intervalkv.bench.verification.StoreReader;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.bench.worker.WorkerProcess;
@@ -98,10 +99,8 @@ public final class ReservationBenchmark {
   }
 
   private BenchmarkResult runPhases() throws IOException, InterruptedException {
-    try (Database database = Database.connect(connectString);
-        ClusterMonitor monitor = new ClusterMonitor(connectString)) {
-      BulkAccess store = new BulkAccess(database, parameters);
-
+    try (ReservationStore store = ReservationStore.connect(connectString, parameters);
+        StoreMonitor monitor = store.openMonitor()) {
       long loadStartNanos = System.nanoTime();
       long loadVersion = prepareResources(store);
       double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
@@ -109,9 +108,7 @@ public final class ReservationBenchmark {
       Timeline timeline = startWorkers();
       ShardStalls stalls =
           new ShardStalls(
-              new ReservationKeys(parameters, database.getClusterMap()),
-              timeline.computeMeasurementStartNanos(),
-              timeline.seconds());
+              store.getLayout(), timeline.computeMeasurementStartNanos(), timeline.seconds());
       int ledShardCount = runMeasuredPeriod(timeline, monitor);
       List<ClientMeasurements> clients = new ArrayList<>();
       List<ClientMeasurements> unaffectedClients = new ArrayList<>();
@@ -130,13 +127,16 @@ public final class ReservationBenchmark {
       }
 
       progress.accept("Verifying");
-      waitForRecovery(monitor);
-      ReplicaComparison.Result replicas = compareReplicas(database);
-      VerificationResult verification = verifyData(store, loadVersion, stalls);
+      ReplicaComparison.Result replicas = new ReplicaComparison.Result(0, List.of(), List.of());
+      if (monitor instanceof ClusterMonitor clusterMonitor) {
+        waitForRecovery(clusterMonitor);
+        replicas = compareReplicas();
+      }
+      VerificationResult verification = verifyData(store.getReader(), loadVersion, stalls);
       return new BenchmarkResult(
           settings,
-          database.getClusterMap().getNodes().size(),
-          database.getClusterMap().getDataShards().size(),
+          monitor.getNodeCount(),
+          store.getLayout().getShardCount(),
           loadSeconds,
           timeline,
           new PerformanceSummary(clients),
@@ -157,7 +157,7 @@ public final class ReservationBenchmark {
   }
 
   /** Returns a version at or above those of all resources. */
-  private long prepareResources(BulkAccess store) {
+  private long prepareResources(ReservationStore store) {
     OptionalLong version =
         settings.isDataReused() ? store.reuseResources(settings.keyCount()) : OptionalLong.empty();
     progress.accept(
@@ -217,7 +217,7 @@ public final class ReservationBenchmark {
   }
 
   /** Returns the number of data shards that the faulted nodes led. */
-  private int runMeasuredPeriod(Timeline timeline, ClusterMonitor monitor)
+  private int runMeasuredPeriod(Timeline timeline, StoreMonitor monitor)
       throws IOException, InterruptedException {
     FutureTask<Integer> injection = new FutureTask<>(() -> injectFault(timeline, monitor));
     Thread.ofPlatform().daemon().name("fault-injector").start(injection);
@@ -229,11 +229,16 @@ public final class ReservationBenchmark {
     }
   }
 
-  private int injectFault(Timeline timeline, ClusterMonitor monitor)
+  private int injectFault(Timeline timeline, StoreMonitor monitor)
       throws IOException, InterruptedException {
-    if (cluster != null && settings.fault().isNodeFault()) {
+    if (cluster != null
+        && settings.fault().isNodeFault()
+        && monitor instanceof ClusterMonitor clusterMonitor) {
       return new NodeFaultInjector(
-              cluster, monitor::countLeaders, timeline, event -> reportFault(timeline, event))
+              cluster,
+              clusterMonitor::countLeaders,
+              timeline,
+              event -> reportFault(timeline, event))
           .injectFault(settings.fault(), settings.seed());
     }
     for (WorkerProcess worker : findWorkers(Role.KILLED)) {
@@ -258,8 +263,11 @@ public final class ReservationBenchmark {
     }
   }
 
-  private ReplicaComparison.Result compareReplicas(Database database) throws InterruptedException {
-    ReplicaComparison.Result result = ReplicaComparison.compareReplicas(database, RECOVERY_TIMEOUT);
+  private ReplicaComparison.Result compareReplicas() throws InterruptedException {
+    ReplicaComparison.Result result;
+    try (Database database = Database.connect(connectString)) {
+      result = ReplicaComparison.compareReplicas(database, RECOVERY_TIMEOUT);
+    }
     result.mismatches().forEach(violations::addViolation);
     // Another cluster may have stopped nodes, or other applications that keep its indexes moving.
     if (cluster != null && !result.incompleteShardIds().isEmpty()) {
@@ -270,7 +278,7 @@ public final class ReservationBenchmark {
     return result;
   }
 
-  private VerificationResult verifyData(BulkAccess store, long loadVersion, ShardStalls stalls)
+  private VerificationResult verifyData(StoreReader store, long loadVersion, ShardStalls stalls)
       throws IOException {
     try {
       ReservationVerifier verifier =

@@ -4,12 +4,11 @@ import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.Recorder;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.store.IntervalKvStore;
 import io.intervalkv.bench.store.ReservationClient;
-import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.RequestLog;
 import io.intervalkv.bench.workload.RequestExecutor;
-import io.intervalkv.bench.workload.ShardLayout;
-import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A client process. Its argument is its request log, and {@link WorkerProtocol} controls it. */
@@ -40,30 +38,26 @@ public final class WorkerMain {
 
   private void runWorker() throws IOException, InterruptedException {
     Object result;
-    try (Database database = Database.connect(settings.connectString())) {
-      protocol.sendMessage(true);
-      Timeline timeline = protocol.receiveMessage(Timeline.class);
-      Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
-      ReservationKeys keys = new ReservationKeys(settings.parameters(), database.getClusterMap());
+    try (ReservationStore store =
+        ReservationStore.connect(settings.connectString(), settings.parameters())) {
       ReservationClient.LogOptions logOptions =
           new ReservationClient.LogOptions(
               log, settings.isHistoryRecorded(), settings.role() != WorkerSettings.Role.MEASURED);
+      RequestExecutor executor = store.createExecutor(logOptions);
+      protocol.sendMessage(true);
+      Timeline timeline = protocol.receiveMessage(Timeline.class);
+      Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
       if (settings.role() == WorkerSettings.Role.DYING_SESSIONS) {
         result =
             new DyingSessions(
                     new NettyEventLoop("dying-sessions", true, WorkerMain::exitWithError),
                     settings.connectString(),
                     settings.parameters(),
-                    keys,
+                    ((IntervalKvStore) store).getLayout(),
                     logOptions)
                 .runSessions(timeline, settings.clientIndex());
       } else {
-        result =
-            generateLoad(
-                database,
-                timeline,
-                keys,
-                new ReservationClient(database, settings.parameters(), keys, logOptions));
+        result = generateLoad(store, timeline, executor);
       }
     }
     log.flush();
@@ -71,7 +65,7 @@ public final class WorkerMain {
   }
 
   private WorkerSettings.LoadResult generateLoad(
-      Database database, Timeline timeline, ShardLayout layout, RequestExecutor executor)
+      ReservationStore store, Timeline timeline, RequestExecutor executor)
       throws InterruptedException {
     Recorder recorder = new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Recorder unaffectedRecorder =
@@ -80,8 +74,9 @@ public final class WorkerMain {
             : new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Thread.ofPlatform().daemon().name("request-log").start(this::flushLogPeriodically);
     CompletableFuture<ClientResourceUse> use =
-        ClientResourceUse.measureUse(List.of(database), timeline);
-    new OpenLoopDriver(settings, timeline, layout, executor, recorder, unaffectedRecorder)
+        ClientResourceUse.measureUse(store::getPacketCount, timeline);
+    new OpenLoopDriver(
+            settings, timeline, store.getLayout(), executor, recorder, unaffectedRecorder)
         .runSchedule();
     return new WorkerSettings.LoadResult(
         recorder.createMeasurements(use.join().cpuMicros(), use.join().packetCount()),

@@ -1,0 +1,45 @@
+package io.intervalkv.bench.store;
+
+import io.intervalkv.bench.measurement.StoreMonitor;
+import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.RequestExecutor;
+import io.intervalkv.bench.workload.ReservationParameters;
+import io.intervalkv.bench.workload.ShardLayout;
+import java.util.OptionalLong;
+
+/**
+ * One process's connection to the store that runs the reservation workload: IntervalKV, or a peer
+ * whose {@link PeerDriver} is on the class path.
+ */
+public interface ReservationStore extends AutoCloseable {
+  static ReservationStore connect(String connectString, ReservationParameters parameters) {
+    return PeerDriver.findDriver(connectString)
+        .map(driver -> driver.connect(connectString, parameters))
+        .orElseGet(() -> new IntervalKvStore(connectString, parameters));
+  }
+
+  ShardLayout getLayout();
+
+  /** Writes every resource with its full capacity, and returns the highest commit version. */
+  long loadResources(int resourceCount, int capacity);
+
+  /**
+   * Returns a version above those of earlier runs, or empty if they have loaded fewer than {@code
+   * resourceCount} resources.
+   */
+  OptionalLong reuseResources(int resourceCount);
+
+  /** Returns an executor that is ready for requests, and works until this store is closed. */
+  RequestExecutor createExecutor(ReservationClient.LogOptions logOptions);
+
+  StoreReader getReader();
+
+  /** Returns the socket writes of this connection, or 0 if the store does not count them. */
+  long getPacketCount();
+
+  /** The caller closes the monitor. */
+  StoreMonitor openMonitor();
+
+  @Override
+  void close();
+}
