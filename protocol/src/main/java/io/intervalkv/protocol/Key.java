@@ -22,30 +22,50 @@ public final class Key implements Encodable, Comparable<Key> {
 
   private static final byte[] EMPTY = new byte[0];
 
-  private final String namespace;
-  private final byte[] partition;
-  private final byte[] sort;
-  private final int sizeBytes;
-  private final int hashPosition;
+  /**
+   * The namespace, the partition key and the sort key, each after its length. The empty string,
+   * which is not a legal namespace, abbreviates the default one. Each key has exactly one encoding,
+   * so comparing, hashing and sending a key touch one array and convert nothing.
+   */
+  private final byte[] encoding;
 
-  private Key(String namespace, byte[] partition, byte[] sort) {
-    this.namespace = namespace;
-    this.partition = partition;
-    this.sort = sort;
-    long totalBytes = (long) getNamespaceSize(namespace) + partition.length + sort.length;
-    Limits.checkLimit("key size in bytes", totalBytes, Limits.MAX_KEY_BYTES);
-    this.sizeBytes = (int) totalBytes;
-    this.hashPosition = computeHashPosition(partition);
+  private final short namespaceLength;
+  private final short partitionLength;
+  private final short sortLength;
+  private final int hashPosition;
+  private final int hashCode;
+
+  private Key(byte[] encoding, int namespaceLength, int partitionLength, int sortLength) {
+    this.encoding = encoding;
+    this.namespaceLength = (short) namespaceLength;
+    this.partitionLength = (short) partitionLength;
+    this.sortLength = (short) sortLength;
+    this.hashPosition = computeHash(getPartitionEnd() - partitionLength, partitionLength);
+    this.hashCode = computeHash(0, encoding.length);
+  }
+
+  private static Key createKey(String namespace, byte[] partition, byte[] sort) {
+    if (namespace.isEmpty()) {
+      throw new IllegalArgumentException("namespace is empty");
+    }
+    byte[] name = namespace.equals(DEFAULT_NAMESPACE) ? EMPTY : encodeText(namespace);
+    checkSize(name.length, partition.length, sort.length);
+    BinaryWriter writer =
+        new BinaryWriter(name.length + partition.length + sort.length + 2 * Long.BYTES);
+    writer.writeBytes(name);
+    writer.writeBytes(partition);
+    writer.writeBytes(sort);
+    return new Key(writer.toByteArray(), name.length, partition.length, sort.length);
   }
 
   /** Returns the key with this UTF-8 partition key and no sort key, in the default namespace. */
   public static Key of(String partition) {
-    return new Key(DEFAULT_NAMESPACE, encodeText(partition), EMPTY);
+    return createKey(DEFAULT_NAMESPACE, encodeText(partition), EMPTY);
   }
 
   /** Returns the key with these UTF-8 parts, in the default namespace. */
   public static Key of(String partition, String sort) {
-    return new Key(DEFAULT_NAMESPACE, encodeText(partition), encodeText(sort));
+    return createKey(DEFAULT_NAMESPACE, encodeText(partition), encodeText(sort));
   }
 
   /** Returns the key with this partition key and no sort key, in the default namespace. */
@@ -60,45 +80,59 @@ public final class Key implements Encodable, Comparable<Key> {
 
   /** Returns the key with these parts, in a non-empty namespace. */
   public static Key of(String namespace, byte[] partition, byte[] sort) {
-    return new Key(namespace, partition.clone(), sort.clone());
+    return createKey(namespace, partition, sort);
   }
 
   /** Returns the key with the same partition key and sort key in another, non-empty namespace. */
   public Key withNamespace(String newNamespace) {
-    return new Key(newNamespace, partition, sort);
+    return createKey(newNamespace, getPartition(), getSort());
   }
 
   /** Returns the key with the same namespace and partition key and another sort key. */
   public Key withSort(byte[] newSort) {
-    return new Key(namespace, partition, newSort.clone());
+    return createKey(getNamespace(), getPartition(), newSort);
   }
 
   /** Returns whether {@code other} has the same namespace and partition key. */
   public boolean isInSamePartition(Key other) {
     return hashPosition == other.hashPosition
-        && Arrays.equals(partition, other.partition)
-        && namespace.equals(other.namespace);
+        && Arrays.equals(
+            encoding, 0, getPartitionEnd(), other.encoding, 0, other.getPartitionEnd());
   }
 
   int compareSort(byte[] otherSort) {
-    return Arrays.compareUnsigned(sort, otherSort);
+    return compareSort(otherSort, otherSort.length);
+  }
+
+  /** Compares the sort key with the last {@code length} bytes of {@code bytes}. */
+  private int compareSort(byte[] bytes, int length) {
+    return Arrays.compareUnsigned(
+        encoding,
+        encoding.length - sortLength,
+        encoding.length,
+        bytes,
+        bytes.length - length,
+        bytes.length);
   }
 
   public String getNamespace() {
-    return namespace;
+    return namespaceLength == 0
+        ? DEFAULT_NAMESPACE
+        : new String(
+            encoding, getNamespaceEnd() - namespaceLength, namespaceLength, StandardCharsets.UTF_8);
   }
 
   public byte[] getPartition() {
-    return partition.clone();
+    return Arrays.copyOfRange(encoding, getPartitionEnd() - partitionLength, getPartitionEnd());
   }
 
   public byte[] getSort() {
-    return sort.clone();
+    return Arrays.copyOfRange(encoding, encoding.length - sortLength, encoding.length);
   }
 
   /** Returns the size that counts toward the key and transaction limits. */
   public int getSizeBytes() {
-    return sizeBytes;
+    return (int) computeSize(namespaceLength, partitionLength, sortLength);
   }
 
   /** Returns the position in the hash space, an unsigned 32-bit integer. */
@@ -107,26 +141,42 @@ public final class Key implements Encodable, Comparable<Key> {
   }
 
   /**
-   * Computes CRC-32C of {@code partition}, followed by the 32-bit finalizer of MurmurHash3, which
-   * removes the linear structure of a CRC. This function is part of the durable format.
+   * Computes CRC-32C of a part of the encoding, followed by the 32-bit finalizer of MurmurHash3,
+   * which removes the linear structure of a CRC. This function is part of the durable format.
    */
-  private static int computeHashPosition(byte[] partition) {
+  private int computeHash(int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(partition, 0, partition.length);
+    checksum.update(encoding, offset, length);
     int hash = (int) checksum.getValue();
     hash = (hash ^ (hash >>> 16)) * 0x85EBCA6B;
     hash = (hash ^ (hash >>> 13)) * 0xC2B2AE35;
     return hash ^ (hash >>> 16);
   }
 
-  private static int getNamespaceSize(String namespace) {
-    if (namespace.equals(DEFAULT_NAMESPACE)) {
-      return DEFAULT_NAMESPACE.length();
-    }
-    if (namespace.isEmpty()) {
-      throw new IllegalArgumentException("namespace is empty");
-    }
-    return encodeText(namespace).length;
+  private int getNamespaceEnd() {
+    return getFieldBytes(namespaceLength);
+  }
+
+  private int getPartitionEnd() {
+    return getNamespaceEnd() + getFieldBytes(partitionLength);
+  }
+
+  /** Returns the size of a part with its length prefix, which has 2 bytes at most. */
+  private static int getFieldBytes(int length) {
+    return length + (length < 0x80 ? 1 : 2);
+  }
+
+  private static long computeSize(int namespaceLength, long partitionLength, long sortLength) {
+    return (namespaceLength == 0 ? DEFAULT_NAMESPACE.length() : namespaceLength)
+        + partitionLength
+        + sortLength;
+  }
+
+  private static void checkSize(int namespaceLength, int partitionLength, int sortLength) {
+    Limits.checkLimit(
+        "key size in bytes",
+        computeSize(namespaceLength, partitionLength, sortLength),
+        Limits.MAX_KEY_BYTES);
   }
 
   /** Refuses unpaired surrogates: UTF-8 would replace them, and distinct keys would collide. */
@@ -143,58 +193,95 @@ public final class Key implements Encodable, Comparable<Key> {
 
   @Override
   public void encode(BinaryWriter writer) {
-    // The empty string, which is not a legal namespace, abbreviates the default one.
-    writer.writeString(namespace.equals(DEFAULT_NAMESPACE) ? "" : namespace);
-    writer.writeBytes(partition);
-    writer.writeBytes(sort);
+    writer.writeRawBytes(encoding, 0, encoding.length);
   }
 
   public static Key decode(BinaryReader reader) {
-    String namespace = reader.readString();
-    byte[] partition = reader.readBytes();
-    byte[] sort = reader.readBytes();
+    int start = reader.getPosition();
+    int namespaceLength = skipField(reader);
+    int partitionLength = skipField(reader);
+    int sortLength = skipField(reader);
     try {
-      return new Key(
-          namespace.isEmpty() ? DEFAULT_NAMESPACE : namespace,
-          partition,
-          sort.length == 0 ? EMPTY : sort);
+      checkSize(namespaceLength, partitionLength, sortLength);
     } catch (LimitExceededException exception) {
       throw new MalformedDataException("invalid key: " + exception.getMessage(), exception);
     }
+    byte[] encoding = reader.copyBytesSince(start);
+    if (encoding.length
+        != getFieldBytes(namespaceLength)
+            + getFieldBytes(partitionLength)
+            + getFieldBytes(sortLength)) {
+      throw new MalformedDataException("invalid key: a length is not in its shortest form");
+    }
+    Key key = new Key(encoding, namespaceLength, partitionLength, sortLength);
+    if (!key.hasCanonicalNamespace()) {
+      throw new MalformedDataException(
+          "invalid key: the namespace is not UTF-8, or is the default one without abbreviation");
+    }
+    return key;
+  }
+
+  private static int skipField(BinaryReader reader) {
+    int length = reader.readVarInt();
+    reader.skipBytes(length);
+    return length;
+  }
+
+  private boolean hasCanonicalNamespace() {
+    int end = getNamespaceEnd();
+    int start = end - namespaceLength;
+    for (int index = start; index < end; index++) {
+      if (encoding[index] < 0) {
+        byte[] name = encodeText(getNamespace());
+        return Arrays.equals(encoding, start, end, name, 0, name.length);
+      }
+    }
+    return namespaceLength != DEFAULT_NAMESPACE.length()
+        || !getNamespace().equals(DEFAULT_NAMESPACE);
   }
 
   /** Orders by namespace, then by the unsigned bytes of the partition key and the sort key. */
   @Override
   public int compareTo(Key other) {
-    int order = namespace.compareTo(other.namespace);
-    if (order == 0) {
-      order = Arrays.compareUnsigned(partition, other.partition);
+    if (!Arrays.equals(
+        encoding, 0, getNamespaceEnd(), other.encoding, 0, other.getNamespaceEnd())) {
+      return getNamespace().compareTo(other.getNamespace());
     }
-    return order != 0 ? order : Arrays.compareUnsigned(sort, other.sort);
+    int order =
+        Arrays.compareUnsigned(
+            encoding,
+            getPartitionEnd() - partitionLength,
+            getPartitionEnd(),
+            other.encoding,
+            other.getPartitionEnd() - other.partitionLength,
+            other.getPartitionEnd());
+    return order != 0 ? order : compareSort(other.encoding, other.sortLength);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && isInSamePartition(key) && Arrays.equals(sort, key.sort);
+    return other instanceof Key key
+        && hashCode == key.hashCode
+        && Arrays.equals(encoding, key.encoding);
   }
 
   @Override
   public int hashCode() {
-    return (hashPosition * 31 + Arrays.hashCode(sort)) * 31 + namespace.hashCode();
+    return hashCode;
   }
 
   /** Returns printable ASCII. Other bytes, quotes and backslashes are escaped in hexadecimal. */
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();
-    if (!namespace.equals(DEFAULT_NAMESPACE)) {
-      appendQuoted(text, encodeText(namespace));
+    if (namespaceLength > 0) {
+      appendQuoted(text, encodeText(getNamespace()));
       text.append(':');
     }
-    appendQuoted(text, partition);
-    if (sort.length > 0) {
+    appendQuoted(text, getPartition());
+    if (sortLength > 0) {
       text.append('/');
-      appendQuoted(text, sort);
+      appendQuoted(text, getSort());
     }
     return text.toString();
   }

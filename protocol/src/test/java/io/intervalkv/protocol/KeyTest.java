@@ -3,7 +3,10 @@ package io.intervalkv.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,38 @@ class KeyTest {
             Key.of("").withNamespace("z"));
     assertThat(orderedKeys).isSorted().doesNotHaveDuplicates();
     assertThat(new TreeSet<>(orderedKeys)).hasSameSizeAs(orderedKeys);
+  }
+
+  /** A second encoding of one key would be unequal to the first, and so escape its holds. */
+  @ParameterizedTest
+  @CsvSource({
+    "8000016100,shortest form",
+    "0081006100,shortest form",
+    "0764656661756c74016100,namespace",
+    "01ff016100,namespace",
+    "02c181016100,namespace"
+  })
+  void refusesEncodingThatIsNotCanonical(String encodingHex, String expectedCause) {
+    BinaryReader reader = new BinaryReader(HexFormat.of().parseHex(encodingHex));
+    assertThatThrownBy(() -> Key.decode(reader))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining(expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,0", "63,127,128", "64,128,127", "500,1500,1500"})
+  void decodesPartsWithShortAndLongLengths(
+      int characterCount, int partitionLength, int sortLength) {
+    byte[] partition = new byte[partitionLength];
+    byte[] sort = new byte[sortLength];
+    Arrays.fill(partition, (byte) 1);
+    Arrays.fill(sort, (byte) 2);
+    Key key = Key.of("é".repeat(characterCount), partition, sort);
+    Key decoded = Key.decode(new BinaryReader(key.encodeToBytes()));
+    assertThat(decoded).isEqualTo(key).hasSameHashCodeAs(key);
+    assertThat(decoded.getNamespace()).isEqualTo("é".repeat(characterCount));
+    assertThat(decoded.getPartition()).isEqualTo(partition);
+    assertThat(decoded.getSort()).isEqualTo(sort);
   }
 
   @Test

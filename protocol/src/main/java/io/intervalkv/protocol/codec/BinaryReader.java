@@ -144,6 +144,16 @@ public final class BinaryReader {
     advance(length);
   }
 
+  /** Returns an argument for {@link #copyBytesSince}. */
+  public int getPosition() {
+    return position;
+  }
+
+  /** Returns the bytes that were consumed after {@link #getPosition} returned {@code start}. */
+  public byte[] copyBytesSince(int start) {
+    return Arrays.copyOfRange(buffer, start, position);
+  }
+
   public int getRemainingBytes() {
     return limit - position;
   }
