@@ -18,7 +18,7 @@ import org.HdrHistogram.Histogram;
 public final class PerformanceSummary {
   /** Percentiles of one latency, in milliseconds. */
   public record Latency(double p50, double p90, double p99, double p999, double max) {
-    static Latency summarizeHistogram(Histogram micros) {
+    public static Latency summarizeHistogram(Histogram micros) {
       return new Latency(
           getPercentileMillis(micros, 50),
           getPercentileMillis(micros, 90),

@@ -1,6 +1,7 @@
 package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.fault.DyingSessions;
+import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.ShardStalls;
@@ -38,12 +39,11 @@ public record BenchmarkResult(
   /**
    * What was injected.
    *
-   * @param events descriptions, with times from the start of the measured period
    * @param ledShardCount the data shards that the faulted nodes led
    * @param sessionDeaths sessions that died in the middle of a commit
    */
   public record FaultResult(
-      List<String> events, int ledShardCount, DyingSessions.DeathCounts sessionDeaths) {}
+      List<FaultEvent> events, int ledShardCount, DyingSessions.DeathCounts sessionDeaths) {}
 
   public ShardStalls.Stall findLongestStall() {
     return Collections.max(

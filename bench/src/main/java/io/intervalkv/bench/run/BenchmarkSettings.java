@@ -34,9 +34,9 @@ public record BenchmarkSettings(
 
   private static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final int MAX_SKEW = 10;
-  static final int MAX_RATE = 10_000_000;
+  public static final int MAX_RATE = 10_000_000;
 
-  static final int MAX_SECONDS = 3600;
+  public static final int MAX_SECONDS = 3600;
   private static final int RATE_PER_CLIENT_PROCESS = 4000;
 
   /** The checker's packed transaction, and its entries for the keys that it wrote first. */
@@ -104,7 +104,7 @@ public record BenchmarkSettings(
         <= Runtime.getRuntime().maxMemory() / 2.0;
   }
 
-  static void checkRange(String flag, int value, int minValue, int maxValue) {
+  public static void checkRange(String flag, int value, int minValue, int maxValue) {
     if (value < minValue || value > maxValue) {
       throw new IllegalArgumentException(
           "%s is %d, but must be from %d to %d".formatted(flag, value, minValue, maxValue));

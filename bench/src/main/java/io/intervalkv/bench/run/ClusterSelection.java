@@ -50,7 +50,7 @@ public record ClusterSelection(
   }
 
   /** Returns null for a running cluster. */
-  @Nullable LocalCluster startIfTemporary(
+  public @Nullable LocalCluster startIfTemporary(
       Set<ClusterFeature> faultFeatures, Consumer<String> progress) {
     if (connectString != null) {
       return null;
@@ -74,7 +74,7 @@ public record ClusterSelection(
     return cluster;
   }
 
-  String getConnectString(@Nullable LocalCluster temporaryCluster) {
+  public String getConnectString(@Nullable LocalCluster temporaryCluster) {
     return temporaryCluster == null
         ? Objects.requireNonNull(connectString)
         : temporaryCluster.getConnectString();

@@ -5,24 +5,17 @@ import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.Recorder;
-import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.store.HotKeyClient;
-import io.intervalkv.bench.workload.ArrivalSchedule;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Increments one key from several sessions of this process, and checks that its value equals the
@@ -30,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HotKeyBenchmark {
   private static final int SESSION_COUNT = 4;
-  private static final int MIN_IN_FLIGHT_LIMIT = 100;
 
   /**
    * @param clientCount the concurrent requests of a closed loop, or 0 for an open loop at {@code
@@ -56,6 +48,7 @@ public final class HotKeyBenchmark {
   /** Everything that one run found. */
   public record Result(
       Settings settings,
+      Timeline timeline,
       PerformanceSummary performance,
       ServerMeasurements servers,
       long finalValue,
@@ -65,21 +58,12 @@ public final class HotKeyBenchmark {
   private final List<Database> sessions = new ArrayList<>();
   private final HotKeyClient client;
   private final Recorder recorder;
-  private final int inFlightLimit;
-  private final Semaphore inFlightPermits;
-  private long originNanos;
   private int nextSessionIndex;
-  private volatile @Nullable Throwable fatalError;
 
   private HotKeyBenchmark(Settings settings) {
     this.settings = settings;
     client = new HotKeyClient(settings.updateMode());
     recorder = new Recorder(settings.warmupSeconds(), settings.seconds());
-    inFlightLimit =
-        settings.clientCount() > 0
-            ? settings.clientCount()
-            : Math.max(MIN_IN_FLIGHT_LIMIT, settings.rate());
-    inFlightPermits = new Semaphore(inFlightLimit);
   }
 
   /** Runs the benchmark. It throws if the run or its verification cannot complete. */
@@ -107,31 +91,16 @@ public final class HotKeyBenchmark {
     client.resetValue(database);
     Timeline timeline =
         new Timeline(System.currentTimeMillis(), settings.warmupSeconds(), settings.seconds());
-    originNanos = System.nanoTime();
-    CompletableFuture<ClientResourceUse> use = ClientResourceUse.measureUse(sessions, timeline);
-    FutureTask<Boolean> sampling =
-        new FutureTask<>(
-            () -> {
-              monitor.measureServers(timeline);
-              return true;
-            });
-    Thread.ofPlatform().daemon().name("cluster-monitor").start(sampling);
-    if (settings.clientCount() > 0) {
-      runClosedLoop(timeline);
-    } else {
-      runOpenLoop();
-    }
-    inFlightPermits.acquire(inFlightLimit);
-    if (fatalError != null) {
-      throw new IllegalStateException("a request ended with " + fatalError, fatalError);
-    }
-    sampling.get();
+    ClientResourceUse use =
+        new InProcessLoad(timeline, settings.rate(), settings.clientCount())
+            .runRequests(sessions, monitor, new SplittableRandom(), this::generateRequest);
     long commitCount = client.countCommits(database);
     long finalValue = client.readValue(database);
     return new Result(
         settings,
+        timeline,
         new PerformanceSummary(
-            List.of(recorder.createMeasurements(use.get().cpuMicros(), use.get().packetCount()))),
+            List.of(recorder.createMeasurements(use.cpuMicros(), use.packetCount()))),
         monitor.getMeasurements(),
         finalValue,
         finalValue == commitCount
@@ -141,50 +110,10 @@ public final class HotKeyBenchmark {
                     .formatted(finalValue, commitCount)));
   }
 
-  private void runClosedLoop(Timeline timeline) throws InterruptedException {
-    while (System.currentTimeMillis() < timeline.getEndMillis() && fatalError == null) {
-      inFlightPermits.acquire();
-      startRequest(getElapsedNanos());
-    }
-  }
-
-  private void runOpenLoop() {
-    ArrivalSchedule schedule =
-        new ArrivalSchedule(
-            new SplittableRandom(), settings.rate(), settings.warmupSeconds(), settings.seconds());
-    for (long arrivalNanos;
-        fatalError == null
-            && (arrivalNanos = schedule.generateArrivalNanos()) != ArrivalSchedule.END; ) {
-      for (long waitNanos; (waitNanos = arrivalNanos - getElapsedNanos()) > 0; ) {
-        LockSupport.parkNanos(waitNanos);
-      }
-      if (inFlightPermits.tryAcquire()) {
-        startRequest(arrivalNanos);
-      } else {
-        recorder.recordResult(
-            arrivalNanos, getElapsedNanos(), getElapsedNanos(), RequestResult.SHED);
-      }
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The last callback keeps any error.
-  private void startRequest(long arrivalNanos) {
-    long submitNanos = getElapsedNanos();
+  private InProcessLoad.Request generateRequest() {
     nextSessionIndex = (nextSessionIndex + 1) % SESSION_COUNT;
-    client
-        .incrementValue(sessions.get(nextSessionIndex), recorder.createObserver(arrivalNanos))
-        .thenAccept(
-            result -> recorder.recordResult(arrivalNanos, submitNanos, getElapsedNanos(), result))
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                fatalError = error;
-              }
-              inFlightPermits.release();
-            });
-  }
-
-  private long getElapsedNanos() {
-    return System.nanoTime() - originNanos;
+    Database session = sessions.get(nextSessionIndex);
+    return new InProcessLoad.Request(
+        recorder, observer -> client.incrementValue(session, observer));
   }
 }

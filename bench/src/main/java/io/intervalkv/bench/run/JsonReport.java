@@ -1,6 +1,7 @@
 package io.intervalkv.bench.run;
 
 import com.google.gson.GsonBuilder;
+import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
 import io.intervalkv.bench.measurement.PerformanceSummary.Latency;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Formats a result as one line of JSON. Scripts depend on the field names. */
 public final class JsonReport {
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-
-  private JsonReport() {}
 
   public static String formatResult(BenchmarkResult result) {
     JsonReport report = new JsonReport();
@@ -47,7 +46,7 @@ public final class JsonReport {
     return report.formatFields();
   }
 
-  private String formatFields() {
+  public String formatFields() {
     return new GsonBuilder().disableHtmlEscaping().serializeNulls().create().toJson(fields);
   }
 
@@ -90,7 +89,8 @@ public final class JsonReport {
     fields.put("fault", settings.fault().toString());
     fields.put("failover_ms", result.findLongestStall().durationMillis());
     fields.put("failover_shard_id", result.findLongestStall().shardId());
-    fields.put("fault_events", result.faults().events());
+    fields.put(
+        "fault_events", result.faults().events().stream().map(FaultEvent::toString).toList());
     fields.put("fault_led_shard_count", result.faults().ledShardCount());
     fields.put("client_death_count", result.faults().sessionDeaths().getTotal());
     fields.put("client_deaths_by_step", result.faults().sessionDeaths().countsByKind());
@@ -98,7 +98,7 @@ public final class JsonReport {
     fields.put("update_mode", settings.updateMode().toString());
   }
 
-  private void addPerformance(PerformanceSummary performance) {
+  public void addPerformance(PerformanceSummary performance) {
     addDecimal("committed_per_second", performance.getCommittedPerSecond());
     addDecimal("abort_ratio", performance.summarizeRun().abortRatio());
     addDecimal("failed_ratio", performance.summarizeRun().failedRatio());
@@ -122,7 +122,7 @@ public final class JsonReport {
     fields.put("commit_p99_ms_by_second", performance.getCommitP99MillisBySecond());
   }
 
-  private void addCost(PerformanceSummary performance, ServerMeasurements servers) {
+  public void addCost(PerformanceSummary performance, ServerMeasurements servers) {
     CostPerCommit cost = performance.computeCost(servers);
     addDecimal("server_cpu_us_per_commit", cost.serverCpuMicros());
     addDecimal("client_cpu_us_per_commit", cost.clientCpuMicros());
@@ -151,7 +151,7 @@ public final class JsonReport {
     fields.put("exceeded_limits", result.findExceededLimits());
   }
 
-  private void addLatency(String prefix, Latency latency) {
+  public void addLatency(String prefix, Latency latency) {
     addDecimal(prefix + "_p50_ms", latency.p50());
     addDecimal(prefix + "_p90_ms", latency.p90());
     addDecimal(prefix + "_p99_ms", latency.p99());
@@ -167,7 +167,11 @@ public final class JsonReport {
     fields.put(prefix + "_limits_held", window.findExceededLimits().isEmpty());
   }
 
-  private void addDecimal(String name, double value) {
+  public void addDecimal(String name, double value) {
     fields.put(name, Math.rint(value * 1e7) / 1e7);
+  }
+
+  public void addField(String name, Object value) {
+    fields.put(name, value);
   }
 }

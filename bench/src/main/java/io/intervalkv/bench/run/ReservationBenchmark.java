@@ -4,6 +4,7 @@ import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterException;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.fault.NodeFaultInjector;
 import io.intervalkv.bench.measurement.ClientMeasurements;
 import io.intervalkv.bench.measurement.ClusterMonitor;
@@ -32,7 +33,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -59,7 +59,7 @@ public final class ReservationBenchmark {
   private final Consumer<String> progress;
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Violations violations = new Violations();
-  private final List<String> faultEvents = new ArrayList<>();
+  private final List<FaultEvent> faultEvents = new ArrayList<>();
 
   private ReservationBenchmark(
       BenchmarkSettings settings,
@@ -300,7 +300,7 @@ public final class ReservationBenchmark {
 
   private void reportFault(Timeline timeline, String description) {
     double seconds = (System.currentTimeMillis() - timeline.getMeasurementStartMillis()) / 1000.0;
-    String event = String.format(Locale.ROOT, "at %.1f s: %s", seconds, description);
+    FaultEvent event = new FaultEvent(seconds, description);
     faultEvents.add(event);
     progress.accept("Fault " + event);
   }

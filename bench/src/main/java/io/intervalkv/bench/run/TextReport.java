@@ -15,8 +15,6 @@ import java.util.OptionalInt;
 public final class TextReport {
   private final StringBuilder text = new StringBuilder();
 
-  private TextReport() {}
-
   public static String formatResult(BenchmarkResult result) {
     TextReport report = new TextReport();
     report.addSettings(result);
@@ -36,7 +34,7 @@ public final class TextReport {
         "Limits",
         "%s",
         exceededLimits.isEmpty() ? "held" : "NOT held: " + String.join(", ", exceededLimits));
-    return report.text.toString();
+    return report.formatLines();
   }
 
   public static String formatResult(HotKeyBenchmark.Result result) {
@@ -54,7 +52,7 @@ public final class TextReport {
     report.addLine("Verified", "the final value is %,d", result.finalValue());
     report.addLine("Violations", "%,d", result.violations().size());
     result.violations().forEach(description -> report.addLine("", "%s", description));
-    return report.text.toString();
+    return report.formatLines();
   }
 
   private void addOverload(BenchmarkResult result) {
@@ -107,7 +105,7 @@ public final class TextReport {
     result.faults().events().forEach(event -> addLine("Fault", "%s", event));
   }
 
-  private void addPerformance(PerformanceSummary performance) {
+  public void addPerformance(PerformanceSummary performance) {
     RequestCounts counts = performance.getRequestCounts();
     WorstWindow run = performance.summarizeRun();
     addLine(
@@ -176,7 +174,7 @@ public final class TextReport {
     verification.violationDescriptions().forEach(description -> addLine("", "%s", description));
   }
 
-  private void addLatency(String label, Latency latency) {
+  public void addLatency(String label, Latency latency) {
     addLine(
         label,
         "p50 %.2f, p90 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms",
@@ -199,7 +197,11 @@ public final class TextReport {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
-  private void addLine(String label, String format, Object... arguments) {
+  public void addLine(String label, String format, Object... arguments) {
     text.append("%-17s%s\n".formatted(label, String.format(Locale.ROOT, format, arguments)));
+  }
+
+  public String formatLines() {
+    return text.toString();
   }
 }

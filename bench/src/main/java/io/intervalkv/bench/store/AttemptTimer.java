@@ -9,17 +9,17 @@ import java.util.function.Consumer;
  * The result listener of attempts, which reports their commit calls and aborts. Confined to the
  * session's loop.
  */
-final class AttemptTimer implements Consumer<CommitResult> {
+public final class AttemptTimer implements Consumer<CommitResult> {
   private final AttemptObserver observer;
   private boolean isCommitting;
   private long commitStartNanos;
 
-  AttemptTimer(AttemptObserver observer) {
+  public AttemptTimer(AttemptObserver observer) {
     this.observer = observer;
   }
 
   /** Must be the last action of a transaction body with writes. */
-  void startCommitCall() {
+  public void startCommitCall() {
     isCommitting = true;
     commitStartNanos = System.nanoTime();
   }

@@ -13,14 +13,12 @@ import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,7 +38,7 @@ public final class BulkAccess implements StoreReader {
   private final long runId;
   private final boolean hasCounters;
   private final ReservationKeys keys;
-  private final ArrayDeque<CompletableFuture<?>> pendingCalls = new ArrayDeque<>();
+  private final PendingCalls pendingCalls = new PendingCalls(MAX_PENDING_COUNT);
 
   public BulkAccess(Database database, ReservationParameters parameters) {
     this.database = database;
@@ -109,7 +107,7 @@ public final class BulkAccess implements StoreReader {
     long[] commitVersions = new long[transactionIds.size()];
     for (int index = 0; index < commitVersions.length; index++) {
       int resultIndex = index;
-      addCall(
+      pendingCalls.addCall(
           database
               .getOutcomeAsync(TransactionId.parse(transactionIds.get(index)))
               .thenAccept(
@@ -119,7 +117,7 @@ public final class BulkAccess implements StoreReader {
                               ? committed.version()
                               : 0));
     }
-    waitForCalls(0);
+    pendingCalls.waitForAll();
     return commitVersions;
   }
 
@@ -180,25 +178,10 @@ public final class BulkAccess implements StoreReader {
       batch.keys().add(key);
       if (batch.keys().size() == BATCH_KEY_COUNT) {
         batchesByShard.remove(shard);
-        addCall(operation.apply(batch));
+        pendingCalls.addCall(operation.apply(batch));
       }
     }
-    batchesByShard.values().forEach(batch -> addCall(operation.apply(batch)));
-    waitForCalls(0);
-  }
-
-  private void addCall(CompletableFuture<?> call) {
-    pendingCalls.add(call);
-    waitForCalls(MAX_PENDING_COUNT);
-  }
-
-  private void waitForCalls(int maxPendingCount) {
-    try {
-      while (pendingCalls.size() > maxPendingCount) {
-        pendingCalls.remove().join();
-      }
-    } catch (CompletionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-    }
+    batchesByShard.values().forEach(batch -> pendingCalls.addCall(operation.apply(batch)));
+    pendingCalls.waitForAll();
   }
 }

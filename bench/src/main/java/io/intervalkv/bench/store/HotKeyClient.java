@@ -1,13 +1,11 @@
 package io.intervalkv.bench.store;
 
 import io.intervalkv.bench.measurement.RequestResult;
-import io.intervalkv.bench.measurement.RequestResult.Status;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
@@ -17,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -105,16 +102,10 @@ public final class HotKeyClient {
   private RequestResult convertResult(@Nullable Throwable error, int attemptCount) {
     if (error == null) {
       committedCount.incrementAndGet();
-      return new RequestResult(Status.COMMITTED, attemptCount);
-    }
-    if (error instanceof OutcomeUnknownException unknown) {
+    } else if (error instanceof OutcomeUnknownException unknown) {
       unknownIds.add(unknown.getTransactionId());
-      return new RequestResult(Status.UNKNOWN, attemptCount, error.getClass().getSimpleName());
     }
-    if (error instanceof DatabaseException) {
-      return new RequestResult(Status.FAILED, attemptCount, error.getClass().getSimpleName());
-    }
-    throw new CompletionException(error);
+    return RequestResults.convertResult(error, attemptCount);
   }
 
   private static byte[] encodeRecord(long value) {

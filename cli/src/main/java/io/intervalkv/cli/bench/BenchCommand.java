@@ -8,5 +8,11 @@ import picocli.CommandLine.Command;
     description = "Run a workload, measure it and verify the data.",
     synopsisSubcommandLabel = "WORKLOAD",
     commandListHeading = "Workloads:%n",
-    subcommands = {ReservationCommand.class, HotKeyCommand.class})
+    subcommands = {
+      ReservationCommand.class,
+      HotKeyCommand.class,
+      DocumentsCommand.class,
+      OperationsCommand.class,
+      PlotCommand.class
+    })
 public final class BenchCommand {}

@@ -1,10 +1,14 @@
 package io.intervalkv.cli.bench;
 
+import io.intervalkv.bench.plot.PlotSecond;
+import io.intervalkv.bench.plot.RunPlot;
 import io.intervalkv.bench.run.HotKeyBenchmark;
 import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.cli.ExitCode;
+import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +28,7 @@ final class HotKeyCommand implements Callable<Integer> {
   private static final int DEFAULT_CLIENT_COUNT = 8;
 
   @Mixin WorkloadOptions options;
+  @Mixin UpdateModeOptions updateModeOptions;
 
   @Option(
       names = "--rate",
@@ -40,8 +45,10 @@ final class HotKeyCommand implements Callable<Integer> {
               + ".")
   @Nullable Integer clientCount;
 
+  @Mixin ReportOptions reportOptions;
+
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (rate != null && clientCount != null) {
       throw new IllegalArgumentException("--rate cannot be used with --clients");
     }
@@ -52,14 +59,22 @@ final class HotKeyCommand implements Callable<Integer> {
     HotKeyBenchmark.Settings settings =
         new HotKeyBenchmark.Settings(
             options.selectCluster(),
-            options.getUpdateMode(),
+            updateModeOptions.getUpdateMode(),
             Objects.requireNonNullElse(rate, 0),
             rate != null ? 0 : Objects.requireNonNullElse(clientCount, DEFAULT_CLIENT_COUNT),
             options.warmupSeconds,
             options.seconds);
+    reportOptions.checkFiles();
     HotKeyBenchmark.Result result = HotKeyBenchmark.runBenchmark(settings, System.err::println);
     System.out.print(
         options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+    reportOptions.writeReport(
+        new RunPlot(
+            "Increments of one key",
+            result.timeline().getMeasurementStartMillis(),
+            PlotSecond.summarizeSeconds(result.performance()),
+            List.of(),
+            TextReport.formatResult(result)));
     return result.violations().isEmpty() ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 }

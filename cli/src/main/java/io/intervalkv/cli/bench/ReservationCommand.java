@@ -2,6 +2,8 @@ package io.intervalkv.cli.bench;
 
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.plot.PlotSecond;
+import io.intervalkv.bench.plot.RunPlot;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.JsonReport;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Option;
     })
 final class ReservationCommand implements Callable<Integer> {
   @Mixin WorkloadOptions options;
+  @Mixin UpdateModeOptions updateModeOptions;
 
   @Option(
       names = "--keys",
@@ -118,9 +122,12 @@ final class ReservationCommand implements Callable<Integer> {
       description = "Write a CSV file with one row per second.")
   @Nullable Path timelineFile;
 
+  @Mixin ReportOptions reportOptions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
+    reportOptions.checkFiles();
     BenchmarkResult result;
     // Opened first, so that an invalid path does not discard a complete run.
     try (Writer timeline =
@@ -130,6 +137,18 @@ final class ReservationCommand implements Callable<Integer> {
     }
     System.out.print(
         options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+    reportOptions.writeReport(
+        new RunPlot(
+            String.format(
+                Locale.ROOT,
+                "%,d reservations per second on %d nodes and %d shards",
+                settings.rate(),
+                result.nodeCount(),
+                result.shardCount()),
+            result.timeline().getMeasurementStartMillis(),
+            PlotSecond.summarizeSeconds(result.performance()),
+            result.faults().events(),
+            TextReport.formatResult(result)));
     return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 
@@ -161,7 +180,7 @@ final class ReservationCommand implements Callable<Integer> {
                 Math.max(rate, burst.rate()), (long) options.warmupSeconds + options.seconds)),
         keysPerTransaction,
         isDataReused,
-        options.getUpdateMode(),
+        updateModeOptions.getUpdateMode(),
         burst);
   }
 }

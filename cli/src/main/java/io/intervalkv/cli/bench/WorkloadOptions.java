@@ -3,7 +3,6 @@ package io.intervalkv.cli.bench;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.run.ClusterSelection;
-import io.intervalkv.bench.workload.UpdateMode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -58,14 +57,6 @@ final class WorkloadOptions {
       description = "Load before the measured period. Default: ${DEFAULT-VALUE}.")
   int warmupSeconds = 6;
 
-  @Option(names = "--no-hints", description = "Use plain reads instead of reads for update.")
-  boolean hasNoHints;
-
-  @Option(
-      names = "--counters",
-      description = "Add to bounded counters instead of rewriting records.")
-  boolean hasCounters;
-
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean isJson;
 
@@ -81,16 +72,5 @@ final class WorkloadOptions {
         roundTripMillis,
         new CpuList(serverCpus),
         loopCount);
-  }
-
-  UpdateMode getUpdateMode() {
-    if (hasCounters && hasNoHints) {
-      throw new IllegalArgumentException(
-          "--no-hints cannot be used with --counters, which are not read");
-    }
-    if (hasCounters) {
-      return UpdateMode.COUNTER_ADD;
-    }
-    return hasNoHints ? UpdateMode.PLAIN_READ : UpdateMode.READ_FOR_UPDATE;
   }
 }

@@ -1,0 +1,100 @@
+package io.intervalkv.bench.documents;
+
+import io.intervalkv.bench.measurement.RequestResult;
+import io.intervalkv.bench.store.AttemptTimer;
+import io.intervalkv.bench.store.RequestResults;
+import io.intervalkv.bench.workload.AttemptObserver;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+
+/** Reads and updates groups of documents, and checks every result. Thread-safe. */
+final class DocumentClient {
+  private final Dataset dataset;
+  private final DocumentChecker checker;
+
+  DocumentClient(Dataset dataset, DocumentChecker checker) {
+    this.dataset = dataset;
+    this.checker = checker;
+  }
+
+  CompletableFuture<RequestResult> readGroup(
+      Database database, DocumentGroup group, AttemptObserver observer) {
+    return runRequest(
+        database, observer, (transaction, _) -> readRevision(transaction, group, false));
+  }
+
+  /** Reads {@code group} for update, and writes its next revision. */
+  CompletableFuture<RequestResult> updateGroup(
+      Database database, DocumentGroup group, AttemptObserver observer) {
+    AtomicReference<Optional<Revision>> lastWrite = new AtomicReference<>(Optional.empty());
+    return runRequest(
+            database,
+            observer,
+            (transaction, timer) ->
+                readRevision(transaction, group, true)
+                    .thenApply(
+                        revision -> {
+                          lastWrite.set(revision.map(old -> putRevision(transaction, group, old)));
+                          timer.startCommitCall();
+                          return true;
+                        }))
+        .thenApply(
+            result -> {
+              if (result.status() == RequestResult.Status.COMMITTED) {
+                Objects.requireNonNull(lastWrite.get())
+                    .ifPresent(revision -> checker.addRevision(group, revision));
+              }
+              return result;
+            });
+  }
+
+  /** Like {@link #readGroup}, but with a long timeout, after which the future fails. */
+  CompletableFuture<?> verifyGroup(Database database, DocumentGroup group) {
+    return database.runTransactionAsync(
+        DocumentLoader.BULK_OPTIONS, transaction -> readRevision(transaction, group, false));
+  }
+
+  private CompletableFuture<Optional<Revision>> readRevision(
+      Transaction transaction, DocumentGroup group, boolean isForUpdate) {
+    int minRevisionNumber = checker.getMinRevisionNumber(group);
+    List<Key> keys = dataset.createKeys(group);
+    return (isForUpdate ? transaction.getAllForUpdateAsync(keys) : transaction.getAllAsync(keys))
+        .thenApply(values -> checker.checkRead(group, minRevisionNumber, values));
+  }
+
+  private Revision putRevision(Transaction transaction, DocumentGroup group, Revision previous) {
+    Revision next = new Revision(previous.number() + 1, ThreadLocalRandom.current().nextLong());
+    for (int offset = 0; offset < group.documentCount(); offset++) {
+      int index = group.firstDocumentIndex() + offset;
+      transaction.put(dataset.createKey(index), dataset.getFormat().encodeDocument(index, next));
+    }
+    return next;
+  }
+
+  private static <T> CompletableFuture<RequestResult> runRequest(
+      Database database,
+      AttemptObserver observer,
+      BiFunction<Transaction, AttemptTimer, CompletableFuture<T>> body) {
+    AtomicInteger attemptCount = new AtomicInteger();
+    return database
+        .<T>runTransactionForResultAsync(
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              attemptCount.incrementAndGet();
+              AttemptTimer timer = new AttemptTimer(observer);
+              transaction.setResultListener(timer);
+              return body.apply(transaction, timer);
+            })
+        .handle((_, error) -> RequestResults.convertResult(error, attemptCount.get()));
+  }
+}

@@ -1,0 +1,132 @@
+package io.intervalkv.bench.operations;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.bench.verification.Violations;
+import io.intervalkv.client.Database;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Times each operation, for each value size and through each interface, one call at a time. */
+public final class OperationsBenchmark {
+  public static final String NAMESPACE = Fixture.NAMESPACE;
+
+  private static final List<Integer> VALUE_SIZES = List.of(256, 1 << 20);
+
+  /**
+   * @param launcher the path of {@code bin/intervalkv}; null omits the command line
+   * @param seconds divided equally among the cases, like {@code warmupSeconds}
+   */
+  public record Settings(
+      ClusterSelection cluster, @Nullable Path launcher, int warmupSeconds, int seconds) {
+    public Settings {
+      BenchmarkSettings.checkRange(
+          "--warmup-seconds", warmupSeconds, 0, BenchmarkSettings.MAX_SECONDS);
+      BenchmarkSettings.checkRange("--seconds", seconds, 1, BenchmarkSettings.MAX_SECONDS);
+    }
+  }
+
+  private record Case(CallInterface callInterface, Operation operation, Fixture fixture) {
+    int getValueBytes() {
+      return operation.hasValueSize() ? fixture.value.length : 0;
+    }
+  }
+
+  private final Violations violations = new Violations();
+  private long addCount;
+
+  private OperationsBenchmark() {}
+
+  /** Runs the benchmark. It throws if a call fails. */
+  public static OperationsResult runBenchmark(Settings settings, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = settings.cluster().startIfTemporary(Set.of(), progress);
+        Database database = Database.connect(settings.cluster().getConnectString(cluster))) {
+      List<CallInterface> interfaces =
+          new ArrayList<>(List.of(new BlockingInterface(database), new AsyncInterface(database)));
+      if (settings.launcher() != null) {
+        interfaces.add(
+            new CommandLineInterface(
+                settings.launcher(), settings.cluster().getConnectString(cluster)));
+      }
+      progress.accept(
+          "Running for %d s, after a warm-up of %d s"
+              .formatted(settings.seconds(), settings.warmupSeconds()));
+      return new OperationsBenchmark().runCases(settings, database, interfaces);
+    }
+  }
+
+  private OperationsResult runCases(
+      Settings settings, Database database, List<CallInterface> interfaces)
+      throws IOException, InterruptedException {
+    List<Fixture> fixtures = VALUE_SIZES.stream().map(size -> new Fixture(database, size)).toList();
+    List<Case> cases = new ArrayList<>();
+    for (Fixture fixture : fixtures) {
+      for (Operation operation : Operation.values()) {
+        if (operation.hasValueSize() || fixture.equals(fixtures.getFirst())) {
+          interfaces.stream()
+              .filter(each -> each.supportsOperation(operation))
+              .forEach(each -> cases.add(new Case(each, operation, fixture)));
+        }
+      }
+    }
+    if (settings.warmupSeconds() > 0) {
+      measureCases(cases, settings.warmupSeconds());
+    }
+    List<OperationsResult.Row> rows = measureCases(cases, settings.seconds());
+    long counter =
+        database
+            .runTransaction(transaction -> transaction.getCounter(fixtures.getFirst().counterKey))
+            .orElse(0);
+    if (counter != addCount) {
+      violations.addViolation(
+          "wrong value: the counter is %d after %d adds".formatted(counter, addCount));
+    }
+    for (Fixture fixture : fixtures) {
+      if (!fixture
+          .checkValue(database.runTransaction(transaction -> transaction.get(fixture.putKey)))
+          .getAsBoolean()) {
+        violations.addViolation("wrong value: " + fixture.putKey + " differs from its last put");
+      }
+    }
+    return new OperationsResult(rows, violations.getCount(), violations.getDescriptions());
+  }
+
+  /** Runs each case at least once. */
+  private List<OperationsResult.Row> measureCases(List<Case> cases, int totalSeconds)
+      throws IOException, InterruptedException {
+    List<OperationsResult.Row> rows = new ArrayList<>();
+    for (Case each : cases) {
+      Histogram micros = new Histogram(3);
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(totalSeconds) / cases.size();
+      do {
+        CallInterface.Call call = each.callInterface().runCall(each.operation(), each.fixture());
+        micros.recordValue(TimeUnit.NANOSECONDS.toMicros(call.durationNanos()));
+        addCount += each.operation() == Operation.ADD ? 1 : 0;
+        if (!call.isCorrect()) {
+          violations.addViolation(
+              "wrong result: %s of %d bytes through the %s interface"
+                  .formatted(
+                      each.operation(), each.getValueBytes(), each.callInterface().getName()));
+        }
+      } while (System.nanoTime() - endNanos < 0);
+      rows.add(
+          new OperationsResult.Row(
+              each.operation(),
+              each.getValueBytes(),
+              each.callInterface().getName(),
+              micros.getTotalCount(),
+              PerformanceSummary.Latency.summarizeHistogram(micros)));
+    }
+    return rows;
+  }
+}
