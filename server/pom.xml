@@ -21,4 +21,27 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Shares the transport tests' event loop, as client/pom.xml explains. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../transport/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>io/intervalkv/server/**/*.java</include>
+                <include>io/intervalkv/transport/testing/ManualEventLoop.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -7,11 +7,11 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
-import io.intervalkv.server.testing.ManualEventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ class ClusterFormationTest {
   private static final ClusterSettings SETTINGS = new ClusterSettings(ADDRESSES.reversed(), 4, 3);
   private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(20);
 
-  private ManualEventLoop loop = new ManualEventLoop(1);
+  private ManualEventLoop loop = new ManualEventLoop();
   private final Map<Integer, NodeRecord> disks = new TreeMap<>();
   private final Map<Integer, NodeProcess> processes = new TreeMap<>();
 

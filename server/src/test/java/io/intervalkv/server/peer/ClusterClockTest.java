@@ -2,7 +2,7 @@ package io.intervalkv.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.server.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -11,7 +11,7 @@ class ClusterClockTest {
   private static final long NOW_MICROS = 1_800_000_000_000_000L;
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  private final ManualEventLoop loop = new ManualEventLoop(1);
+  private final ManualEventLoop loop = new ManualEventLoop();
   private final ClusterClock clock = new ClusterClock(loop);
 
   @Test

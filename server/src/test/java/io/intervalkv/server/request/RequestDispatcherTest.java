@@ -14,9 +14,9 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
-import io.intervalkv.server.testing.ManualEventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ class RequestDispatcherTest {
       new Request.Prepare(ID, 1, new int[] {SHARD_ID}, 0, 1, 1, 1, List.of(), List.of(), 0);
   private static final Reply ANSWER = new Reply.WatermarkReply(1, 0);
 
-  private final ManualEventLoop loop = new ManualEventLoop(1);
+  private final ManualEventLoop loop = new ManualEventLoop();
   private final RequestDispatcher dispatcher =
       new RequestDispatcher(loop, new RequestLimits(4, 1 << 20));
   private final List<InboundRequest> servedRequests = new ArrayList<>();

@@ -2,14 +2,14 @@ package io.intervalkv.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.server.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProposalSchedulerTest {
-  private final ManualEventLoop loop = new ManualEventLoop(1);
+  private final ManualEventLoop loop = new ManualEventLoop();
   private final ProposalScheduler scheduler = ProposalScheduler.createPaced(loop, () -> 2_000_000);
   private final long startNanos = loop.getMonotonicNanos();
   private final List<Long> proposalMicros = new ArrayList<>();

@@ -30,7 +30,6 @@ import io.intervalkv.raft.Membership;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
-import io.intervalkv.server.testing.ManualEventLoop;
 import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaState;
@@ -38,11 +37,14 @@ import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -104,8 +106,9 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
     }
   }
 
-  final ManualEventLoop loop = new ManualEventLoop(1);
+  final ManualEventLoop loop = new ManualEventLoop();
   final List<SentRequest> sentRequests = new ArrayList<>();
+  final Map<String, Integer> eventCounts = new HashMap<>();
 
   /** A replacement takes effect with the next leader. */
   RowCache rowCache = new RowCache(1 << 20);
@@ -369,5 +372,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   }
 
   @Override
-  public void countEvent(String counterName) {}
+  public void countEvent(String counterName) {
+    eventCounts.merge(counterName, 1, Integer::sum);
+  }
 }

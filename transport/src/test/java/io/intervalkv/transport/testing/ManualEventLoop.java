@@ -1,6 +1,7 @@
 package io.intervalkv.transport.testing;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -9,20 +10,37 @@ import java.util.random.RandomGenerator;
 
 /** An event loop whose time advances only when a test says so. */
 public final class ManualEventLoop implements EventLoop {
-  public static final long WALL_CLOCK_ORIGIN_MICROS = 1_800_000_000_000_000L;
+  private static final long WALL_CLOCK_ORIGIN_MICROS = 1_800_000_000_000_000L;
 
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
-  private final RandomGenerator random = new SplittableRandom(1);
+  private final RandomGenerator random;
   private long nowNanos = 1_000;
+  private long wallClockOffsetMicros = WALL_CLOCK_ORIGIN_MICROS;
   private long nextSequence;
 
-  /** Runs everything that is due within {@code millis}. */
+  public ManualEventLoop() {
+    this(1);
+  }
+
+  public ManualEventLoop(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  public void setWallClockMicros(long micros) {
+    wallClockOffsetMicros = micros - nowNanos / 1000;
+  }
+
   public void advanceMillis(long millis) {
-    long endNanos = getNanosAfterMillis(millis);
+    advanceTime(Duration.ofMillis(millis));
+  }
+
+  /** Runs all tasks that become due within {@code duration}. */
+  public void advanceTime(Duration duration) {
+    long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
       nowNanos = task.dueNanos();
@@ -46,7 +64,7 @@ public final class ManualEventLoop implements EventLoop {
 
   @Override
   public long getWallClockMicros() {
-    return WALL_CLOCK_ORIGIN_MICROS + nowNanos / 1000;
+    return wallClockOffsetMicros + nowNanos / 1000;
   }
 
   @Override
