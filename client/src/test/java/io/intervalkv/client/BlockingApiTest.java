@@ -43,6 +43,7 @@ class BlockingApiTest {
   private final NettyEventLoop serverLoop = new NettyEventLoop("node", true, fatalErrors::add);
   private NettyServer server;
   private volatile NodeAddress address;
+  private volatile boolean isReadReplyInvalid;
 
   @BeforeEach
   void startNode() throws BindException {
@@ -107,6 +108,15 @@ class BlockingApiTest {
         .hasMessageContaining(address.toString());
   }
 
+  @Test
+  void failsTheCallWhoseReplyHandlerThrows() {
+    isReadReplyInvalid = true;
+    try (Database database = Database.connect(address.toString())) {
+      assertThatThrownBy(() -> database.beginTransaction().get(KEY))
+          .hasMessageContaining("internal error");
+    }
+  }
+
   private ConnectionListener createListener(Connection connection) {
     return new ConnectionListener() {
       @Override
@@ -125,6 +135,9 @@ class BlockingApiTest {
   }
 
   private Reply createReply(Request request) {
+    if (request instanceof Request.Read && isReadReplyInvalid) {
+      return new Reply.ReadReply(List.of(new ReadResult(new byte[0], 1, 1, 1)));
+    }
     if (request instanceof Request.Read read) {
       return new Reply.ReadReply(List.of(new ReadResult(null, 0, 0, read.sessionVersion() + 1)));
     }

@@ -235,7 +235,7 @@ final class Attempt implements Transaction {
   public void rollback() {
     checkNoRunner("rollback");
     if (accesses.trySeal()) {
-      session.submit(new CompletableFuture<>(), this::endAttempt);
+      session.submit(CompletableFuture.completedFuture(null), this::endAttempt);
     }
   }
 

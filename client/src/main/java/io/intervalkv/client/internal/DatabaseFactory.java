@@ -74,7 +74,7 @@ public final class DatabaseFactory {
   private static void handleFatalError(CompletableFuture<Database> database, Throwable error) {
     LOGGER.error("Closing the IntervalKV session after an internal error", error);
     if (!database.completeExceptionally(error) && !database.isCompletedExceptionally()) {
-      database.join().close();
+      ((SessionDatabase) database.join()).closeAfterError(error);
     }
   }
 }

@@ -24,6 +24,7 @@ final class Session {
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
+  private final OpenCalls openCalls = new OpenCalls();
 
   // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
   private final RetryBudget conflictBudget;
@@ -175,6 +176,13 @@ final class Session {
     return new IllegalStateException("the database session is closed");
   }
 
+  /** Closes the session, and then fails the calls whose handlers {@code error} has interrupted. */
+  void closeAfterError(Throwable error) {
+    close();
+    Error failure = new InternalError("the session was closed after an internal error", error);
+    loop.execute(() -> openCalls.failCalls(failure));
+  }
+
   void close() {
     synchronized (this) {
       if (isClosed) {
@@ -203,6 +211,7 @@ final class Session {
     if (publishedMap != router.getClusterMap()) {
       publishedMap = router.getClusterMap();
     }
+    openCalls.addCall(result);
     try {
       operation.run();
     } catch (RuntimeException | Error error) {

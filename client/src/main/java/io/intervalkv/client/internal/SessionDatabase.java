@@ -171,6 +171,10 @@ final class SessionDatabase implements Database {
     return session.getNetworkCounters();
   }
 
+  void closeAfterError(Throwable error) {
+    session.closeAfterError(error);
+  }
+
   @Override
   public void close() {
     session.close();
