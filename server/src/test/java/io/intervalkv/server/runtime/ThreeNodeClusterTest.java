@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThreeNodeClusterTest {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
@@ -172,6 +175,43 @@ class ThreeNodeClusterTest {
     waitUntil(this::hasPreferredLeaders);
     cluster.stopNodes(2);
     verifyValues();
+  }
+
+  /** Values of 100 bytes are in table files, and those of 16 KiB in blob files. */
+  @ParameterizedTest
+  @CsvSource({"sst, 100", "blob, 16384"})
+  void rebuildsRunningNodeThatReadsDamagedStateFile(String extension, int valueBytes)
+      throws Exception {
+    commitTransactions(5, valueBytes);
+    // The restart empties the caches, and the large values cause a flush of each store before it.
+    while (listStateFiles(extension).size() < 2 * TestCluster.LOOP_COUNT) {
+      commitTransactions(5, 16 << 10);
+    }
+    cluster.stopNodes(1);
+    cluster.startNodes(1);
+    waitUntil(this::hasPreferredLeaders);
+    assertThat(cluster.getDirectory(1).resolve("damaged")).doesNotExist();
+    for (Path file : listStateFiles(extension)) {
+      Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+    }
+
+    verifyValues();
+    waitUntil(() -> Files.isDirectory(cluster.getDirectory(1).resolve("damaged")));
+    waitUntil(this::hasPreferredLeaders);
+    cluster.stopNodes(2);
+    verifyValues();
+  }
+
+  private List<Path> listStateFiles(String extension) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < TestCluster.LOOP_COUNT; loopIndex++) {
+      try (DirectoryStream<Path> stateFiles =
+          Files.newDirectoryStream(
+              cluster.getDirectory(1).resolve("loop-" + loopIndex, "state"), "*." + extension)) {
+        stateFiles.forEach(files::add);
+      }
+    }
+    return files;
   }
 
   /** Changes the first byte of {@code content} in each log segment, and returns their count. */

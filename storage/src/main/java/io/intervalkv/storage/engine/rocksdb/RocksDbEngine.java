@@ -8,6 +8,7 @@ import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +154,10 @@ public final class RocksDbEngine implements StorageEngine {
   RuntimeException translateException(String operation, RocksDBException exception) {
     Status status = exception.getStatus();
     String problem = operation + " failed: " + exception.getMessage();
-    return status != null && status.getCode() == Status.Code.Corruption
+    // A missing blob file or manifest is an I/O error, whose subcode the Java binding lacks.
+    boolean isFileMissing =
+        problem.endsWith("No such file or directory") && Files.isDirectory(directory);
+    return isFileMissing || (status != null && status.getCode() == Status.Code.Corruption)
         ? new CorruptStorageException(directory.toString(), problem)
         : new StorageIoException(directory + ": " + problem, exception);
   }

@@ -11,12 +11,15 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbEngineTest {
   private static final byte[] END_KEY = {-1};
@@ -112,6 +115,36 @@ class RocksDbEngineTest {
     try (RocksDbEngine engine = RocksDbEngine.open(directory, resources);
         EngineCursor cursor = engine.openRowLookupCursor()) {
       assertThatThrownBy(() -> cursor.seek(createKey(1, 0), createKey(1, 1)))
+          .isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  /** After an I/O error the node would restart on the same files, and fail again forever. */
+  @ParameterizedTest
+  @ValueSource(strings = {"*.blob", "*.sst", "MANIFEST-*", "CURRENT"})
+  void reportsMissingOrTruncatedFileAsCorruption(String pattern) throws IOException {
+    for (boolean isDeleted : new boolean[] {true, false}) {
+      Path path = directory.resolve("deleted-" + isDeleted);
+      try (RocksDbEngine engine = RocksDbEngine.open(path, resources)) {
+        writeBatch(engine, 1, 100_000);
+        engine.flush();
+      }
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(path, pattern)) {
+        for (Path file : files) {
+          if (isDeleted) {
+            Files.delete(file);
+          } else {
+            Files.write(file, new byte[0]);
+          }
+        }
+      }
+      assertThatThrownBy(
+              () -> {
+                try (RocksDbEngine engine = RocksDbEngine.open(path, resources)) {
+                  engine.get(KeySpace.ROWS, createKey(1, 0));
+                }
+              })
+          .as("isDeleted=%s", isDeleted)
           .isInstanceOf(CorruptStorageException.class);
     }
   }
