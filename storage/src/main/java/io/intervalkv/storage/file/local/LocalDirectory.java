@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A directory of the local file system. */
@@ -28,18 +29,31 @@ public final class LocalDirectory implements StorageDirectory {
 
   /** Opens {@code path}, durably creating it and any missing parent directories. */
   public static LocalDirectory openDirectory(Path path) {
-    Path absolutePath = path.toAbsolutePath();
+    createDurably(path.toAbsolutePath(), parent -> new LocalDirectory(parent).syncDirectory());
+    return new LocalDirectory(path.toAbsolutePath());
+  }
+
+  /**
+   * Also syncs the entry of the deepest existing directory, because a process may have crashed
+   * between its creation and the sync. The entries above it were synced before that creation.
+   */
+  static void createDurably(Path absolutePath, Consumer<Path> syncAction) {
     Path parent = absolutePath.getParent();
-    if (parent != null && !Files.isDirectory(absolutePath)) {
-      LocalDirectory parentDirectory = openDirectory(parent);
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(absolutePath)) {
+      createDurably(parent, syncAction);
       try {
         Files.createDirectories(absolutePath);
       } catch (IOException exception) {
         throw createFailure("create the directory", absolutePath, exception);
       }
-      parentDirectory.syncDirectory();
+      syncAction.accept(parent);
+    } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
+      // Otherwise this user did not create the entry, or cannot sync it.
+      syncAction.accept(parent);
     }
-    return new LocalDirectory(absolutePath);
   }
 
   @Override
