@@ -112,6 +112,8 @@ final class LocalEnvironment implements NodeEnvironment {
       server.close();
     }
     nettyLoops.forEach(NettyEventLoop::close);
+    // A stalled task may still use the native storage engine, which is closed next.
+    nettyLoops.forEach(NettyEventLoop::awaitTermination);
     executors.forEach(ThreadExecutor::close);
   }
 }

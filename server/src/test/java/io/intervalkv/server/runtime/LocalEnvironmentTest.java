@@ -10,13 +10,18 @@ import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +57,34 @@ class LocalEnvironmentTest {
       }
     }
     assertThat(receivedFrames).containsExactly(1);
+  }
+
+  /** The storage engine is closed next, and a task that still used it would crash the process. */
+  @Test
+  void waitsForATaskThatOutlastsTheCloseTimeoutOfItsLoop(@TempDir Path path) throws Exception {
+    CountDownLatch taskStart = new CountDownLatch(1);
+    AtomicBoolean isTaskFinished = new AtomicBoolean();
+    try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
+      LocalEnvironment environment =
+          new LocalEnvironment(new NodeAddress("127.0.0.1", 0), directory, stopSignal);
+      environment.addLoop(new MemoryEngine());
+      environment
+          .getLoops()
+          .getFirst()
+          .eventLoop()
+          .execute(
+              () -> {
+                taskStart.countDown();
+                new CompletableFuture<Void>()
+                    .completeOnTimeout(
+                        null, NettyEventLoop.CLOSE_TIMEOUT_SECONDS + 1, TimeUnit.SECONDS)
+                    .join();
+                isTaskFinished.set(true);
+              });
+      taskStart.await();
+      environment.stopThreads();
+      assertThat(isTaskFinished).isTrue();
+    }
   }
 
   private void sendTwoFrames(NodeEnvironment.LoopResources resources, NodeAddress address) {

@@ -35,7 +35,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - 1;
-  private static final long CLOSE_TIMEOUT_SECONDS = 10;
+  public static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -111,7 +111,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   /**
    * Runs the tasks submitted so far, writes the frames that they sent, closes all connections
-   * without notifying their listeners, and stops the thread. On other threads it waits for that.
+   * without notifying their listeners, and stops the thread. On other threads it waits for that,
+   * for at most {@link #CLOSE_TIMEOUT_SECONDS}.
    */
   @Override
   public void close() {
@@ -124,6 +125,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     if (!isLoopThread()) {
       ioLoop.terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  /** Waits without a timeout until the thread has stopped. Call it after {@link #close}. */
+  public void awaitTermination() {
+    ioLoop.terminationFuture().awaitUninterruptibly();
   }
 
   SingleThreadEventLoop getIoLoop() {
