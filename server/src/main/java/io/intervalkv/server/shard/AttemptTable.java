@@ -8,7 +8,6 @@ import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -52,10 +51,15 @@ final class AttemptTable {
   /** For each slot, the highest creation time of an id that is only in the store. */
   private final long[] storedCreationMicros;
 
+  /**
+   * Covers the stored ids that no slot covers: those of earlier terms, and those from the future.
+   */
+  private CreationTimeSet otherCreationTimes;
+
   AttemptTable(LeaderContext context) {
     this.context = context;
     this.storedCreationMicros = new long[Math.max(1, context.settings.outcomeSlotCount())];
-    Arrays.fill(storedCreationMicros, context.applied.getMaxOutcomeCreationMicros());
+    this.otherCreationTimes = context.applied.getOutcomeCreationTimes();
   }
 
   private int getSlot(AttemptId id) {
@@ -84,16 +88,31 @@ final class AttemptTable {
     while (!unwrittenQueue.isEmpty() && unwrittenQueue.getFirst().getBatch().isWritten()) {
       AttemptId writtenId = unwrittenQueue.removeFirst().id;
       unwrittenAttempts.remove(writtenId);
-      int slot = getSlot(writtenId);
-      storedCreationMicros[slot] = Math.max(storedCreationMicros[slot], writtenId.creationMicros());
+      recordStoredId(writtenId);
     }
     unwrittenAttempts.put(attempt.id, attempt);
     unwrittenQueue.add(attempt);
   }
 
+  private void recordStoredId(AttemptId id) {
+    // The first comparison spares most ids a clock read.
+    if (id.creationMicros() > context.applied.getMaxVersion()
+        && context.isFutureTime(id.creationMicros())) {
+      otherCreationTimes = otherCreationTimes.addTime(id.creationMicros());
+    } else {
+      int slot = getSlot(id);
+      storedCreationMicros[slot] = Math.max(storedCreationMicros[slot], id.creationMicros());
+    }
+  }
+
+  private boolean isPossiblyStored(AttemptId id) {
+    return id.creationMicros() <= storedCreationMicros[getSlot(id)]
+        || otherCreationTimes.containsTime(id.creationMicros());
+  }
+
   /** Calls {@code handler}, at once unless the store has to be read. */
   void findAttempt(AttemptId id, LookupHandler handler) {
-    if (id.creationMicros() > storedCreationMicros[getSlot(id)] || getFromMemory(id) != null) {
+    if (!isPossiblyStored(id) || getFromMemory(id) != null) {
       reportResult(id, ShardState.NO_OUTCOME, handler);
       return;
     }

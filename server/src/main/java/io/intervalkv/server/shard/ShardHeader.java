@@ -9,17 +9,21 @@ import java.util.List;
  * The scalar part of a shard's replicated state.
  *
  * @param maxVersion the maximum of all commit versions and read barriers in the log
- * @param maxOutcomeCreationMicros no stored outcome has an id with a later creation time
+ * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome
  */
 record ShardHeader(
-    long maxVersion, long maxOutcomeCreationMicros, RetentionBounds bounds, List<SnapshotPin> pins)
+    long maxVersion,
+    CreationTimeSet outcomeCreationTimes,
+    RetentionBounds bounds,
+    List<SnapshotPin> pins)
     implements Encodable {
-  static final ShardHeader INITIAL = new ShardHeader(0, 0, RetentionBounds.INITIAL, List.of());
+  static final ShardHeader INITIAL =
+      new ShardHeader(0, CreationTimeSet.EMPTY, RetentionBounds.INITIAL, List.of());
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(maxVersion);
-    writer.writeLong(maxOutcomeCreationMicros);
+    outcomeCreationTimes.encode(writer);
     bounds.encode(writer);
     writer.writeList(pins);
   }
@@ -27,7 +31,7 @@ record ShardHeader(
   static ShardHeader decode(BinaryReader reader) {
     return new ShardHeader(
         reader.readLong(),
-        reader.readLong(),
+        CreationTimeSet.decode(reader),
         RetentionBounds.decode(reader),
         reader.readList(SnapshotPin::decode));
   }

@@ -35,7 +35,7 @@ public final class ShardStateMachine implements StateMachine {
   private final CounterLedger counters;
   private List<SnapshotPin> pins;
   private long maxVersion;
-  private long maxOutcomeCreationMicros;
+  private CreationTimeSet outcomeCreationTimes;
   private RetentionBounds bounds;
   private long lastCommandIndex;
   private @Nullable ShardLeader leader;
@@ -56,7 +56,7 @@ public final class ShardStateMachine implements StateMachine {
             ? ShardHeader.INITIAL
             : ShardHeader.decode(new BinaryReader(headerBytes));
     maxVersion = header.maxVersion();
-    maxOutcomeCreationMicros = header.maxOutcomeCreationMicros();
+    outcomeCreationTimes = header.outcomeCreationTimes();
     bounds = header.bounds();
     context.observeLoggedTime(bounds.loggedMicros());
     pins = header.pins();
@@ -86,7 +86,7 @@ public final class ShardStateMachine implements StateMachine {
       }
     }
     counters.finishEntry();
-    state.putHeader(new ShardHeader(maxVersion, maxOutcomeCreationMicros, bounds, pins));
+    state.putHeader(new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins));
     lastCommandIndex = index;
     if (leader != null) {
       leader.handleApplied(index);
@@ -140,7 +140,7 @@ public final class ShardStateMachine implements StateMachine {
       outcomeClass = isFromResolver ? OutcomeClass.HOME_RESOLVED : OutcomeClass.HOME;
     }
     state.putOutcome(outcomeClass, id, version);
-    maxOutcomeCreationMicros = Math.max(maxOutcomeCreationMicros, id.creationMicros());
+    outcomeCreationTimes = outcomeCreationTimes.addTime(id.creationMicros());
   }
 
   private void applyBounds(RetentionBounds newBounds) {
@@ -148,6 +148,7 @@ public final class ShardStateMachine implements StateMachine {
     // A read joins a barrier at or above maxVersion, which must be a readable version.
     maxVersion = Math.max(maxVersion, bounds.gcVersion());
     context.observeLoggedTime(bounds.loggedMicros());
+    outcomeCreationTimes = outcomeCreationTimes.joinIntervalsBefore(bounds.loggedMicros());
     state.setGcVersion(bounds.gcVersion());
     state.dropOutcomesBefore(OutcomeClass.PARTICIPANT, bounds.watermarkMicros());
     state.dropOutcomesBefore(OutcomeClass.HOME, bounds.outcomeHorizonMicros());
@@ -188,8 +189,8 @@ public final class ShardStateMachine implements StateMachine {
     return maxVersion;
   }
 
-  long getMaxOutcomeCreationMicros() {
-    return maxOutcomeCreationMicros;
+  CreationTimeSet getOutcomeCreationTimes() {
+    return outcomeCreationTimes;
   }
 
   RetentionBounds getBounds() {

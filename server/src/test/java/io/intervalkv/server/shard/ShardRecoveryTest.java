@@ -17,6 +17,7 @@ import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.ShardHarness.Call;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,31 @@ class ShardRecoveryTest {
     assertThat(sent.request()).isInstanceOf(Request.Resolve.class);
     sent.handler().handleReply(new Reply.StateReply(state));
     shard.runPendingTasks();
+  }
+
+  /** A client whose clock is wrong resolves each id that was refused for its creation time. */
+  @Test
+  void keepsRejectionsOfFutureIdsWithoutLookupsForPresentIds() {
+    List<AttemptId> futureIds = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      long leadMicros = TimeUnit.HOURS.toMicros(1 + index % 20);
+      futureIds.add(new AttemptId(shard.getClusterMicros() + leadMicros, -1 - index, 0));
+      shard.sendRequest(new Request.Resolve(futureIds.getLast()));
+      shard.advanceMillis(1);
+    }
+    for (int term = 0; term < 2; term++) {
+      shard.eventCounts.clear();
+      for (int index = 0; index < 2000; index++) {
+        shard.commitWrite(shard.createKey(), null);
+      }
+      assertThat(shard.eventCounts).doesNotContainKey("outcome_lookups");
+      for (AttemptId id : futureIds) {
+        assertThat(shard.sendRequest(new Request.Resolve(id)).getState())
+            .isInstanceOf(ParticipantState.Aborted.class);
+      }
+      assertThat(shard.eventCounts).doesNotContainKey("recovery_rejections");
+      shard.changeLeader();
+    }
   }
 
   @Test
