@@ -75,7 +75,8 @@ final class VictimProcess {
       RecordedTransaction transaction = session.beginAttempt(request);
       try {
         transaction.runBody(request);
-        // One flush per line: a pipe write below 4 KiB is atomic, so a kill cannot truncate it.
+        // The whole line precedes the commit, so an attempt whose line a kill truncates has no
+        // effect.
         synchronized (recorder) {
           recorder.record(transaction.createAttempt(Attempt.Status.UNKNOWN, 0));
           recorder.flush();
