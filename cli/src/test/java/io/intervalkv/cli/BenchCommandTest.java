@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.LoopbackPorts;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +43,29 @@ class BenchCommandTest {
     assertThat(report.get("history_transaction_count").getAsInt()).isPositive();
   }
 
+  @Test
+  void mergesAndVerifiesLoadOfTwoMachines() {
+    try (LocalCluster cluster = LocalCluster.startTemporary(1, 4)) {
+      String flags =
+          "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 1 --seconds 3 --json --machine-count 2 --coordinator %s:%d --machine-index "
+              .formatted(
+                  cluster.getConnectString(), LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
+      CompletableFuture<CommandResult> otherMachine =
+          CompletableFuture.supplyAsync(() -> runBenchmark(flags + 1), Thread::startVirtualThread);
+      CommandResult result = runBenchmark(flags + 0);
+
+      assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
+      assertThat(result.stderr()).contains("commits/s");
+      assertThat(otherMachine.join().exitCode()).as(otherMachine.join().stderr()).isZero();
+      assertThat(otherMachine.join().getStdout()).isEmpty();
+      JsonObject report = JsonParser.parseString(result.getStdout()).getAsJsonObject();
+      assertThat(report.get("request_count").getAsInt()).isEqualTo(303);
+      assertThat(report.get("client_processes").getAsInt()).isEqualTo(2);
+      assertThat(report.get("live_shipment_count").getAsInt()).isPositive();
+      assertThat(report.get("history_key_ratio").getAsDouble()).isEqualTo(1);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "--rate 0, --rate is 0",
@@ -51,6 +77,11 @@ class BenchCommandTest {
     "--keys-per-transaction 2, --keys-per-transaction is 2",
     "--round-trip-ms -1, --round-trip-ms is -1",
     "--nodes 1 --fault random, needs --nodes 3",
+    "--machine-count 2, needs --machine-index",
+    "--machine-count 2 --machine-index 2, --machine-index is 2",
+    "--machine-count 2 --machine-index 1, needs --coordinator",
+    "--machine-count 2 --machine-index 1 --coordinator node.invalid:7500, needs a running cluster",
+    "--server-cpus 3-1, ascending ranges",
     "--fault unplug, kill-leader",
     "--connect node.invalid:7400 --fault kill-all, needs a temporary cluster",
     "--connect node.invalid:7400 --nodes 3, cannot be used with --connect"

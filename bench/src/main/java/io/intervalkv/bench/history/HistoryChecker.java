@@ -34,10 +34,19 @@ public final class HistoryChecker {
    * @param maxInitialVersion each key may have one row at or below this version, and below its
    *     recorded writes, that was written before the history; 0 for a database that started empty
    * @param keyFormatter names a key in violations
+   * @param maxClockSkew by how much the global clock may differ between two sessions
    */
   public record Options(
-      boolean hasGlobalClock, long maxInitialVersion, LongFunction<String> keyFormatter) {
+      boolean hasGlobalClock,
+      long maxInitialVersion,
+      LongFunction<String> keyFormatter,
+      long maxClockSkew) {
     public static final Options DEFAULT = new Options(true, 0, Long::toString);
+
+    public Options(
+        boolean hasGlobalClock, long maxInitialVersion, LongFunction<String> keyFormatter) {
+      this(hasGlobalClock, maxInitialVersion, keyFormatter, 0);
+    }
   }
 
   private final History history;
@@ -177,7 +186,7 @@ public final class HistoryChecker {
     }
     for (History.Pin pin : history.pins) {
       Bound sessionBound = sessionOrder.getBound(pin.sessionId(), pin.startTime());
-      Bound globalBound = globalOrder.getBound(0, pin.startTime());
+      Bound globalBound = globalOrder.getBound(0, pin.startTime() - options.maxClockSkew);
       if (pin.version() < sessionBound.version()) {
         addViolation(Kind.SESSION_ORDER, pin + " started after " + describeBound(sessionBound));
       } else if (options.hasGlobalClock && pin.version() < globalBound.version()) {
@@ -198,7 +207,11 @@ public final class HistoryChecker {
     }
     long version = minVersion;
     if (options.hasGlobalClock) {
-      version = Math.max(version, key.getVersion(key.findAcknowledgedIndex(transaction.startTime)));
+      version =
+          Math.max(
+              version,
+              key.getVersion(
+                  key.findAcknowledgedIndex(transaction.startTime - options.maxClockSkew)));
     }
     long previousVersion;
     do {
@@ -221,7 +234,7 @@ public final class HistoryChecker {
   private long checkFreshness(PackedTransaction transaction, List<MatchedRead> reads) {
     long freshVersion = 0;
     for (MatchedRead match : reads) {
-      int index = match.key.findAcknowledgedIndex(match.read.startTime());
+      int index = match.key.findAcknowledgedIndex(match.read.startTime() - options.maxClockSkew);
       if (index < 0) {
         continue;
       }

@@ -2,9 +2,12 @@ package io.intervalkv.bench.measurement;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * What one client process measured.
+ * What one client process measured, or the sum of several.
  *
  * @param seconds one window for each second of the measured period
  * @param cpuMicros the CPU time of the whole process in that period
@@ -17,4 +20,28 @@ public record ClientMeasurements(
     long cpuMicros,
     long packetCount,
     Map<String, Long> failureCounts,
-    Map<String, Long> abortCounts) {}
+    Map<String, Long> abortCounts) {
+  /** Adds the counts and the histograms of at least one process, second by second. */
+  public static ClientMeasurements mergeMeasurements(List<ClientMeasurements> clients) {
+    return new ClientMeasurements(
+        IntStream.range(0, clients.getFirst().seconds.size())
+            .mapToObj(
+                index ->
+                    WindowStatistics.mergeWindows(
+                        clients.stream().map(client -> client.seconds.get(index)).toList()))
+            .toList(),
+        clients.stream().mapToLong(ClientMeasurements::cpuMicros).sum(),
+        clients.stream().mapToLong(ClientMeasurements::packetCount).sum(),
+        sumCounts(clients, ClientMeasurements::failureCounts),
+        sumCounts(clients, ClientMeasurements::abortCounts));
+  }
+
+  private static Map<String, Long> sumCounts(
+      List<ClientMeasurements> clients, Function<ClientMeasurements, Map<String, Long>> getter) {
+    Map<String, Long> counts = new TreeMap<>();
+    for (ClientMeasurements client : clients) {
+      getter.apply(client).forEach((cause, count) -> counts.merge(cause, count, Long::sum));
+    }
+    return counts;
+  }
+}

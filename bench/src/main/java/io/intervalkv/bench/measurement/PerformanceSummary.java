@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -68,19 +66,13 @@ public final class PerformanceSummary {
   public record SecondSummary(
       long committedCount, long abortCount, long failureCount, Latency commit, Latency endToEnd) {}
 
-  private final List<ClientMeasurements> clients;
-  private final List<WindowStatistics> seconds = new ArrayList<>();
+  private final ClientMeasurements clients;
+  private final List<WindowStatistics> seconds;
   private final WindowStatistics total;
 
-  public PerformanceSummary(List<ClientMeasurements> clients) {
-    this.clients = clients;
-    for (int index = 0; index < clients.getFirst().seconds().size(); index++) {
-      WindowStatistics second = new WindowStatistics();
-      for (ClientMeasurements client : clients) {
-        second.addWindow(client.seconds().get(index));
-      }
-      seconds.add(second);
-    }
+  public PerformanceSummary(List<ClientMeasurements> measurements) {
+    clients = ClientMeasurements.mergeMeasurements(measurements);
+    seconds = clients.seconds();
     total = WindowStatistics.mergeWindows(seconds);
   }
 
@@ -120,11 +112,11 @@ public final class PerformanceSummary {
   }
 
   public Map<String, Long> getFailureCounts() {
-    return sumCounts(ClientMeasurements::failureCounts);
+    return clients.failureCounts();
   }
 
   public Map<String, Long> getAbortCounts() {
-    return sumCounts(ClientMeasurements::abortCounts);
+    return clients.abortCounts();
   }
 
   /** Returns one row for each second of the measured period. */
@@ -141,22 +133,13 @@ public final class PerformanceSummary {
         .toList();
   }
 
-  private Map<String, Long> sumCounts(Function<ClientMeasurements, Map<String, Long>> getter) {
-    Map<String, Long> counts = new TreeMap<>();
-    for (ClientMeasurements client : clients) {
-      getter.apply(client).forEach((cause, count) -> counts.merge(cause, count, Long::sum));
-    }
-    return counts;
-  }
-
   public CostPerCommit computeCost(ServerMeasurements servers) {
     long commitCount = total.acknowledgedCount;
     return new CostPerCommit(
         divideCounts(servers.cpuMicros(), commitCount),
-        divideCounts(clients.stream().mapToLong(ClientMeasurements::cpuMicros).sum(), commitCount),
+        divideCounts(clients.cpuMicros(), commitCount),
         divideCounts(servers.packetCount(), commitCount),
-        divideCounts(
-            clients.stream().mapToLong(ClientMeasurements::packetCount).sum(), commitCount),
+        divideCounts(clients.packetCount(), commitCount),
         divideCounts(servers.syncCount(), commitCount));
   }
 

@@ -17,6 +17,7 @@ public final class Recorder {
   private final List<WindowStatistics> seconds;
   private final Map<String, Long> failureCounts = new TreeMap<>();
   private final Map<String, Long> abortCounts = new TreeMap<>();
+  private WindowStatistics progress = new WindowStatistics();
 
   public Recorder(int warmupSeconds, int measuredSeconds) {
     warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
@@ -46,9 +47,10 @@ public final class Recorder {
 
   /** Records the duration of one commit call, whatever its result. */
   public synchronized void recordCommitCall(long arrivalNanos, long durationNanos) {
+    progress.addCommitCall(durationNanos);
     WindowStatistics window = findWindow(arrivalNanos);
     if (window != null) {
-      window.commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+      window.addCommitCall(durationNanos);
     }
   }
 
@@ -60,6 +62,7 @@ public final class Recorder {
    */
   public synchronized void recordResult(
       long arrivalNanos, long submitNanos, long endNanos, RequestResult result) {
+    progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
     WindowStatistics endWindow = findWindow(endNanos);
     if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
       endWindow.acknowledgedCount++;
@@ -68,15 +71,9 @@ public final class Recorder {
     if (window == null) {
       return;
     }
-    window.addResult(result);
+    window.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
     if (!result.failureCause().isEmpty()) {
       failureCounts.merge(result.failureCause(), 1L, Long::sum);
-    }
-    window.generatorDelayMicros.recordValue(
-        TimeUnit.NANOSECONDS.toMicros(submitNanos - arrivalNanos));
-    // A shed request ends at once, and would lower the percentiles of an overloaded run.
-    if (result.status() != RequestResult.Status.SHED) {
-      window.endToEndMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endNanos - arrivalNanos));
     }
   }
 
@@ -87,6 +84,13 @@ public final class Recorder {
       window.writeCount += writeCount;
       window.hotWriteCount += hotWriteCount;
     }
+  }
+
+  /** Returns the requests that have ended since the last call, those of the warm-up included. */
+  public synchronized WindowStatistics takeProgress() {
+    WindowStatistics window = progress;
+    progress = new WindowStatistics();
+    return window;
   }
 
   /** Must be called after the last request has ended. */

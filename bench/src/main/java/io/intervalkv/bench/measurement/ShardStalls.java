@@ -3,12 +3,22 @@ package io.intervalkv.bench.measurement;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.ShardLayout;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Measures failover as clients see it. A <em>stall</em> is an interval in which some client had an
@@ -47,6 +57,34 @@ public final class ShardStalls {
     }
   }
 
+  /** Returns the input of another machine's {@link #addEncodedActivity}. */
+  public byte[] encodeActivity() throws IOException {
+    BinaryWriter writer = new BinaryWriter();
+    activityByShard.forEach(
+        (shardId, activity) -> {
+          writer.writeInt(shardId);
+          writer.writeBytes(activity.outstanding().toByteArray());
+          writer.writeBytes(activity.committed().toByteArray());
+        });
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(bytes, deflater)) {
+      output.write(writer.getBuffer(), 0, writer.getSize());
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Has the effect of adding the other machine's requests. */
+  public void addEncodedActivity(byte[] bytes) throws IOException {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
+      for (BinaryReader reader = new BinaryReader(input.readAllBytes()); reader.hasRemaining(); ) {
+        ShardActivity activity = getActivity(reader.readInt());
+        activity.outstanding().or(BitSet.valueOf(reader.readBytes()));
+        activity.committed().or(BitSet.valueOf(reader.readBytes()));
+      }
+    }
+  }
+
   /** Returns the longest stall that began in each measured second. */
   public List<Stall> findLongestStallBySecond() {
     Stall[] stalls = new Stall[seconds];
@@ -68,14 +106,17 @@ public final class ShardStalls {
   }
 
   private void addInterval(int shardId, LoggedRequest entry) {
-    ShardActivity activity =
-        activityByShard.computeIfAbsent(
-            shardId, _ -> new ShardActivity(new BitSet(), new BitSet()));
+    ShardActivity activity = getActivity(shardId);
     int endMillis = convertToMillis(entry.endNanos());
     activity.outstanding().set(convertToMillis(entry.startNanos()), endMillis);
     if (entry.outcome() == LoggedRequest.Outcome.COMMITTED) {
       activity.committed().set(endMillis);
     }
+  }
+
+  private ShardActivity getActivity(int shardId) {
+    return activityByShard.computeIfAbsent(
+        shardId, _ -> new ShardActivity(new BitSet(), new BitSet()));
   }
 
   private int convertToMillis(long timeNanos) {

@@ -9,6 +9,18 @@ import java.util.concurrent.TimeUnit;
  * @param seconds the length of the measured period, which follows the warm-up
  */
 public record Timeline(long startMillis, int warmupSeconds, int seconds) {
+  public static final int PROGRESS_INTERVAL_SECONDS = 2;
+
+  /** Returns the number of complete progress intervals, those of the warm-up included. */
+  public int countProgressIntervals() {
+    return (warmupSeconds + seconds) / PROGRESS_INTERVAL_SECONDS;
+  }
+
+  /** Returns the end of a progress interval, in seconds from the start of the measured period. */
+  public int getProgressSecond(int intervalIndex) {
+    return (intervalIndex + 1) * PROGRESS_INTERVAL_SECONDS - warmupSeconds;
+  }
+
   public long getMeasurementStartMillis() {
     return startMillis + TimeUnit.SECONDS.toMillis(warmupSeconds);
   }

@@ -1,6 +1,8 @@
 package io.intervalkv.bench.measurement;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -26,7 +28,7 @@ public final class WindowStatistics {
   /** Commits that were acknowledged in this window, whenever they were scheduled. */
   long acknowledgedCount;
 
-  static WindowStatistics mergeWindows(List<WindowStatistics> windows) {
+  public static WindowStatistics mergeWindows(List<WindowStatistics> windows) {
     WindowStatistics total = new WindowStatistics();
     windows.forEach(total::addWindow);
     return total;
@@ -47,7 +49,17 @@ public final class WindowStatistics {
     acknowledgedCount += other.acknowledgedCount;
   }
 
-  void addResult(RequestResult result) {
+  void addCommitCall(long durationNanos) {
+    commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+  }
+
+  /** Adds a request. Both durations begin at its scheduled arrival. */
+  void addResult(RequestResult result, long generatorDelayNanos, long endToEndNanos) {
+    generatorDelayMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(generatorDelayNanos));
+    // A shed request ends at once, and would lower the percentiles of an overloaded run.
+    if (result.status() != RequestResult.Status.SHED) {
+      endToEndMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(endToEndNanos));
+    }
     int abortedCount = result.attemptCount();
     switch (result.status()) {
       case COMMITTED -> {
@@ -63,6 +75,20 @@ public final class WindowStatistics {
       case SHED -> shedCount++;
     }
     abortedAttemptCount += abortedCount;
+  }
+
+  /** Describes a window of {@code seconds} in one line. */
+  public String formatProgress(int seconds) {
+    return String.format(
+        Locale.ROOT,
+        "%,7d commits/s, commit p50 %.1f p99 %.1f ms, end-to-end p99 %.1f ms, generator p99 %.1f ms, %.2f%% aborted, %,d failed",
+        committedCount / seconds,
+        getPercentileMillis(commitMicros, 50),
+        getCommitP99Millis(),
+        getEndToEndP99Millis(),
+        getPercentileMillis(generatorDelayMicros, 99),
+        100 * getAbortRatio(),
+        getFailureCount());
   }
 
   long getRequestCount() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that one run found.
  *
  * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
+ * @param clientProcessCount the measured processes of all machines
  * @param unaffectedPerformance of the requests that avoid the {@link OverloadedKeys}; null if there
  *     is no such key
  * @param stallBySecond the longest stall that began in each measured second
@@ -26,6 +27,7 @@ public record BenchmarkResult(
     BenchmarkSettings settings,
     int nodeCount,
     int shardCount,
+    int clientProcessCount,
     double loadSeconds,
     Timeline timeline,
     PerformanceSummary performance,

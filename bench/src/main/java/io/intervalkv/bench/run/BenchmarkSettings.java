@@ -2,18 +2,23 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.machine.MachineSettings;
 import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The validated flags of one run. Error messages name the flags.
  *
- * @param rate bookings plus releases per second, over all client processes
+ * @param rate bookings plus releases per second, over all client processes of all machines
+ * @param clientProcessCount on this machine
  */
 public record BenchmarkSettings(
     ClusterSelection cluster,
+    MachineSettings machine,
     int keyCount,
     int capacity,
     double skew,
@@ -24,7 +29,7 @@ public record BenchmarkSettings(
     int clientProcessCount,
     CpuList clientCpus,
     Fault fault,
-    boolean isHistoryChecked,
+    HistoryCheck historyCheck,
     int keysPerTransaction,
     boolean isDataReused,
     UpdateMode updateMode,
@@ -39,17 +44,15 @@ public record BenchmarkSettings(
   public static final int MAX_SECONDS = 3600;
   private static final int RATE_PER_CLIENT_PROCESS = 4000;
 
-  /** The checker's packed transaction, and its entries for the keys that it wrote first. */
-  private static final long HISTORY_BYTES_PER_REQUEST = 2000;
-
   public BenchmarkSettings {
 
     checkRange("--keys", keyCount, BookingGenerator.MAX_RESOURCE_COUNT, MAX_KEY_COUNT);
     checkRange("--capacity", capacity, 1, 1_000_000_000);
-    checkRange("--rate", rate, 1, MAX_RATE);
+    checkRange("--rate", rate, machine.machineCount(), MAX_RATE);
     checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
     checkRange("--seconds", seconds, 1, MAX_SECONDS);
-    checkRange("--client-processes", clientProcessCount, 1, Math.min(rate, 256));
+    checkRange(
+        "--client-processes", clientProcessCount, 1, Math.min(machine.computeShare(rate), 256));
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
       checkRange(
           "--keys-per-transaction",
@@ -75,6 +78,9 @@ public record BenchmarkSettings(
       throw new IllegalArgumentException(
           "--reuse-data cannot be used with --counters, which have no run id");
     }
+    if (machine.machineCount() > 1 && cluster.connectString() == null) {
+      throw new IllegalArgumentException("--machine-count needs a running cluster and --connect");
+    }
     if (fault.canWipeDisk() && cluster.nodeCount() < 3) {
       throw new IllegalArgumentException(
           "--fault %s wipes a disk, so it needs --nodes 3 or more".formatted(fault));
@@ -92,16 +98,39 @@ public record BenchmarkSettings(
   }
 
   /** Uses two processes or more if there are enough cores, so that sessions contend. */
-  public static int computeDefaultClientProcessCount(int rate, CpuList cpus) {
-    int maxCount = Math.clamp(cpus.countCpus() / (cpus.isInherited() ? 3 : 2), 1, 256);
-    int count = Math.max(2, Math.ceilDiv(rate, RATE_PER_CLIENT_PROCESS));
+  public static int computeDefaultClientProcessCount(
+      int totalRate, MachineSettings machine, CpuList cpus) {
+    int rate = machine.computeShare(totalRate);
+    boolean areCpusShared = cpus.isInherited() && machine.machineCount() == 1;
+    int maxCount = Math.clamp(cpus.countCpus() / (areCpusShared ? 3 : 2), 1, 256);
+    int count =
+        Math.max(machine.machineCount() == 1 ? 2 : 1, Math.ceilDiv(rate, RATE_PER_CLIENT_PROCESS));
     return Math.max(1, Math.min(count, Math.min(maxCount, rate)));
   }
 
-  /** Returns whether the history of such a run needs at most half of this JVM's heap. */
-  public static boolean canHoldHistory(int rate, long totalSeconds) {
-    return (double) rate * totalSeconds * HISTORY_BYTES_PER_REQUEST
-        <= Runtime.getRuntime().maxMemory() / 2.0;
+  /**
+   * Returns the flags that must be equal on all machines. The coordinator's seed is that of all.
+   */
+  Map<String, String> getSharedFlags() {
+    Map<String, String> flags = new TreeMap<>();
+    flags.put("--keys", Integer.toString(keyCount));
+    flags.put("--capacity", Integer.toString(capacity));
+    flags.put("--skew", Double.toString(skew));
+    flags.put("--rate", Integer.toString(rate));
+    flags.put("--warmup-seconds", Integer.toString(warmupSeconds));
+    flags.put("--seconds", Integer.toString(seconds));
+    flags.put("--fault", fault.toString());
+    flags.put("--keys-per-transaction", Integer.toString(keysPerTransaction));
+    flags.put("--reuse-data", Boolean.toString(isDataReused));
+    flags.put("--no-hints or --counters", updateMode.toString());
+    flags.put("--burst-rate", Integer.toString(burst.rate()));
+    flags.put("--burst-seconds", Integer.toString(burst.seconds()));
+    return flags;
+  }
+
+  /** Returns an upper bound. */
+  long countRequests() {
+    return (long) rate * (warmupSeconds + seconds) + (long) burst.rate() * burst.seconds();
   }
 
   public static void checkRange(String flag, int value, int minValue, int maxValue) {

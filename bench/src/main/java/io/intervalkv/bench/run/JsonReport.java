@@ -84,7 +84,8 @@ public final class JsonReport {
     fields.put("rate", settings.rate());
     fields.put("warmup_seconds", settings.warmupSeconds());
     fields.put("seconds", settings.seconds());
-    fields.put("client_processes", settings.clientProcessCount());
+    fields.put("client_processes", result.clientProcessCount());
+    fields.put("client_machines", settings.machine().machineCount());
     addDecimal("load_seconds", result.loadSeconds());
     fields.put("fault", settings.fault().toString());
     fields.put("failover_ms", result.findLongestStall().durationMillis());
@@ -141,8 +142,9 @@ public final class JsonReport {
     fields.put("live_shipment_count", verification.liveShipmentCount());
     fields.put("queried_outcome_count", verification.unknownCount());
     fields.put("queried_outcome_committed_count", verification.unknownCommittedCount());
-    fields.put("history_checked", verification.historyTransactionCount().isPresent());
-    fields.put("history_transaction_count", verification.historyTransactionCount().orElse(0));
+    fields.put("history_checked", verification.historyKeyRatio() > 0);
+    addDecimal("history_key_ratio", verification.historyKeyRatio());
+    fields.put("history_transaction_count", verification.historyTransactionCount());
     fields.put("equal_replica_shard_count", result.replicas().equalShardCount());
     fields.put("incompletely_compared_shard_ids", result.replicas().incompleteShardIds());
     fields.put("violation_count", verification.violationCount());

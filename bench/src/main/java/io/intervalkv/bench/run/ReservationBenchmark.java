@@ -3,229 +3,163 @@ package io.intervalkv.bench.run;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterException;
 import io.intervalkv.bench.fault.DyingSessions;
-import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.fault.NodeFaultInjector;
-import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.machine.MachineGroup;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
-import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.ReservationStore;
-import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.ReplicaComparison;
-import io.intervalkv.bench.verification.ReservationVerifier;
-import io.intervalkv.bench.verification.StoreReader;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.bench.worker.WorkerProcess;
-import io.intervalkv.bench.worker.WorkerSettings;
+import io.intervalkv.bench.worker.WorkerSettings.LoadResult;
 import io.intervalkv.bench.worker.WorkerSettings.Role;
-import io.intervalkv.bench.workload.Burst;
-import io.intervalkv.bench.workload.OverloadedKeys;
-import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseException;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Coordinates one run: load, client processes, fault and verification. */
+/**
+ * Runs the phases of a {@link MachineRun}, and on the coordinator also the fault, the server
+ * measurements and the replica comparison.
+ */
 public final class ReservationBenchmark {
-  /** Lets the timeline reach every client process before its first arrival. */
-  private static final long START_DELAY_MILLIS = 200;
-
-  /** At a commit latency of 2 ms, the process has one commit in flight on average. */
-  private static final int MAX_KILLED_CLIENT_RATE = 500;
-
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   private final BenchmarkSettings settings;
-  private final ReservationParameters parameters;
-  private final OverloadedKeys overloadedKeys;
+  private final RunPlan plan;
+  private final MachineRun run;
   private final @Nullable LocalCluster cluster;
-  private final String connectString;
   private final Consumer<String> progress;
-  private final List<WorkerProcess> workers = new ArrayList<>();
   private final Violations violations = new Violations();
   private final List<FaultEvent> faultEvents = new ArrayList<>();
 
   private ReservationBenchmark(
       BenchmarkSettings settings,
+      RunPlan plan,
+      MachineRun run,
       @Nullable LocalCluster cluster,
-      String connectString,
       Consumer<String> progress) {
     this.settings = settings;
+    this.plan = plan;
+    this.run = run;
     this.cluster = cluster;
-    this.connectString = connectString;
     this.progress = progress;
-    parameters =
-        new ReservationParameters(
-            new SecureRandom().nextLong(),
-            settings.seed(),
-            settings.keyCount(),
-            settings.capacity(),
-            settings.skew(),
-            settings.keysPerTransaction(),
-            settings.isDataReused(),
-            settings.updateMode());
-    overloadedKeys = OverloadedKeys.computeOverloadedKeys(parameters, settings.rate());
   }
 
   /**
-   * Runs the benchmark. It throws if the run or its verification cannot complete.
+   * Runs this machine's part of the benchmark. It throws if the run or its verification cannot
+   * complete.
    *
    * @param progress receives one line of text for each step
+   * @return empty on a machine that is not the coordinator
    */
-  public static BenchmarkResult runBenchmark(BenchmarkSettings settings, Consumer<String> progress)
+  public static Optional<BenchmarkResult> runBenchmark(
+      BenchmarkSettings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
     try (LocalCluster cluster =
         settings.cluster().startIfTemporary(settings.fault().getRequiredFeatures(), progress)) {
-      return new ReservationBenchmark(
-              settings, cluster, settings.cluster().getConnectString(cluster), progress)
-          .runPhases();
+      return MachineGroup.runGroup(
+          settings.machine(),
+          MachineGroup.Timeouts.DEFAULT,
+          group -> runMachine(group, settings, cluster, progress));
     }
   }
 
-  private BenchmarkResult runPhases() throws IOException, InterruptedException {
-    try (ReservationStore store = ReservationStore.connect(connectString, parameters);
-        StoreMonitor monitor = store.openMonitor()) {
+  private static Optional<BenchmarkResult> runMachine(
+      MachineGroup group,
+      BenchmarkSettings settings,
+      @Nullable LocalCluster cluster,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    String connectString = settings.cluster().getConnectString(cluster);
+    RunPlan plan = RunPlan.agreeOnPlan(group, settings);
+    ReservationStore store = ReservationStore.connect(connectString, plan.parameters());
+    try (MachineRun run = new MachineRun(group, settings, plan, store, progress)) {
+      if (!settings.machine().isCoordinator()) {
+        run.runPhases(connectString);
+        return Optional.empty();
+      }
+      return Optional.of(
+          new ReservationBenchmark(settings, plan, run, cluster, progress)
+              .coordinatePhases(store, connectString));
+    } catch (LocalClusterException exception) {
+      throw new IOException("the run is incomplete: " + exception.getMessage(), exception);
+    }
+  }
+
+  private BenchmarkResult coordinatePhases(ReservationStore store, String connectString)
+      throws IOException, InterruptedException {
+    try (StoreMonitor monitor = store.openMonitor()) {
       long loadStartNanos = System.nanoTime();
-      long loadVersion = prepareResources(store);
+      run.prepareResources();
       double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
 
-      Timeline timeline = startWorkers();
-      ShardStalls stalls =
-          new ShardStalls(
-              store.getLayout(), timeline.computeMeasurementStartNanos(), timeline.seconds());
-      int ledShardCount = runMeasuredPeriod(timeline, monitor);
-      List<ClientMeasurements> clients = new ArrayList<>();
-      List<ClientMeasurements> unaffectedClients = new ArrayList<>();
-      for (WorkerProcess worker : findWorkers(Role.MEASURED)) {
-        WorkerSettings.LoadResult result = worker.receiveResult(WorkerSettings.LoadResult.class);
-        clients.add(result.all());
-        if (result.unaffected() != null) {
-          unaffectedClients.add(result.unaffected());
-        }
-      }
+      Timeline timeline = run.startWorkers(connectString);
+      BackgroundTask<Integer> injection =
+          new BackgroundTask<>("the fault injection", () -> injectFault(timeline, monitor));
+      BackgroundTask<Boolean> polling =
+          new BackgroundTask<>(
+              "the status polling",
+              () -> {
+                monitor.measureServers(timeline);
+                return true;
+              });
+      LoadResult clients = LoadResult.mergeResults(run.collectMeasurements(timeline));
+      polling.waitForResult();
+      int ledShardCount = injection.waitForResult();
       DyingSessions.DeathCounts sessionDeaths = new DyingSessions.DeathCounts(Map.of());
-      for (WorkerProcess worker : findWorkers(Role.DYING_SESSIONS)) {
+      for (WorkerProcess worker : run.findWorkers(Role.DYING_SESSIONS)) {
         sessionDeaths = worker.receiveResult(DyingSessions.DeathCounts.class);
         reportFault(
             timeline, sessionDeaths.getTotal() + " sessions have died in the middle of a commit");
       }
 
       progress.accept("Verifying");
-      ReplicaComparison.Result replicas = new ReplicaComparison.Result(0, List.of(), List.of());
-      if (monitor instanceof ClusterMonitor clusterMonitor) {
-        waitForRecovery(clusterMonitor);
-        replicas = compareReplicas();
-      }
-      VerificationResult verification = verifyData(store.getReader(), loadVersion, stalls);
+      BackgroundTask<ReplicaComparison.Result> comparison =
+          new BackgroundTask<>(
+              "the replica comparison",
+              () -> {
+                if (!(monitor instanceof ClusterMonitor clusterMonitor)) {
+                  return new ReplicaComparison.Result(0, List.of(), List.of());
+                }
+                waitForRecovery(clusterMonitor);
+                return compareReplicas(connectString);
+              });
+      MachineRun.LogAnalysis logs = run.analyzeLogs(violations);
+      reportStep(timeline, "Read the request logs");
+      ReplicaComparison.Result replicas = comparison.waitForResult();
+      reportStep(timeline, "Compared the replicas");
+      VerificationResult verification = run.verifyStore(logs.verifier());
+      reportStep(timeline, "Verified the data");
       return new BenchmarkResult(
           settings,
           monitor.getNodeCount(),
           store.getLayout().getShardCount(),
+          plan.countClientProcesses(),
           loadSeconds,
           timeline,
-          new PerformanceSummary(clients),
-          overloadedKeys.count(),
-          unaffectedClients.isEmpty() ? null : new PerformanceSummary(unaffectedClients),
-          stalls.findLongestStallBySecond(),
+          new PerformanceSummary(List.of(clients.all())),
+          plan.overloadedKeys().count(),
+          clients.unaffected() == null
+              ? null
+              : new PerformanceSummary(List.of(clients.unaffected())),
+          logs.stallBySecond(),
           monitor.getMeasurements(),
           new FaultResult(faultEvents, ledShardCount, sessionDeaths),
           replicas,
           verification);
-    } catch (LocalClusterException exception) {
-      throw new IOException("the run is incomplete: " + exception.getMessage(), exception);
-    } finally {
-      for (WorkerProcess worker : workers) {
-        worker.close();
-      }
-    }
-  }
-
-  /** Returns a version at or above those of all resources. */
-  private long prepareResources(ReservationStore store) {
-    OptionalLong version =
-        settings.isDataReused() ? store.reuseResources(settings.keyCount()) : OptionalLong.empty();
-    progress.accept(
-        "%s %,d resources"
-            .formatted(version.isPresent() ? "Reusing" : "Loading", settings.keyCount()));
-    return version.orElseGet(() -> store.loadResources(settings.keyCount(), settings.capacity()));
-  }
-
-  private Timeline startWorkers() throws IOException, InterruptedException {
-    int processCount = settings.clientProcessCount();
-    for (int index = 0; index < processCount; index++) {
-      startWorker(
-          Role.MEASURED,
-          (settings.rate() + index) / processCount,
-          new Burst((settings.burst().rate() + index) / processCount, settings.burst().seconds()));
-    }
-    if (settings.fault() == Fault.CLIENT_DEATH) {
-      startWorker(
-          Role.KILLED,
-          Math.min(Math.ceilDiv(settings.rate(), 10), MAX_KILLED_CLIENT_RATE),
-          Burst.NONE);
-      startWorker(Role.DYING_SESSIONS, 0, Burst.NONE);
-    }
-    for (WorkerProcess worker : workers) {
-      worker.waitUntilConnected();
-    }
-    // Starts at a full second, so that each row of the timeline is one second of Unix time.
-    Timeline timeline =
-        new Timeline(
-            Math.ceilDiv(System.currentTimeMillis() + START_DELAY_MILLIS, 1000) * 1000,
-            settings.warmupSeconds(),
-            settings.seconds());
-    for (WorkerProcess worker : workers) {
-      worker.startRun(timeline);
-    }
-    progress.accept(
-        "Running %,d requests/s for %d s, after a warm-up of %d s"
-            .formatted(settings.rate(), settings.seconds(), settings.warmupSeconds()));
-    progress.accept(
-        "The measured period starts at Unix time " + timeline.getMeasurementStartMillis() / 1000);
-    return timeline;
-  }
-
-  private void startWorker(Role role, int rate, Burst burst) throws IOException {
-    workers.add(
-        new WorkerProcess(
-            new WorkerSettings(
-                role,
-                connectString,
-                parameters,
-                workers.size(),
-                rate,
-                burst,
-                overloadedKeys,
-                settings.isHistoryChecked()),
-            settings.clientCpus()));
-  }
-
-  /** Returns the number of data shards that the faulted nodes led. */
-  private int runMeasuredPeriod(Timeline timeline, StoreMonitor monitor)
-      throws IOException, InterruptedException {
-    FutureTask<Integer> injection = new FutureTask<>(() -> injectFault(timeline, monitor));
-    Thread.ofPlatform().daemon().name("fault-injector").start(injection);
-    monitor.measureServers(timeline);
-    try {
-      return injection.get();
-    } catch (ExecutionException exception) {
-      throw new IOException("cannot inject the fault: " + exception.getCause(), exception);
     }
   }
 
@@ -241,7 +175,7 @@ public final class ReservationBenchmark {
               event -> reportFault(timeline, event))
           .injectFault(settings.fault(), settings.seed());
     }
-    for (WorkerProcess worker : findWorkers(Role.KILLED)) {
+    for (WorkerProcess worker : run.findWorkers(Role.KILLED)) {
       Timeline.sleepUntil(timeline.getMeasurementMillis(0.5));
       worker.kill();
       reportFault(timeline, "killed " + worker);
@@ -263,7 +197,8 @@ public final class ReservationBenchmark {
     }
   }
 
-  private ReplicaComparison.Result compareReplicas() throws InterruptedException {
+  private ReplicaComparison.Result compareReplicas(String connectString)
+      throws InterruptedException {
     ReplicaComparison.Result result;
     try (Database database = Database.connect(connectString)) {
       result = ReplicaComparison.compareReplicas(database, RECOVERY_TIMEOUT);
@@ -278,24 +213,9 @@ public final class ReservationBenchmark {
     return result;
   }
 
-  private VerificationResult verifyData(StoreReader store, long loadVersion, ShardStalls stalls)
-      throws IOException {
-    try {
-      ReservationVerifier verifier =
-          new ReservationVerifier(parameters, settings.isHistoryChecked(), violations);
-      for (WorkerProcess worker : workers) {
-        Consumer<LoggedRequest> consumer = verifier::addEntry;
-        worker.readLog(
-            worker.getRole() == Role.MEASURED ? consumer.andThen(stalls::addRequest) : consumer);
-      }
-      return verifier.verifyStore(store, loadVersion);
-    } catch (DatabaseException exception) {
-      throw new IOException("the verification is incomplete: " + exception.getMessage(), exception);
-    }
-  }
-
-  private List<WorkerProcess> findWorkers(Role role) {
-    return workers.stream().filter(worker -> worker.getRole() == role).toList();
+  private void reportStep(Timeline timeline, String description) {
+    double seconds = (System.currentTimeMillis() - timeline.getEndMillis()) / 1000.0;
+    progress.accept(String.format(Locale.ROOT, "%s, %.1f s after the run", description, seconds));
   }
 
   private void reportFault(Timeline timeline, String description) {

@@ -98,10 +98,13 @@ public final class TextReport {
         settings.warmupSeconds());
     addLine(
         "Cluster",
-        "%d nodes, %d shards, %d client processes",
+        "%d nodes, %d shards, %d client processes%s",
         result.nodeCount(),
         result.shardCount(),
-        settings.clientProcessCount());
+        result.clientProcessCount(),
+        settings.machine().machineCount() == 1
+            ? ""
+            : " on " + settings.machine().machineCount() + " machines");
     result.faults().events().forEach(event -> addLine("Fault", "%s", event));
   }
 
@@ -165,11 +168,15 @@ public final class TextReport {
         verification.liveShipmentCount(),
         verification.unknownCount(),
         verification.unknownCommittedCount());
-    verification
-        .historyTransactionCount()
-        .ifPresentOrElse(
-            count -> addLine("History", "checked, %,d transactions", count),
-            () -> addLine("History", "not checked (see --check-history)"));
+    if (verification.historyKeyRatio() == 0) {
+      addLine("History", "not checked (see --check-history)");
+    } else {
+      addLine(
+          "History",
+          "checked for %.2f%% of the keys, %,d transactions",
+          100 * verification.historyKeyRatio(),
+          verification.historyTransactionCount());
+    }
     addLine("Violations", "%,d", verification.violationCount());
     verification.violationDescriptions().forEach(description -> addLine("", "%s", description));
   }

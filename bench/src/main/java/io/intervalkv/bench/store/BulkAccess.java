@@ -1,11 +1,13 @@
 package io.intervalkv.bench.store;
 
 import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ShipmentId;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
@@ -19,53 +21,76 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Loads and reads all of a run's records, in concurrent batches of one shard each. */
-public final class BulkAccess implements StoreReader {
+/**
+ * Loads and reads a run's records in concurrent batches of one shard each. A session has one
+ * thread, so several share the work.
+ */
+final class BulkAccess implements StoreReader {
   private static final int BATCH_KEY_COUNT = 500;
+  private static final int MAX_SESSION_COUNT =
+      Math.min(Runtime.getRuntime().availableProcessors() / 2, 4);
+  private static final int KEYS_PER_SESSION = 50_000;
+
   private static final int MAX_PENDING_COUNT =
-      Math.min(2 * Runtime.getRuntime().availableProcessors(), 48);
+      Math.min(4 * Runtime.getRuntime().availableProcessors(), 32);
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
 
-  private record Batch(List<Key> keys, int[] indexes) {}
+  private static final int MAX_REFUSAL_COUNT = 600;
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
+  private record Batch(Database session, List<Key> keys, int[] indexes) {}
+
+  private final List<Database> sessions = new ArrayList<>();
   private final Database database;
+  private final ReservationParameters parameters;
   private final long runId;
   private final boolean hasCounters;
   private final ReservationKeys keys;
   private final PendingCalls pendingCalls = new PendingCalls(MAX_PENDING_COUNT);
+  private final String connectString;
 
-  public BulkAccess(Database database, ReservationParameters parameters) {
+  /** Opens further sessions when a call needs them. The caller closes {@code database}. */
+  BulkAccess(String connectString, Database database, ReservationParameters parameters) {
+    this.connectString = connectString;
     this.database = database;
+    this.parameters = parameters;
     this.runId = parameters.runId();
     this.hasCounters = parameters.hasCounters();
     this.keys = new ReservationKeys(parameters, database.getClusterMap());
+    sessions.add(database);
   }
 
-  /** Writes every resource with its full capacity, and returns the highest commit version. */
-  public long loadResources(int resourceCount, int capacity) {
+  /** See {@link ReservationStore#loadResources}. */
+  long loadResources(IndexRange range) {
     AtomicLong maxVersion = new AtomicLong();
     processBatches(
-        resourceCount,
+        range,
         keys::createResourceKey,
         batch ->
-            writeResources(batch, capacity)
+            writeResources(batch, parameters.capacity())
                 .thenAccept(version -> maxVersion.accumulateAndGet(version, Math::max)));
-    return hasCounters
-        ? maxVersion.get()
-        : Math.max(maxVersion.get(), writeLoadMarker(resourceCount));
+    return maxVersion.get();
   }
 
-  /**
-   * Returns a version above those of earlier runs, or empty if they have loaded fewer than {@code
-   * resourceCount} resources.
-   */
-  public OptionalLong reuseResources(int resourceCount) {
+  long completeLoad() {
+    return hasCounters ? 0 : writeLoadMarker(parameters.resourceCount());
+  }
+
+  void close() {
+    sessions.stream().skip(1).forEach(Database::close);
+  }
+
+  /** See {@link ReservationStore#reuseResources}. */
+  OptionalLong reuseResources(int resourceCount) {
     int loadedCount =
         database
             .runTransaction(OPTIONS, transaction -> transaction.get(keys.createLoadMarkerKey()))
@@ -90,15 +115,16 @@ public final class BulkAccess implements StoreReader {
   }
 
   @Override
-  public void readResources(int resourceCount, ValueConsumer consumer) {
-    processBatches(resourceCount, keys::createResourceKey, batch -> readBatch(batch, consumer));
+  public void readResources(IndexRange range, ValueConsumer consumer) {
+    processBatches(range, keys::createResourceKey, batch -> readBatch(batch, consumer));
   }
 
   @Override
-  public void readShipments(int clientIndex, int shipmentCount, ValueConsumer consumer) {
+  public void readShipments(
+      int idCount, IntFunction<ShipmentId> idFactory, ValueConsumer consumer) {
     processBatches(
-        shipmentCount,
-        sequence -> keys.createShipmentKey(new ShipmentId(clientIndex, sequence)),
+        new IndexRange(0, idCount),
+        index -> keys.createShipmentKey(idFactory.apply(index)),
         batch -> readBatch(batch, consumer));
   }
 
@@ -122,7 +148,8 @@ public final class BulkAccess implements StoreReader {
   }
 
   private CompletableFuture<Long> writeResources(Batch batch, int capacity) {
-    return database
+    return batch
+        .session()
         .runTransactionForResultAsync(
             OPTIONS,
             transaction -> {
@@ -143,7 +170,8 @@ public final class BulkAccess implements StoreReader {
   }
 
   private CompletableFuture<?> readBatch(Batch batch, ValueConsumer consumer) {
-    return database
+    return batch
+        .session()
         .runTransactionAsync(OPTIONS, transaction -> transaction.getAllVersionedAsync(batch.keys()))
         .thenAccept(
             values -> {
@@ -166,22 +194,52 @@ public final class BulkAccess implements StoreReader {
   }
 
   private void processBatches(
-      int keyCount, IntFunction<Key> keyFactory, Function<Batch, CompletableFuture<?>> operation) {
+      IndexRange range,
+      IntFunction<Key> keyFactory,
+      Function<Batch, CompletableFuture<?>> operation) {
+    while (sessions.size() < Math.min(MAX_SESSION_COUNT, range.getSize() / KEYS_PER_SESSION)) {
+      sessions.add(Database.connect(connectString));
+    }
     Map<Integer, Batch> batchesByShard = new HashMap<>();
-    for (int index = 0; index < keyCount; index++) {
+    for (int index = range.start(); index < range.end(); index++) {
       Key key = keyFactory.apply(index);
       int shard = keys.findShard(key);
       Batch batch =
           batchesByShard.computeIfAbsent(
-              shard, _ -> new Batch(new ArrayList<>(), new int[BATCH_KEY_COUNT]));
+              shard,
+              _ ->
+                  new Batch(
+                      sessions.get(shard % sessions.size()),
+                      new ArrayList<>(),
+                      new int[BATCH_KEY_COUNT]));
       batch.indexes()[batch.keys().size()] = index;
       batch.keys().add(key);
       if (batch.keys().size() == BATCH_KEY_COUNT) {
         batchesByShard.remove(shard);
-        pendingCalls.addCall(operation.apply(batch));
+        pendingCalls.addCall(runBatch(batch, operation));
       }
     }
-    batchesByShard.values().forEach(batch -> pendingCalls.addCall(operation.apply(batch)));
+    batchesByShard.values().forEach(batch -> pendingCalls.addCall(runBatch(batch, operation)));
     pendingCalls.waitForAll();
+  }
+
+  /** Repeats a batch that the session has refused because a node is overloaded. */
+  private static CompletableFuture<?> runBatch(
+      Batch batch, Function<Batch, CompletableFuture<?>> operation) {
+    return runBatch(batch, operation, MAX_REFUSAL_COUNT);
+  }
+
+  private static CompletableFuture<Boolean> runBatch(
+      Batch batch, Function<Batch, CompletableFuture<?>> operation, int retryCount) {
+    return operation
+        .apply(batch)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            error ->
+                error.getCause() instanceof DatabaseOverloadedException && retryCount > 0
+                    ? CompletableFuture.completedFuture(true)
+                        .thenComposeAsync(
+                            _ -> runBatch(batch, operation, retryCount - 1), RETRY_EXECUTOR)
+                    : CompletableFuture.failedFuture(error));
   }
 }

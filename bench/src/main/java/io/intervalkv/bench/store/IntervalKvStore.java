@@ -3,6 +3,7 @@ package io.intervalkv.bench.store;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.client.Database;
@@ -21,7 +22,7 @@ public final class IntervalKvStore implements ReservationStore {
     this.parameters = parameters;
     database = Database.connect(connectString);
     keys = new ReservationKeys(parameters, database.getClusterMap());
-    bulkAccess = new BulkAccess(database, parameters);
+    bulkAccess = new BulkAccess(connectString, database, parameters);
   }
 
   @Override
@@ -30,8 +31,13 @@ public final class IntervalKvStore implements ReservationStore {
   }
 
   @Override
-  public long loadResources(int resourceCount, int capacity) {
-    return bulkAccess.loadResources(resourceCount, capacity);
+  public long loadResources(IndexRange range) {
+    return bulkAccess.loadResources(range);
+  }
+
+  @Override
+  public long completeLoad() {
+    return bulkAccess.completeLoad();
   }
 
   @Override
@@ -61,6 +67,7 @@ public final class IntervalKvStore implements ReservationStore {
 
   @Override
   public void close() {
+    bulkAccess.close();
     database.close();
   }
 }

@@ -2,6 +2,7 @@ package io.intervalkv.bench.store;
 
 import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.RequestResult.Status;
+import io.intervalkv.bench.verification.HistoryPartition;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
 import io.intervalkv.bench.verification.LoggedRequest.Outcome;
@@ -35,7 +36,7 @@ public final class ReservationClient implements RequestExecutor {
    * @param isCommitAnnounced whether each attempt's id reaches the file before its commit begins,
    *     which a client that is going to die requires
    */
-  public record LogOptions(RequestLog log, boolean isHistoryRecorded, boolean isCommitAnnounced) {}
+  public record LogOptions(RequestLog log, HistoryPartition history, boolean isCommitAnnounced) {}
 
   /** What the body of an attempt concluded from its reads. */
   private enum Verdict {
@@ -76,6 +77,7 @@ public final class ReservationClient implements RequestExecutor {
     private final ReservationRequest request;
     private final AttemptTimer timer;
     private final long startNanos = System.nanoTime();
+    private final boolean isHistoryRecorded;
     private final Key shipmentKey;
     private final List<Key> readKeys;
     private List<ObservedRead> reads = List.of();
@@ -84,6 +86,7 @@ public final class ReservationClient implements RequestExecutor {
 
     Execution(ReservationRequest request, AttemptObserver observer) {
       this.request = request;
+      this.isHistoryRecorded = logOptions.history().hasCheckedKey(request.booking());
       this.timer = new AttemptTimer(observer);
       int[] resourceIndexes = request.booking().resourceIndexes();
       shipmentKey = keys.createShipmentKey(request.booking().shipmentId());
@@ -147,7 +150,7 @@ public final class ReservationClient implements RequestExecutor {
       if (shipment.value().isEmpty()) {
         return Verdict.MISSING_KEY;
       }
-      if (logOptions.isHistoryRecorded()) {
+      if (isHistoryRecorded) {
         reads = List.of(new ObservedRead(shipment.writeVersion(), 0));
       }
       return addToCounters(transaction, 1);
@@ -166,7 +169,7 @@ public final class ReservationClient implements RequestExecutor {
           return Verdict.MISSING_KEY;
         }
       }
-      if (logOptions.isHistoryRecorded()) {
+      if (isHistoryRecorded) {
         recordReads(values);
       }
       if (!request.isRelease() && isSoldOut(values)) {

@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 public final class ReservationKeys implements ShardLayout {
   public static final String NAMESPACE = "intervalkv-bench";
 
+  private static final byte[] NO_SORT_KEY = {};
+
   private final long runId;
   private final byte resourcePrefix;
   private final ClusterMap map;
@@ -25,16 +27,22 @@ public final class ReservationKeys implements ShardLayout {
   }
 
   Key createResourceKey(int resourceIndex) {
-    return createResourcePartition(resourceIndex).withNamespace(NAMESPACE);
+    return createKey(ByteBuffer.allocate(5).put(resourcePrefix).putInt(resourceIndex).array());
   }
 
   /** Returns the key whose value is the number of resources that a complete load has written. */
   Key createLoadMarkerKey() {
-    return Key.of(new byte[] {'l'}).withNamespace(NAMESPACE);
+    return createKey(new byte[] {'l'});
   }
 
   Key createShipmentKey(ShipmentId shipmentId) {
-    return createShipmentPartition(shipmentId).withNamespace(NAMESPACE);
+    return createKey(
+        ByteBuffer.allocate(17)
+            .put((byte) 's')
+            .putLong(runId)
+            .putInt(shipmentId.clientIndex())
+            .putInt(shipmentId.sequence())
+            .array());
   }
 
   @Override
@@ -44,29 +52,19 @@ public final class ReservationKeys implements ShardLayout {
 
   @Override
   public int findResourceShard(int resourceIndex) {
-    return findShard(createResourcePartition(resourceIndex));
+    return findShard(createResourceKey(resourceIndex));
   }
 
   @Override
   public int findShipmentShard(ShipmentId shipmentId) {
-    return findShard(createShipmentPartition(shipmentId));
+    return findShard(createShipmentKey(shipmentId));
   }
 
   int findShard(Key key) {
     return map.findShard(key.getHashPosition()).shardId();
   }
 
-  private Key createResourcePartition(int resourceIndex) {
-    return Key.of(ByteBuffer.allocate(5).put(resourcePrefix).putInt(resourceIndex).array());
-  }
-
-  private Key createShipmentPartition(ShipmentId shipmentId) {
-    return Key.of(
-        ByteBuffer.allocate(17)
-            .put((byte) 's')
-            .putLong(runId)
-            .putInt(shipmentId.clientIndex())
-            .putInt(shipmentId.sequence())
-            .array());
+  private static Key createKey(byte[] partition) {
+    return Key.of(NAMESPACE, partition, NO_SORT_KEY);
   }
 }

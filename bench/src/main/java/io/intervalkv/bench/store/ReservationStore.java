@@ -2,6 +2,7 @@ package io.intervalkv.bench.store;
 
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.verification.StoreReader;
+import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ShardLayout;
@@ -20,8 +21,16 @@ public interface ReservationStore extends AutoCloseable {
 
   ShardLayout getLayout();
 
-  /** Writes every resource with its full capacity, and returns the highest commit version. */
-  long loadResources(int resourceCount, int capacity);
+  /**
+   * Writes the resources of {@code range} with their full capacity, and returns the highest commit
+   * version. May be called for several ranges.
+   */
+  long loadResources(IndexRange range);
+
+  /** Is called once, after all ranges were loaded. Returns the version of what it writes, or 0. */
+  default long completeLoad() {
+    return 0;
+  }
 
   /**
    * Returns a version above those of earlier runs, or empty if they have loaded fewer than {@code

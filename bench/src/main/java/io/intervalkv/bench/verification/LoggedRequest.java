@@ -52,6 +52,17 @@ public record LoggedRequest(
     }
   }
 
+  LoggedRequest shiftTimes(long offsetNanos) {
+    return new LoggedRequest(
+        request,
+        outcome,
+        commitVersion,
+        transactionId,
+        startNanos + offsetNanos,
+        endNanos + offsetNanos,
+        reads);
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     Booking booking = request.booking();

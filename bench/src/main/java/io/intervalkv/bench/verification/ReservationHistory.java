@@ -15,10 +15,12 @@ import io.intervalkv.bench.workload.ShipmentId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
- * Translates logged requests for the {@link HistoryChecker}. A resource's key is its index, and its
- * value id is its capacity. Shipments have negative keys. A client index identifies a session.
+ * Translates logged requests for the {@link HistoryChecker}, with only the keys of one part of a
+ * {@link HistoryPartition}. A resource's value id is its capacity. A client index identifies a
+ * session.
  */
 final class ReservationHistory {
   private static final long SHIPMENT_VALUE_ID = 0;
@@ -26,9 +28,11 @@ final class ReservationHistory {
 
   private final History history = new History();
   private final ReservationParameters parameters;
+  private final LongPredicate isCheckedKey;
   private final BitSet usedCounters = new BitSet();
 
-  ReservationHistory(ReservationParameters parameters) {
+  ReservationHistory(ReservationParameters parameters, LongPredicate isCheckedKey) {
+    this.isCheckedKey = isCheckedKey;
     this.parameters = parameters;
   }
 
@@ -44,6 +48,9 @@ final class ReservationHistory {
     List<Add> adds = new ArrayList<>();
     for (int position = 0; position < booking.resourceIndexes().length; position++) {
       int resourceIndex = booking.resourceIndexes()[position];
+      if (!isCheckedKey.test(resourceIndex)) {
+        continue;
+      }
       if (parameters.hasCounters()) {
         usedCounters.set(resourceIndex);
         adds.add(new Add(resourceIndex, isRelease ? 1 : -1, 0, Long.MAX_VALUE));
@@ -56,11 +63,13 @@ final class ReservationHistory {
       }
     }
     ShipmentId shipmentId = booking.shipmentId();
-    long shipmentKey = ~((long) shipmentId.clientIndex() << Integer.SIZE | shipmentId.sequence());
-    if (isRelease) {
-      reads.add(new Read(shipmentKey, entry.reads().getLast().writeVersion(), SHIPMENT_VALUE_ID));
+    long shipmentKey = HistoryPartition.encodeShipmentKey(shipmentId);
+    if (isCheckedKey.test(shipmentKey)) {
+      if (isRelease) {
+        reads.add(new Read(shipmentKey, entry.reads().getLast().writeVersion(), SHIPMENT_VALUE_ID));
+      }
+      writes.add(new Write(shipmentKey, isRelease ? TransactionRecord.ABSENT : SHIPMENT_VALUE_ID));
     }
-    writes.add(new Write(shipmentKey, isRelease ? TransactionRecord.ABSENT : SHIPMENT_VALUE_ID));
     history.addTransaction(
         new TransactionRecord(
             history.getTransactionCount(),
@@ -81,8 +90,7 @@ final class ReservationHistory {
     return history.getTransactionCount();
   }
 
-  /** All clients run on this machine, where {@link System#nanoTime} is one clock. */
-  List<Violation> findViolations(long loadVersion) {
+  List<Violation> findViolations(long loadVersion, long maxClockSkewNanos) {
     if (parameters.hasCounters()) {
       // No request reads a counter, so the checker can only know its values from the load.
       List<Write> writes =
@@ -103,12 +111,9 @@ final class ReservationHistory {
     return HistoryChecker.findViolations(
         history,
         new HistoryChecker.Options(
-            true, parameters.hasCounters() ? 0 : loadVersion, ReservationHistory::formatKey));
-  }
-
-  private static String formatKey(long key) {
-    return key >= 0
-        ? "resource " + key
-        : new ShipmentId((int) (~key >>> Integer.SIZE), (int) ~key).toString();
+            true,
+            parameters.hasCounters() ? 0 : loadVersion,
+            HistoryPartition::formatKey,
+            maxClockSkewNanos));
   }
 }

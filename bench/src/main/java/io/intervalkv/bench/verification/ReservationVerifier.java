@@ -1,16 +1,20 @@
 package io.intervalkv.bench.verification;
 
+import io.intervalkv.bench.machine.ClockOffset;
+import io.intervalkv.bench.machine.MachineGroup;
 import io.intervalkv.bench.verification.LoggedRequest.Outcome;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ShipmentId;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The outcome of each unknown commit, as the store reports it, agrees with rule 3.
  * </ol>
  *
- * Without the history, it needs 4 bytes for each resource and 2 bits for each shipment.
+ * Each machine checks the shipments of its own clients, and one range of the resources. Without the
+ * history, it needs 4 bytes for each resource and each taken unit, and 2 bits for each shipment.
  */
 public final class ReservationVerifier {
   private record RequestId(ShipmentId shipmentId, boolean isRelease) {}
@@ -37,22 +42,31 @@ public final class ReservationVerifier {
 
   private final ReservationParameters parameters;
   private final Violations violations;
-  private final @Nullable ReservationHistory history;
+  private final HistoryExchange history;
+  private final double historyKeyRatio;
+  private final ResourceVerifier resources;
   private final Map<Integer, ClientState> clients = new TreeMap<>();
   private final Map<RequestId, LoggedRequest> unknownRequests = new LinkedHashMap<>();
 
   /** What clients learned about the attempts that they had announced: a version, or 0. */
   private final Map<String, Long> reportedVersions = new LinkedHashMap<>();
 
-  private final int[] takenCounts;
   private long liveShipmentCount;
 
+  /**
+   * @param clockOffset measured before the first request
+   */
   public ReservationVerifier(
-      ReservationParameters parameters, boolean isHistoryChecked, Violations violations) {
+      MachineGroup group,
+      ReservationParameters parameters,
+      HistoryPartition historyPartition,
+      ClockOffset clockOffset,
+      Violations violations) {
     this.parameters = parameters;
     this.violations = violations;
-    this.history = isHistoryChecked ? new ReservationHistory(parameters) : null;
-    this.takenCounts = new int[parameters.resourceCount()];
+    this.history = new HistoryExchange(group, parameters, historyPartition, clockOffset);
+    this.historyKeyRatio = historyPartition.getCheckedKeyRatio();
+    this.resources = new ResourceVerifier(group, parameters, violations);
   }
 
   /** Adds one entry. The entries of one client must be added in the order of its log. */
@@ -80,11 +94,13 @@ public final class ReservationVerifier {
   }
 
   /**
-   * Checks the store, once, after all entries were added.
+   * Checks the store, once, after all entries were added. Is collective, and returns this machine's
+   * part of the result.
    *
    * @param loadVersion the highest commit version of the load
    */
-  public VerificationResult verifyStore(StoreReader store, long loadVersion) {
+  public VerificationResult verifyStore(StoreReader store, long loadVersion)
+      throws IOException, InterruptedException {
     // The queries come first: each makes its attempt final, so that the data cannot change later.
     List<LoggedRequest> unknownEntries = List.copyOf(unknownRequests.values());
     long[] commitVersions =
@@ -94,27 +110,38 @@ public final class ReservationVerifier {
       settleRequest(unknownEntries.get(index), commitVersions[index]);
     }
     checkReportedOutcomes(store);
-    clients.forEach(
-        (clientIndex, client) ->
-            store.readShipments(
-                clientIndex,
-                client.shipmentCount,
-                (sequence, value) -> checkShipment(new ShipmentId(clientIndex, sequence), value)));
-    store.readResources(parameters.resourceCount(), this::checkResource);
-    if (history != null) {
-      history
-          .findViolations(loadVersion)
-          .forEach(violation -> violations.addViolation(violation.toString()));
-    }
+    long shipmentIdCount = checkShipments(store);
+    int resourceCount = resources.checkResources(store);
+    int historyTransactionCount = history.checkHistory(loadVersion, violations);
     return new VerificationResult(
-        parameters.resourceCount(),
-        clients.values().stream().mapToLong(client -> client.shipmentCount).sum(),
+        resourceCount,
+        shipmentIdCount,
         liveShipmentCount,
         commitVersions.length,
         Arrays.stream(commitVersions).filter(version -> version > 0).count(),
-        history == null ? OptionalInt.empty() : OptionalInt.of(history.getTransactionCount()),
+        historyKeyRatio,
+        historyTransactionCount,
         violations.getCount(),
         violations.getDescriptions());
+  }
+
+  /** Reads the ids of all clients in one call, because there may be thousands with one id each. */
+  private int checkShipments(StoreReader store) {
+    TreeMap<Integer, Integer> clientsByFirstPosition = new TreeMap<>();
+    int idCount = 0;
+    for (Map.Entry<Integer, ClientState> client : clients.entrySet()) {
+      clientsByFirstPosition.put(idCount, client.getKey());
+      idCount = Math.addExact(idCount, client.getValue().shipmentCount);
+    }
+    IntFunction<ShipmentId> idFactory =
+        position -> {
+          Map.Entry<Integer, Integer> client =
+              Objects.requireNonNull(clientsByFirstPosition.floorEntry(position));
+          return new ShipmentId(client.getValue(), position - client.getKey());
+        };
+    store.readShipments(
+        idCount, idFactory, (position, value) -> checkShipment(idFactory.apply(position), value));
+    return idCount;
   }
 
   private void checkReportedOutcomes(StoreReader store) {
@@ -137,9 +164,7 @@ public final class ReservationVerifier {
       ClientState client = getClientState(shipmentId);
       (entry.request().isRelease() ? client.releases : client.bookings).set(shipmentId.sequence());
     }
-    if (history != null) {
-      history.addRequest(entry, commitVersion);
-    }
+    history.addRequest(entry, commitVersion);
   }
 
   private void checkShipment(ShipmentId shipmentId, byte @Nullable [] value) {
@@ -174,47 +199,13 @@ public final class ReservationVerifier {
   private void countTakenCapacity(ShipmentId shipmentId, byte[] value) {
     liveShipmentCount++;
     for (int resourceIndex : ReservationRecords.decodeShipment(value)) {
-      if (resourceIndex >= 0 && resourceIndex < takenCounts.length) {
-        takenCounts[resourceIndex]++;
+      if (resourceIndex >= 0 && resourceIndex < parameters.resourceCount()) {
+        resources.addTakenUnit(resourceIndex);
       } else {
         violations.addViolation(
             "corrupt shipment: %s names resource %d".formatted(shipmentId, resourceIndex));
       }
     }
-  }
-
-  private void checkResource(int resourceIndex, byte @Nullable [] storedValue) {
-    if (storedValue == null) {
-      violations.addViolation("lost resource: resource " + resourceIndex + " is absent");
-      return;
-    }
-    byte[] value = ReservationRecords.adoptResource(storedValue, parameters);
-    if (!ReservationRecords.isIntactResource(value, parameters.runId(), resourceIndex)) {
-      violations.addViolation(
-          "corrupt resource: resource %d was not written by this run; did two benchmarks overlap?"
-              .formatted(resourceIndex));
-      return;
-    }
-    int remainingCapacity = ReservationRecords.getRemainingCapacity(value);
-    int expectedCapacity = parameters.capacity() - takenCounts[resourceIndex];
-    String problem;
-    if (remainingCapacity < 0) {
-      problem = "negative capacity";
-    } else if (remainingCapacity > expectedCapacity) {
-      problem = "double booking";
-    } else if (remainingCapacity < expectedCapacity) {
-      problem = "leaked capacity";
-    } else {
-      return;
-    }
-    violations.addViolation(
-        "%s: resource %d has %d of %d units left, and live shipments hold %d"
-            .formatted(
-                problem,
-                resourceIndex,
-                remainingCapacity,
-                parameters.capacity(),
-                takenCounts[resourceIndex]));
   }
 
   private ClientState getClientState(ShipmentId shipmentId) {

@@ -1,6 +1,9 @@
 package io.intervalkv.bench.verification;
 
+import io.intervalkv.bench.workload.IndexRange;
+import io.intervalkv.bench.workload.ShipmentId;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The verifier's access to a store. A call that cannot complete throws. */
@@ -10,11 +13,10 @@ public interface StoreReader {
     void accept(int index, byte @Nullable [] value);
   }
 
-  /** Reads the resources with the indexes from 0 to {@code resourceCount - 1}. */
-  void readResources(int resourceCount, ValueConsumer consumer);
+  void readResources(IndexRange range, ValueConsumer consumer);
 
-  /** Reads one client's shipments with the sequences from 0 to {@code shipmentCount - 1}. */
-  void readShipments(int clientIndex, int shipmentCount, ValueConsumer consumer);
+  /** Reads the shipments that {@code idFactory} returns for the indexes below {@code idCount}. */
+  void readShipments(int idCount, IntFunction<ShipmentId> idFactory, ValueConsumer consumer);
 
   /** Returns each transaction's commit version, or 0 if it did not commit. */
   long[] queryCommitVersions(List<String> transactionIds);

@@ -25,7 +25,7 @@ final class OpenLoopDriver {
   private static final int MIN_IN_FLIGHT_LIMIT = 100;
 
   private final ReservationParameters parameters;
-  private final Timeline timeline;
+  private final long coordinatorStartMillis;
   private final RequestExecutor executor;
   private final Recorder recorder;
   private final @Nullable Recorder unaffectedRecorder;
@@ -42,7 +42,7 @@ final class OpenLoopDriver {
 
   OpenLoopDriver(
       WorkerSettings settings,
-      Timeline timeline,
+      WorkerSettings.Start start,
       ShardLayout layout,
       RequestExecutor executor,
       Recorder recorder,
@@ -50,7 +50,8 @@ final class OpenLoopDriver {
     this.unaffectedRecorder = unaffectedRecorder;
     this.overloadedKeys = settings.overloadedKeys();
     this.parameters = settings.parameters();
-    this.timeline = timeline;
+    this.coordinatorStartMillis = start.coordinatorStartMillis();
+    Timeline timeline = start.timeline();
     this.executor = executor;
     this.recorder = recorder;
     SplittableRandom random = parameters.createRandom(settings.clientIndex());
@@ -98,7 +99,7 @@ final class OpenLoopDriver {
       }
       return;
     }
-    long arrivalMillis = timeline.startMillis() + TimeUnit.NANOSECONDS.toMillis(arrivalNanos);
+    long arrivalMillis = coordinatorStartMillis + TimeUnit.NANOSECONDS.toMillis(arrivalNanos);
     HotSet hotSet = computeHotSet(arrivalMillis);
     ReservationRequest request = mix.generateRequest(arrivalNanos, hotSet);
     Recorder secondRecorder =

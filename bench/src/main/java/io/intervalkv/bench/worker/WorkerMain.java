@@ -42,10 +42,10 @@ public final class WorkerMain {
         ReservationStore.connect(settings.connectString(), settings.parameters())) {
       ReservationClient.LogOptions logOptions =
           new ReservationClient.LogOptions(
-              log, settings.isHistoryRecorded(), settings.role() != WorkerSettings.Role.MEASURED);
+              log, settings.history(), settings.role() != WorkerSettings.Role.MEASURED);
       RequestExecutor executor = store.createExecutor(logOptions);
       protocol.sendMessage(true);
-      Timeline timeline = protocol.receiveMessage(Timeline.class);
+      WorkerSettings.Start start = protocol.receiveMessage(WorkerSettings.Start.class);
       Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
       if (settings.role() == WorkerSettings.Role.DYING_SESSIONS) {
         result =
@@ -55,9 +55,9 @@ public final class WorkerMain {
                     settings.parameters(),
                     ((IntervalKvStore) store).getLayout(),
                     logOptions)
-                .runSessions(timeline, settings.clientIndex());
+                .runSessions(start.timeline(), settings.clientIndex());
       } else {
-        result = generateLoad(store, timeline, executor);
+        result = generateLoad(store, start, executor);
       }
     }
     log.flush();
@@ -65,8 +65,9 @@ public final class WorkerMain {
   }
 
   private WorkerSettings.LoadResult generateLoad(
-      ReservationStore store, Timeline timeline, RequestExecutor executor)
+      ReservationStore store, WorkerSettings.Start start, RequestExecutor executor)
       throws InterruptedException {
+    Timeline timeline = start.timeline();
     Recorder recorder = new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Recorder unaffectedRecorder =
         settings.overloadedKeys().count() == 0
@@ -75,12 +76,28 @@ public final class WorkerMain {
     Thread.ofPlatform().daemon().name("request-log").start(this::flushLogPeriodically);
     CompletableFuture<ClientResourceUse> use =
         ClientResourceUse.measureUse(store::getPacketCount, timeline);
-    new OpenLoopDriver(
-            settings, timeline, store.getLayout(), executor, recorder, unaffectedRecorder)
+    Thread progressThread =
+        Thread.ofPlatform().daemon().name("progress").start(() -> sendProgress(timeline, recorder));
+    new OpenLoopDriver(settings, start, store.getLayout(), executor, recorder, unaffectedRecorder)
         .runSchedule();
+    progressThread.join();
     return new WorkerSettings.LoadResult(
         recorder.createMeasurements(use.join().cpuMicros(), use.join().packetCount()),
         unaffectedRecorder == null ? null : unaffectedRecorder.createMeasurements(0, 0));
+  }
+
+  private void sendProgress(Timeline timeline, Recorder recorder) {
+    int intervalCount =
+        settings.role() == WorkerSettings.Role.MEASURED ? timeline.countProgressIntervals() : 0;
+    try {
+      for (int index = 0; index < intervalCount; index++) {
+        Timeline.sleepUntil(
+            timeline.getMeasurementStartMillis() + 1000L * timeline.getProgressSecond(index));
+        protocol.sendMessage(recorder.takeProgress());
+      }
+    } catch (IOException | InterruptedException exception) {
+      exitWithError(exception);
+    }
   }
 
   private void flushLogPeriodically() {

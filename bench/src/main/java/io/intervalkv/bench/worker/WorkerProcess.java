@@ -2,7 +2,6 @@ package io.intervalkv.bench.worker;
 
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.JavaCommand;
-import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.RequestLog;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
-/** The coordinator's handle on a {@link WorkerMain} process and its request log. */
+/** A machine's handle on a {@link WorkerMain} process and its request log. */
 public final class WorkerProcess implements AutoCloseable {
   private static final long MAX_HEAP_MEBIBYTES = 1024;
 
@@ -55,8 +54,8 @@ public final class WorkerProcess implements AutoCloseable {
     Files.delete(logFile);
   }
 
-  public void startRun(Timeline timeline) throws IOException {
-    protocol.sendMessage(timeline);
+  public void startRun(WorkerSettings.Start start) throws IOException {
+    protocol.sendMessage(start);
   }
 
   /** Waits for the worker's next message. A worker completes its log before it sends its result. */

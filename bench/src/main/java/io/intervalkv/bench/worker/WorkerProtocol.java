@@ -1,8 +1,6 @@
 package io.intervalkv.bench.worker;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
-import io.intervalkv.bench.measurement.HistogramAdapter;
+import io.intervalkv.bench.measurement.JsonCodec;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,19 +8,16 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import org.HdrHistogram.Histogram;
 
 /**
  * Lines of JSON on a worker's stdin and stdout. The coordinator sends {@link WorkerSettings}, the
- * worker answers {@code true} when it is connected, the coordinator sends the {@link Timeline}, and
- * the worker answers with its result. The end of stdin terminates the worker.
+ * worker answers {@code true} when it is connected, the coordinator sends the {@link
+ * WorkerSettings.Start}, and a measured worker answers with its progress reports. The last answer
+ * is the result. The end of stdin terminates the worker.
  */
 final class WorkerProtocol {
   /** Separates messages from whatever JVM options, such as a profiler's, print to stdout. */
   private static final String MESSAGE_PREFIX = "intervalkv-bench ";
-
-  private static final Gson GSON =
-      new GsonBuilder().registerTypeAdapter(Histogram.class, new HistogramAdapter()).create();
 
   private final BufferedReader input;
   private final OutputStream output;
@@ -33,14 +28,15 @@ final class WorkerProtocol {
   }
 
   void sendMessage(Object message) throws IOException {
-    output.write((MESSAGE_PREFIX + GSON.toJson(message) + "\n").getBytes(StandardCharsets.UTF_8));
+    output.write(
+        (MESSAGE_PREFIX + JsonCodec.formatValue(message) + "\n").getBytes(StandardCharsets.UTF_8));
     output.flush();
   }
 
   <T> T receiveMessage(Class<T> type) throws IOException {
     for (String line; (line = input.readLine()) != null; ) {
       if (line.startsWith(MESSAGE_PREFIX)) {
-        return GSON.fromJson(line.substring(MESSAGE_PREFIX.length()), type);
+        return JsonCodec.parseValue(line.substring(MESSAGE_PREFIX.length()), type);
       }
       System.err.println(line);
     }

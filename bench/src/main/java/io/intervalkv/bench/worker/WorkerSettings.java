@@ -1,9 +1,13 @@
 package io.intervalkv.bench.worker;
 
 import io.intervalkv.bench.measurement.ClientMeasurements;
+import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.verification.HistoryPartition;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +25,29 @@ public record WorkerSettings(
     int rate,
     Burst burst,
     OverloadedKeys overloadedKeys,
-    boolean isHistoryRecorded) {
+    HistoryPartition history) {
+  /**
+   * Starts the run.
+   *
+   * @param timeline on this machine's wall clock
+   * @param coordinatorStartMillis the same start on the coordinator's, which selects the hot sets
+   */
+  public record Start(Timeline timeline, long coordinatorStartMillis) {}
+
   /**
    * The result of a {@link Role#MEASURED} worker.
    *
    * @param unaffected the requests that avoid the overloaded keys; null if no key is overloaded
    */
-  public record LoadResult(ClientMeasurements all, @Nullable ClientMeasurements unaffected) {}
+  public record LoadResult(ClientMeasurements all, @Nullable ClientMeasurements unaffected) {
+    public static LoadResult mergeResults(List<LoadResult> results) {
+      List<ClientMeasurements> unaffected =
+          results.stream().flatMap(result -> Stream.ofNullable(result.unaffected)).toList();
+      return new LoadResult(
+          ClientMeasurements.mergeMeasurements(results.stream().map(LoadResult::all).toList()),
+          unaffected.isEmpty() ? null : ClientMeasurements.mergeMeasurements(unaffected));
+    }
+  }
 
   /** What the process does. */
   public enum Role {

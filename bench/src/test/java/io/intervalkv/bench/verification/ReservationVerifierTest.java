@@ -2,9 +2,12 @@ package io.intervalkv.bench.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.bench.machine.ClockOffset;
+import io.intervalkv.bench.machine.LoopbackMachines;
 import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
 import io.intervalkv.bench.verification.LoggedRequest.Outcome;
 import io.intervalkv.bench.workload.Booking;
+import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ReservationRequest;
@@ -16,20 +19,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three resources have a capacity of 1. Every booking takes from resources 0 and 1. */
+/**
+ * Three resources have a capacity of 1. Every booking takes from resources 0 and 1. With several
+ * machines, consecutive bookings and resources belong to different ones.
+ */
+@ParameterizedClass
+@ValueSource(ints = {1, 2, 4})
 class ReservationVerifierTest {
   private static final ReservationParameters PARAMETERS = new ReservationParameters(7, 1, 3, 1, 0);
   private static final long LOAD_VERSION = 10;
 
   private final Map<Integer, byte[]> resources = new HashMap<>();
-  private final Map<Integer, byte[]> shipments = new HashMap<>();
+  private final Map<ShipmentId, byte[]> shipments = new HashMap<>();
   private final Map<String, Long> commitVersions = new HashMap<>();
   private final List<LoggedRequest> entries = new ArrayList<>();
+
+  @Parameter int machineCount;
 
   @BeforeEach
   void loadResources() {
@@ -46,8 +61,7 @@ class ReservationVerifierTest {
     logRequest(2, false, Outcome.NOT_COMMITTED, 0);
     storeBooking(1);
 
-    assertThat(verifyStore())
-        .isEqualTo(new VerificationResult(3, 3, 1, 0, 0, OptionalInt.of(0), 0, List.of()));
+    assertThat(verifyStore()).isEqualTo(new VerificationResult(3, 3, 1, 0, 0, 1, 0, 0, List.of()));
   }
 
   @Test
@@ -118,8 +132,7 @@ class ReservationVerifierTest {
     logRequest(1, false, Outcome.UNKNOWN, 20);
     storeBooking(1);
 
-    assertThat(verifyStore())
-        .isEqualTo(new VerificationResult(3, 2, 1, 2, 1, OptionalInt.of(0), 0, List.of()));
+    assertThat(verifyStore()).isEqualTo(new VerificationResult(3, 2, 1, 2, 1, 1, 0, 0, List.of()));
   }
 
   @Test
@@ -171,6 +184,38 @@ class ReservationVerifierTest {
   }
 
   @Test
+  void findsStaleReadExactlyInCheckedPartsOfHistory() {
+    logStaleRead();
+    for (int salt = 0; salt < 8; salt++) {
+      HistoryPartition partition = new HistoryPartition(2 * machineCount, machineCount, salt);
+      List<String> descriptions = verifyStore(partition, 0).violationDescriptions();
+      for (int index = 0; index < 3; index++) {
+        String keyText = "read key resource " + index;
+        assertThat(
+                descriptions.stream()
+                    .anyMatch(text -> text.contains("STALE_READ") && text.contains(keyText)))
+            .as("resource %d in %s: %s", index, partition, descriptions)
+            .isEqualTo(index < 2 && partition.findMachine(index) != HistoryPartition.UNCHECKED);
+      }
+    }
+  }
+
+  @Test
+  void acceptsReadThatIsStaleOnlyWithinClockError() {
+    logStaleRead();
+    assertThat(
+            verifyStore(HistoryPartition.WHOLE, TimeUnit.HOURS.toNanos(1)).violationDescriptions())
+        .noneMatch(text -> text.contains("STALE_READ"));
+  }
+
+  private void logStaleRead() {
+    ObservedRead loaded = new ObservedRead(LOAD_VERSION, 1);
+    logRequest(0, false, Outcome.COMMITTED, 20, loaded, loaded, loaded);
+    storeBooking(0);
+    logRequest(1, false, Outcome.NOT_COMMITTED, 0, loaded, loaded, loaded);
+  }
+
+  @Test
   void readsLogWithoutItsPartialLastEntry() throws IOException {
     logRequest(0, false, Outcome.UNKNOWN, 0, new ObservedRead(LOAD_VERSION, 1));
     logRequest(1, true, Outcome.COMMITTED, 20);
@@ -195,16 +240,39 @@ class ReservationVerifierTest {
   }
 
   private VerificationResult verifyStore() {
-    ReservationVerifier verifier = new ReservationVerifier(PARAMETERS, true, new Violations());
-    entries.forEach(verifier::addEntry);
-    return verifier.verifyStore(new MapReader(), LOAD_VERSION);
+    return verifyStore(HistoryPartition.WHOLE, 0);
+  }
+
+  /** Each machine has the log of one client. */
+  private VerificationResult verifyStore(HistoryPartition partition, long maxClockErrorNanos) {
+    return LoopbackMachines.startMachines(
+            machineCount,
+            group -> {
+              int machineIndex = group.getSettings().machineIndex();
+              ReservationVerifier verifier =
+                  new ReservationVerifier(
+                      group,
+                      PARAMETERS,
+                      partition,
+                      new ClockOffset(0, maxClockErrorNanos),
+                      new Violations());
+              entries.stream()
+                  .filter(
+                      entry -> entry.request().booking().shipmentId().clientIndex() == machineIndex)
+                  .forEach(verifier::addEntry);
+              return verifier.verifyStore(new MapReader(), LOAD_VERSION);
+            })
+        .stream()
+        .map(CompletableFuture::join)
+        .reduce(VerificationResult::addPart)
+        .orElseThrow();
   }
 
   private void logRequest(
       int sequence, boolean isRelease, Outcome outcome, long commitVersion, ObservedRead... reads) {
     String transactionId = "transaction-" + entries.size();
     commitVersions.put(transactionId, commitVersion);
-    long startNanos = 10L * entries.size();
+    long startNanos = TimeUnit.HOURS.toNanos(entries.size());
     entries.add(
         new LoggedRequest(
             new ReservationRequest(createBooking(sequence), isRelease),
@@ -217,7 +285,9 @@ class ReservationVerifierTest {
   }
 
   private void storeBooking(int sequence) {
-    shipments.put(sequence, ReservationRecords.encodeShipment(createBooking(sequence)));
+    shipments.put(
+        createBooking(sequence).shipmentId(),
+        ReservationRecords.encodeShipment(createBooking(sequence)));
     setCapacity(0, 0);
     setCapacity(1, 0);
   }
@@ -228,19 +298,26 @@ class ReservationVerifierTest {
         ReservationRecords.encodeResource(PARAMETERS.runId(), resourceIndex, capacity));
   }
 
-  private static Booking createBooking(int sequence) {
-    return new Booking(new ShipmentId(0, sequence), new int[] {0, 1, 2}, 0b011, 0);
+  private Booking createBooking(int sequence) {
+    return new Booking(
+        new ShipmentId(sequence % machineCount, sequence / machineCount),
+        new int[] {0, 1, 2},
+        0b011,
+        0);
   }
 
   private final class MapReader implements StoreReader {
     @Override
-    public void readResources(int resourceCount, ValueConsumer consumer) {
-      IntStream.range(0, resourceCount).forEach(i -> consumer.accept(i, resources.get(i)));
+    public void readResources(IndexRange range, ValueConsumer consumer) {
+      IntStream.range(range.start(), range.end())
+          .forEach(i -> consumer.accept(i, resources.get(i)));
     }
 
     @Override
-    public void readShipments(int clientIndex, int shipmentCount, ValueConsumer consumer) {
-      IntStream.range(0, shipmentCount).forEach(i -> consumer.accept(i, shipments.get(i)));
+    public void readShipments(
+        int idCount, IntFunction<ShipmentId> idFactory, ValueConsumer consumer) {
+      IntStream.range(0, idCount)
+          .forEach(i -> consumer.accept(i, shipments.get(idFactory.apply(i))));
     }
 
     @Override

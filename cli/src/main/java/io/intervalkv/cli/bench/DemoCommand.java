@@ -3,10 +3,12 @@ package io.intervalkv.cli.bench;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.machine.MachineSettings;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.verification.VerificationResult;
@@ -43,6 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
                 0,
                 CpuList.INHERITED,
                 null),
+            MachineSettings.SINGLE,
             BenchmarkSettings.computeDefaultKeyCount(rate),
             BenchmarkSettings.DEFAULT_CAPACITY,
             BenchmarkSettings.DEFAULT_SKEW,
@@ -50,10 +53,11 @@ public final class DemoCommand implements Callable<Integer> {
             rate,
             WARMUP_SECONDS,
             SECONDS,
-            BenchmarkSettings.computeDefaultClientProcessCount(rate, CpuList.INHERITED),
+            BenchmarkSettings.computeDefaultClientProcessCount(
+                rate, MachineSettings.SINGLE, CpuList.INHERITED),
             CpuList.INHERITED,
             Fault.KILL_LEADER,
-            true,
+            HistoryCheck.ALL_KEYS,
             ReservationParameters.RANDOM_KEY_COUNT,
             false,
             UpdateMode.READ_FOR_UPDATE,
@@ -63,7 +67,8 @@ public final class DemoCommand implements Callable<Integer> {
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.
         One of the three nodes is killed during the run.
         """);
-    BenchmarkResult result = ReservationBenchmark.runBenchmark(settings, System.out::println);
+    BenchmarkResult result =
+        ReservationBenchmark.runBenchmark(settings, System.out::println).orElseThrow();
     VerificationResult verification = result.verification();
     if (verification.violationCount() > 0) {
       System.out.print("\nThe verification FAILED.\n" + TextReport.formatResult(result));

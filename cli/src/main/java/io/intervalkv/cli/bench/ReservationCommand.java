@@ -2,10 +2,12 @@ package io.intervalkv.cli.bench;
 
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.machine.MachineSettings;
 import io.intervalkv.bench.plot.PlotSecond;
 import io.intervalkv.bench.plot.RunPlot;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.TextReport;
@@ -39,6 +41,8 @@ import picocli.CommandLine.Option;
 final class ReservationCommand implements Callable<Integer> {
   @Mixin WorkloadOptions options;
   @Mixin UpdateModeOptions updateModeOptions;
+
+  @Mixin MachineOptions machineOptions;
 
   @Option(
       names = "--keys",
@@ -81,7 +85,7 @@ final class ReservationCommand implements Callable<Integer> {
   @Option(
       names = "--client-processes",
       paramLabel = "N",
-      description = "Load-generating JVMs. Default: from the rate and this machine's cores.")
+      description = "Load-generating JVMs on this machine. Default: from its rate and cores.")
   @Nullable Integer clientProcessCount;
 
   @Option(
@@ -113,7 +117,8 @@ final class ReservationCommand implements Callable<Integer> {
   @Option(
       names = "--check-history",
       negatable = true,
-      description = "Check serializability and session order. Default: if the run fits in memory.")
+      description =
+          "Check serializability and session order. Default: for a sample of the keys in a large run.")
   @Nullable Boolean isHistoryChecked;
 
   @Option(
@@ -127,12 +132,16 @@ final class ReservationCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BenchmarkSettings settings = createSettings();
+    if (!settings.machine().isCoordinator()) {
+      var _ = ReservationBenchmark.runBenchmark(settings, System.err::println);
+      return ExitCode.SUCCESS;
+    }
     reportOptions.checkFiles();
     BenchmarkResult result;
     // Opened first, so that an invalid path does not discard a complete run.
     try (Writer timeline =
         timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timelineFile)) {
-      result = ReservationBenchmark.runBenchmark(settings, System.err::println);
+      result = ReservationBenchmark.runBenchmark(settings, System.err::println).orElseThrow();
       timeline.write(TimelineReport.formatResult(result));
     }
     System.out.print(
@@ -152,6 +161,13 @@ final class ReservationCommand implements Callable<Integer> {
     return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 
+  private HistoryCheck selectHistoryCheck() {
+    if (isHistoryChecked == null) {
+      return HistoryCheck.AUTOMATIC;
+    }
+    return isHistoryChecked ? HistoryCheck.ALL_KEYS : HistoryCheck.NONE;
+  }
+
   private BenchmarkSettings createSettings() {
     if (burstRate == null && burstSeconds != null) {
       throw new IllegalArgumentException("--burst-seconds needs --burst-rate");
@@ -160,9 +176,11 @@ final class ReservationCommand implements Callable<Integer> {
         burstRate == null
             ? Burst.NONE
             : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
+    MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
     return new BenchmarkSettings(
         options.selectCluster(),
+        machine,
         Objects.requireNonNullElse(keyCount, BenchmarkSettings.computeDefaultKeyCount(rate)),
         capacity,
         skew,
@@ -171,13 +189,11 @@ final class ReservationCommand implements Callable<Integer> {
         options.warmupSeconds,
         options.seconds,
         Objects.requireNonNullElse(
-            clientProcessCount, BenchmarkSettings.computeDefaultClientProcessCount(rate, cpus)),
+            clientProcessCount,
+            BenchmarkSettings.computeDefaultClientProcessCount(rate, machine, cpus)),
         cpus,
         Fault.parseFault(fault),
-        Objects.requireNonNullElse(
-            isHistoryChecked,
-            BenchmarkSettings.canHoldHistory(
-                Math.max(rate, burst.rate()), (long) options.warmupSeconds + options.seconds)),
+        selectHistoryCheck(),
         keysPerTransaction,
         isDataReused,
         updateModeOptions.getUpdateMode(),

@@ -1,0 +1,43 @@
+package io.intervalkv.bench.machine;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This machine's part in a run. Error messages name the flags.
+ *
+ * @param machineIndex 0 on the coordinator
+ * @param coordinator where the coordinator listens; may be null if there is one machine
+ */
+public record MachineSettings(
+    int machineCount, int machineIndex, @Nullable NodeAddress coordinator) {
+  public static final MachineSettings SINGLE = new MachineSettings(1, 0, null);
+
+  private static final int MAX_MACHINE_COUNT = 1000;
+
+  public MachineSettings {
+    if (machineCount < 1 || machineCount > MAX_MACHINE_COUNT) {
+      throw new IllegalArgumentException(
+          "--machine-count is %d, but must be from 1 to %d"
+              .formatted(machineCount, MAX_MACHINE_COUNT));
+    }
+    if (machineIndex < 0 || machineIndex >= machineCount) {
+      throw new IllegalArgumentException(
+          "--machine-index is %d, but must be from 0 to %d"
+              .formatted(machineIndex, machineCount - 1));
+    }
+    if (machineCount > 1 && coordinator == null) {
+      throw new IllegalArgumentException(
+          "--machine-count " + machineCount + " needs --coordinator");
+    }
+  }
+
+  public boolean isCoordinator() {
+    return machineIndex == 0;
+  }
+
+  /** Returns this machine's part of {@code total}. The parts of all machines sum to it. */
+  public int computeShare(int total) {
+    return (total + machineIndex) / machineCount;
+  }
+}

@@ -1,0 +1,53 @@
+package io.intervalkv.bench.machine;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Runs the machines of a group as threads that are connected through the loopback interface. */
+public final class LoopbackMachines {
+  private LoopbackMachines() {}
+
+  /** Returns the result of each machine, by index. */
+  public static <T> List<CompletableFuture<T>> startMachines(
+      int machineCount, MachineGroup.Program<T> program) {
+    NodeAddress address = findFreeAddress();
+    return IntStream.range(0, machineCount)
+        .mapToObj(
+            index ->
+                startMachine(
+                    new MachineSettings(machineCount, index, address),
+                    MachineGroup.Timeouts.DEFAULT,
+                    program))
+        .toList();
+  }
+
+  static <T> CompletableFuture<T> startMachine(
+      MachineSettings settings, MachineGroup.Timeouts timeouts, MachineGroup.Program<T> program) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                result.complete(MachineGroup.runGroup(settings, timeouts, program));
+              } catch (IOException | InterruptedException | RuntimeException exception) {
+                result.completeExceptionally(exception);
+              }
+            });
+    return result;
+  }
+
+  static NodeAddress findFreeAddress() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      return new NodeAddress("127.0.0.1", socket.getLocalPort());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
