@@ -11,6 +11,7 @@ import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,16 @@ public final class DatabaseFactory {
     NettyEventLoop loop =
         new NettyEventLoop("intervalkv-client", true, error -> handleFatalError(database, error));
     LoopAccess access = new LoopAccess(loop::isLoopThread, createCounterSource(loop), loop::close);
-    loop.execute(() -> openSession(loop, loop, access, seeds, options, database));
+    loop.execute(
+        () ->
+            openSession(
+                loop,
+                loop,
+                access,
+                seeds,
+                options,
+                database,
+                router -> loop.startPacing(router::getPendingRequestCount)));
     try {
       return Futures.awaitResult(database);
     } catch (RuntimeException exception) {
@@ -39,7 +49,7 @@ public final class DatabaseFactory {
       EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
     CompletableFuture<Database> database = new CompletableFuture<>();
     LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
-    openSession(loop, connector, access, seeds, options, database);
+    openSession(loop, connector, access, seeds, options, database, router -> {});
     return database;
   }
 
@@ -49,14 +59,17 @@ public final class DatabaseFactory {
       LoopAccess access,
       List<NodeAddress> seeds,
       DatabaseOptions options,
-      CompletableFuture<Database> database) {
+      CompletableFuture<Database> database,
+      Consumer<ShardRouter> routerListener) {
     ShardRouter.connect(
         loop,
         connector,
         seeds,
         options.connectTimeout().toNanos(),
-        router ->
-            database.complete(new SessionDatabase(new Session(loop, access, router, options))),
+        router -> {
+          routerListener.accept(router);
+          database.complete(new SessionDatabase(new Session(loop, access, router, options)));
+        },
         errors ->
             database.completeExceptionally(
                 new DatabaseUnavailableException(

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,35 +13,45 @@ import java.util.function.LongSupplier;
  * costs, not the commands, dominate the CPU time of a node that is not saturated.
  */
 public final class ProposalScheduler {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final int ROUND_TRIP_DIVISOR = 4;
 
+  /** The busier a loop is, the scarcer its CPU, and the more requests a longer interval merges. */
+  private static final long NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(25);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
-  private final LongSupplier intervalNanos;
+  private final IntToLongFunction intervalNanos;
   private final long lazyDelayNanos;
   private final Deque<Runnable> pendingProposals = new ArrayDeque<>();
   private long nextRoundNanos;
+  private int requestCount;
   private boolean isRoundScheduled;
   private boolean isLazyTimerScheduled;
 
   /**
-   * @param intervalNanos the minimum time between two rounds
+   * @param intervalNanos the minimum time from a round to the next, given its count of waiting
+   *     requests
    * @param lazyDelayNanos how long commands that no request waits for, such as decisions, may wait
    *     for others
    */
-  ProposalScheduler(EventLoop eventLoop, LongSupplier intervalNanos, long lazyDelayNanos) {
+  ProposalScheduler(EventLoop eventLoop, IntToLongFunction intervalNanos, long lazyDelayNanos) {
     this.eventLoop = eventLoop;
     this.intervalNanos = intervalNanos;
     this.lazyDelayNanos = lazyDelayNanos;
   }
 
-  /** Creates a scheduler whose rounds are about half a network round trip apart. */
+  /** Creates a scheduler whose interval grows with the network round trip and with the load. */
   public static ProposalScheduler createPaced(EventLoop eventLoop, LongSupplier roundTripNanos) {
     return new ProposalScheduler(
         eventLoop,
-        () -> Math.clamp(roundTripNanos.getAsLong() / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS),
+        requestCount ->
+            Math.min(
+                MAX_INTERVAL_NANOS,
+                Math.max(MIN_INTERVAL_NANOS, roundTripNanos.getAsLong() / ROUND_TRIP_DIVISOR)
+                    + requestCount * NANOS_PER_REQUEST),
         LAZY_DELAY_NANOS);
   }
 
@@ -62,6 +73,7 @@ public final class ProposalScheduler {
 
   /** Starts a round after this loop iteration, or one interval after the previous round. */
   void requestRound() {
+    requestCount++;
     if (isRoundScheduled) {
       return;
     }
@@ -76,7 +88,8 @@ public final class ProposalScheduler {
 
   private void runRound() {
     isRoundScheduled = false;
-    nextRoundNanos = eventLoop.getMonotonicNanos() + intervalNanos.getAsLong();
+    nextRoundNanos = eventLoop.getMonotonicNanos() + intervalNanos.applyAsLong(requestCount);
+    requestCount = 0;
     while (!pendingProposals.isEmpty()) {
       pendingProposals.removeFirst().run();
     }

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProposalSchedulerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -25,7 +27,21 @@ class ProposalSchedulerTest {
       scheduler.requestRound();
       loop.advanceTime(Duration.ofNanos(400_000));
     }
-    assertThat(proposalMicros).containsExactly(0L, 1000L, 1000L);
+    assertThat(proposalMicros).containsExactly(0L, 525L, 1050L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 525", "40, 1500", "1000, 2000"})
+  void extendsIntervalWithLoadUpToItsMaximum(int requestCount, long expectedMicros) {
+    addProposal();
+    for (int index = 0; index < requestCount; index++) {
+      scheduler.requestRound();
+    }
+    loop.advanceTime(Duration.ZERO);
+    addProposal();
+    scheduler.requestRound();
+    loop.advanceMillis(5);
+    assertThat(proposalMicros).containsExactly(0L, expectedMicros);
   }
 
   @Test

@@ -133,7 +133,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
           List.of(
               new ShardInfo(1, new HashRange(0, MIDDLE), List.of(ENDPOINT)),
               new ShardInfo(2, new HashRange(MIDDLE, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
-  private final ProposalScheduler proposalScheduler = new ProposalScheduler(loop, () -> 0, 0);
+  private final ProposalScheduler proposalScheduler = new ProposalScheduler(loop, _ -> 0, 0);
   private final MemoryEngine engine = new MemoryEngine();
   private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
   private ReplicaState state;

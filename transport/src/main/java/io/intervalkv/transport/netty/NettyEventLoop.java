@@ -22,7 +22,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that runs tasks, timers and socket I/O. Each iteration handles socket input, then due
@@ -44,6 +46,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong socketWriteCount = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   private final IoLoop ioLoop;
+  private @Nullable IterationPacer pacer;
   private boolean isClosing;
 
   /**
@@ -95,6 +98,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     NettyConnection connection = new NettyConnection(this, address.toString());
     connection.startConnecting(address, handshake, listener);
     return connection;
+  }
+
+  /** Trades up to 3 ms per iteration for fewer packets, while many requests are pending. */
+  public void startPacing(IntSupplier pendingRequestCount) {
+    pacer = new IterationPacer(pendingRequestCount);
   }
 
   public boolean isLoopThread() {
@@ -198,10 +206,14 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         }
         runGuardedTask(task);
       }
+      int writeCount = unflushedConnections.size();
       for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
         connection.flushFrames();
       }
       afterRunningAllTasks();
+      if (pacer != null) {
+        pacer.finishIteration(writeCount);
+      }
       return true;
     }
   }

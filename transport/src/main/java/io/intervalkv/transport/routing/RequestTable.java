@@ -16,6 +16,10 @@ final class RequestTable {
     return requestCount >= MAX_REQUEST_COUNT || totalBytes >= MAX_BYTES;
   }
 
+  int getRequestCount() {
+    return requestCount;
+  }
+
   boolean isEmpty() {
     return requestCount == 0;
   }

@@ -158,6 +158,10 @@ public final class ShardRouter implements ShardRequester {
     return getRoute(shardId).isCongested(nowNanos);
   }
 
+  public int getPendingRequestCount() {
+    return requests.getRequestCount();
+  }
+
   /** Returns whether so much is pending that a new request would time out without being sent. */
   public boolean isFull() {
     return requests.isFull();

@@ -1,0 +1,48 @@
+package io.intervalkv.transport.netty;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
+
+/**
+ * Spaces the iterations of a busy client's event loop, so that its frames share packets and its
+ * replies share wake-ups. A packet costs both sides several times the CPU of the request in it. See
+ * journal/pacing.md.
+ */
+final class IterationPacer {
+  private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(100);
+
+  /** A client with few requests in flight has nothing to batch, and would only lose time. */
+  private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(3000);
+
+  /** The default timer slack of Linux, by which a shorter pause would be exceeded. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+  private final IntSupplier pendingRequestCount;
+  private long iterationStartNanos = System.nanoTime();
+
+  IterationPacer(IntSupplier pendingRequestCount) {
+    this.pendingRequestCount = pendingRequestCount;
+  }
+
+  /** Returns the minimum duration of an iteration that made {@code writeCount} socket writes. */
+  static long computeIntervalNanos(int writeCount, int pendingRequestCount) {
+    return Math.min(
+        MAX_INTERVAL_NANOS,
+        Math.min(writeCount * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
+  }
+
+  /** Blocks the loop's thread until the next iteration is due. */
+  void finishIteration(int writeCount) {
+    long pauseNanos =
+        iterationStartNanos
+            + computeIntervalNanos(writeCount, pendingRequestCount.getAsInt())
+            - System.nanoTime();
+    if (pauseNanos > MIN_PAUSE_NANOS) {
+      LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);
+    }
+    iterationStartNanos = System.nanoTime();
+  }
+}
