@@ -54,3 +54,10 @@ second barrier, which looked redundant, is back for counters (`bc394ad`).
 - **A long lease needs renewals.** A lease as long as the transaction would let a silent client stall the key for that long.
   A slow client that keeps renewing does block the key; that is the price of letting it finish, and it is paid only from
   its third attempt.
+
+## Many ranges in one partition
+
+Holds, intents and running checks were lists of ranges. A prepare with 10,000 writes beside an undecided one with 10,000 scans
+of the same partition, both within the limits, stalled the event loop for 1,900 to 3,500 ms (three runs in the shard's test
+harness on a busy machine). `RangeIndex` keeps the union of each owner's ranges in a sorted map: 145 ms cold, then 40 and 37 ms.
+The cost is still linear in the count of transactions that scan one partition at a time.

@@ -65,11 +65,7 @@ final class IntentTable {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
       owner.ranges.add(range);
-      context
-          .ranges
-          .getOrCreatePartition(range)
-          .intents
-          .add(new RangeTable.RangeIntent(range, owner));
+      context.ranges.getOrCreatePartition(range).intents.addRange(owner, range);
     }
     extendLease(owner);
   }
@@ -254,7 +250,7 @@ final class IntentTable {
     releaseKeys(owner, 0);
     for (ScanRange range : owner.ranges) {
       RangeTable.Partition partition = context.ranges.findPartition(range.partition());
-      if (partition != null && partition.intents.removeIf(intent -> intent.owner().equals(owner))) {
+      if (partition != null && partition.intents.removeRanges(owner, range.partition())) {
         context.ranges.handleChange(range.partition());
       }
     }

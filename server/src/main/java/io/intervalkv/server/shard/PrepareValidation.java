@@ -14,7 +14,9 @@ import io.intervalkv.server.shard.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.ShardCommand.PendingWrite;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,15 @@ final class PrepareValidation {
     for (int index = 0; index < states.length; index++) {
       states[index] = context.keys.pinState(request.accesses().get(index).key());
     }
+    Map<Key, ScanCheck.NewWrites> newWritesByPartition =
+        request.scans().isEmpty() ? Map.of() : new HashMap<>();
     for (ScanAccess scan : request.scans()) {
-      ScanCheck check = new ScanCheck(context, scan);
+      ScanCheck check =
+          new ScanCheck(
+              context,
+              scan,
+              newWritesByPartition.computeIfAbsent(
+                  scan.range().partition(), _ -> new ScanCheck.NewWrites()));
       scanChecks.add(check);
       check.loadEarlierWrites(this::finishLoad);
     }

@@ -18,17 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class RangeTable {
   private static final int SLOT_COUNT = 1024;
 
-  /** An undecided attempt has scanned {@code range}. */
-  record RangeHold(ScanRange range, Attempt holder) {}
-
-  /** A running transaction has scanned {@code range}, and asks younger ones not to write in it. */
-  record RangeIntent(ScanRange range, IntentOwner owner) {}
-
   /** The activity on the ranges of the partitions at one hash position. */
   static final class Partition {
-    final List<RangeHold> holds = new ArrayList<>();
-    final List<RangeIntent> intents = new ArrayList<>();
-    final List<ScanCheck> checks = new ArrayList<>();
+    /** The ranges that undecided attempts have scanned. */
+    final RangeIndex<Attempt> holds = new RangeIndex<>();
+
+    /** The ranges in which running transactions ask younger ones not to write. */
+    final RangeIndex<IntentOwner> intents = new RangeIndex<>();
+
+    final RangeIndex<ScanCheck.NewWrites> checks = new RangeIndex<>();
     final WaitQueue queue;
 
     private Partition(EventLoop eventLoop) {
@@ -84,7 +82,7 @@ final class RangeTable {
     writeBatches[slot] = batch;
     Partition partition = findPartition(key);
     if (partition != null) {
-      partition.checks.forEach(check -> check.recordWrite(key, version));
+      partition.checks.findOwners(key).forEach(writes -> writes.recordWrite(version));
     }
   }
 

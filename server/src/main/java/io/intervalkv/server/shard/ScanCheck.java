@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard;
 
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.ScanAccess;
 
@@ -9,16 +8,27 @@ import io.intervalkv.protocol.message.ScanAccess;
  * on are reported to it, and earlier ones are looked up in the store.
  */
 final class ScanCheck {
+  /** The writes during a validation, in any of its ranges of one partition. */
+  static final class NewWrites {
+    private long upper = ParticipantState.Vote.UNBOUNDED;
+
+    void recordWrite(long version) {
+      upper = Math.min(upper, version - 1);
+    }
+  }
+
   final ScanAccess scan;
   private final LeaderContext context;
   private final RangeTable.Partition partition;
+  private final NewWrites newWrites;
   private long upper = ParticipantState.Vote.UNBOUNDED;
 
-  ScanCheck(LeaderContext context, ScanAccess scan) {
+  ScanCheck(LeaderContext context, ScanAccess scan, NewWrites newWrites) {
+    this.newWrites = newWrites;
     this.context = context;
     this.scan = scan;
     this.partition = context.ranges.getOrCreatePartition(scan.range());
-    partition.checks.add(this);
+    partition.checks.addRange(newWrites, scan.range());
   }
 
   /** Runs {@code callback} once {@link #getUpper} is valid, which may be at once. */
@@ -45,23 +55,21 @@ final class ScanCheck {
                 }));
   }
 
-  void recordWrite(Key key, long version) {
-    if (scan.range().contains(key)) {
-      upper = Math.min(upper, version - 1);
-    }
-  }
-
-  /** Returns the highest version at which no committed write has changed the range. */
+  /**
+   * Returns the highest version at which no committed write has changed the range, or another that
+   * shares its {@link NewWrites}.
+   */
   long getUpper() {
-    return upper;
+    return Math.min(upper, newWrites.upper);
   }
 
   WaitQueue getQueue() {
     return partition.queue;
   }
 
+  /** Ends all checks that share the {@link NewWrites} of this one. */
   void close() {
-    partition.checks.remove(this);
+    partition.checks.removeRanges(newWrites, scan.range().partition());
     context.ranges.handleChange(scan.range().partition());
   }
 }

@@ -137,18 +137,15 @@ final class ValidationPass {
 
   /** Waits for the undecided scans of {@code key}, like for the readers of a single key. */
   private void checkRangesOfKey(RangeTable.Partition partition, Key key, AccessMode mode) {
-    for (RangeTable.RangeHold hold : partition.holds) {
-      if (hold.range().contains(key)) {
-        waitFor(new Blocker(partition.queue, key, mode, null, hold.holder()));
-        return;
-      }
+    List<Attempt> holders = partition.holds.findOwners(key);
+    if (!holders.isEmpty()) {
+      waitFor(new Blocker(partition.queue, key, mode, null, holders.getFirst()));
+      return;
     }
     long nowNanos = context.eventLoop.getMonotonicNanos();
     boolean isClaimed =
-        partition.intents.stream()
-            .anyMatch(
-                intent ->
-                    intent.range().contains(key) && intent.owner().precedes(request, nowNanos));
+        partition.intents.findOwners(key).stream()
+            .anyMatch(owner -> owner.precedes(request, nowNanos));
     if (isClaimed
         || hasEarlierWaiter(
             partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {

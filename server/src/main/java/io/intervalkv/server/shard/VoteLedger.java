@@ -147,11 +147,7 @@ final class VoteLedger {
       heldStates.add(state);
     }
     for (ScanRange range : accept.heldRanges()) {
-      context
-          .ranges
-          .getOrCreatePartition(range)
-          .holds
-          .add(new RangeTable.RangeHold(range, attempt));
+      context.ranges.getOrCreatePartition(range).holds.addRange(attempt, range);
     }
     attempt.heldStates = heldStates;
   }
@@ -194,7 +190,7 @@ final class VoteLedger {
     }
     for (ScanRange range : accept.heldRanges()) {
       RangeTable.Partition partition = context.ranges.findPartition(range.partition());
-      if (partition != null && partition.holds.removeIf(hold -> hold.holder().equals(attempt))) {
+      if (partition != null && partition.holds.removeRanges(attempt, range.partition())) {
         context.ranges.handleChange(range.partition());
       }
     }
