@@ -3,6 +3,10 @@ package io.intervalkv.cli;
 import io.intervalkv.simulation.SimulationReport;
 import io.intervalkv.simulation.SimulationResult;
 import io.intervalkv.simulation.SimulationRunner;
+import io.intervalkv.simulation.scale.ScaleResult;
+import io.intervalkv.simulation.scale.ScaleSimulation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,8 +31,19 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Print every frame, fault, transaction and log line of one seed.")
   boolean isTraceRequested;
 
+  @Option(
+      names = "--scale",
+      split = ",",
+      paramLabel = "NODES",
+      description =
+          "Instead of injecting faults, measure the background traffic of clusters with these node counts.")
+  List<Integer> nodeCounts = new ArrayList<>();
+
   @Override
   public Integer call() {
+    if (!nodeCounts.isEmpty() && (isTraceRequested || seedCount != 1)) {
+      throw new IllegalArgumentException("--scale cannot be combined with --count or --trace");
+    }
     if (seedCount < 1 || (isTraceRequested && seedCount > 1)) {
       throw new IllegalArgumentException(
           "--count is " + seedCount + ", but must be at least 1, and exactly 1 with --trace");
@@ -37,6 +52,13 @@ final class SimulateCommand implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", isTraceRequested ? "info" : "off");
     System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
     System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+    if (!nodeCounts.isEmpty()) {
+      System.out.println(ScaleResult.HEADER);
+      for (int nodeCount : nodeCounts) {
+        System.out.println(ScaleSimulation.measureTraffic(firstSeed, nodeCount).formatRow());
+      }
+      return ExitCode.SUCCESS;
+    }
     SimulationReport report =
         isTraceRequested
             ? SimulationRunner.traceSeed(firstSeed, System.out::println, this::printFailure)

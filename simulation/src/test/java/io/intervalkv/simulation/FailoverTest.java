@@ -2,10 +2,12 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +125,37 @@ class FailoverTest {
       run.advanceTime(Duration.ofMillis(703));
     }
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void transfersNoLeadershipAfterOneLongStallHasEnded() {
+    FailoverRun run = new FailoverRun(1, LATENCY, Duration.ZERO);
+
+    pauseNode(run.cluster.findLeader(1).orElseThrow(), Duration.ofMillis(100));
+    run.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(run.cluster.getServerEventCount("slow_leader_transfers")).isZero();
+  }
+
+  @Test
+  void sendsHeartbeatsWithEntriesUnderLoad() {
+    FailoverRun run = new FailoverRun(1, LATENCY, Duration.ZERO);
+    List<Handshake.Purpose> purposes = new ArrayList<>();
+    run.cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.message() instanceof PeerFrame.Ping) {
+                purposes.add(frame.purpose());
+              }
+            });
+
+    run.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(purposes)
+        .hasSizeGreaterThan(590)
+        .filteredOn(Handshake.Purpose.CONTROL::equals)
+        .hasSizeLessThan(purposes.size() / 4);
   }
 
   @Test

@@ -141,8 +141,9 @@ public sealed interface Request extends Encodable {
   }
 
   /**
-   * Tells the metadata shard that no attempt created before {@code resolvedBeforeMicros} is, or
-   * will be, undecided on {@code shardId}; answered with {@link Reply.WatermarkReply}.
+   * Tells the parent in the watermark tree that no attempt created before {@code
+   * resolvedBeforeMicros} is, or will be, undecided on {@code shardId} or its descendants; answered
+   * with {@link Reply.WatermarkReply}.
    *
    * @param loggedMicros the latest cluster time that the shard's log holds or implies
    */

@@ -19,6 +19,11 @@ public interface EventLoop {
   /** Returns this machine's time since the Unix epoch, which may be wrong and may jump. */
   long getWallClockMicros();
 
+  /** Returns the CPU time that the loop's thread has used, or 0 if that is not measured. */
+  default long getCpuNanos() {
+    return 0;
+  }
+
   RandomGenerator getRandom();
 
   /**

@@ -10,7 +10,10 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +27,10 @@ import org.slf4j.LoggerFactory;
  * Gives a node its cluster: from its own disk, from another initial node, or by creating it. Runs
  * on loop 0.
  *
- * <p>An unformatted node polls all initial nodes, and adopts a cluster that any of them reports.
- * Only the <em>founder</em>, node 1, creates a cluster. Three rules prevent a second cluster while
- * any node holds the first, also if the founder has lost its disk:
+ * <p>An unformatted node polls other initial nodes, and adopts a cluster that any of them reports.
+ * Only the <em>founder</em>, node 1, polls all of them and creates a cluster. Each other node polls
+ * its parent in a tree below the founder, and a few nodes in rotation. Three rules prevent a second
+ * cluster while any node holds the first, also if the founder has lost its disk:
  *
  * <ol>
  *   <li>A node reports only durable state, and does not answer while it stores a cluster.
@@ -41,6 +45,13 @@ public final class ClusterFormation {
   private static final int FOUNDER_NODE_ID = 1;
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long POLL_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int TREE_CHILD_COUNT = 16;
+  private static final int ROTATING_NODE_COUNT = 3;
+  private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The size of a report grows with the node count. */
+  private static final long POLL_INTERVAL_PER_ADDRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long FIRST_LOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -56,12 +67,16 @@ public final class ClusterFormation {
   private final Consumer<NodeRecord> onJoined;
   private final List<PolledNode> polledNodes = new ArrayList<>();
 
+  /** The initial nodes that are not polled at present, in the order of their turns. */
+  private final Deque<NodeAddress> waitingAddresses = new ArrayDeque<>();
+
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
 
   private long roundId;
   private List<Long> previousRoundDiskIds = List.of();
   private long nextLogNanos;
+  private long nextRotationNanos;
 
   /**
    * @param onJoined receives the durable record once it holds a cluster
@@ -172,11 +187,7 @@ public final class ClusterFormation {
       onJoined.accept(record);
       return;
     }
-    for (NodeAddress address : settings.initialNodes()) {
-      if (!address.equals(localNode.address())) {
-        polledNodes.add(new PolledNode(address));
-      }
-    }
+    selectPolledNodes();
     if (polledNodes.isEmpty()) {
       createCluster(record, List.of(localNode), List.of(record.diskId()));
       return;
@@ -186,18 +197,48 @@ public final class ClusterFormation {
     pollPeriodically();
   }
 
+  private void selectPolledNodes() {
+    List<NodeAddress> addresses = new ArrayList<>(settings.initialNodes());
+    addresses.remove(localNode.address());
+    if (localNode.nodeId() == FOUNDER_NODE_ID) {
+      addresses.forEach(address -> polledNodes.add(new PolledNode(address)));
+      return;
+    }
+    polledNodes.add(new PolledNode(addresses.remove((localNode.nodeId() - 2) / TREE_CHILD_COUNT)));
+    Collections.shuffle(addresses, loop.getRandom());
+    waitingAddresses.addAll(addresses);
+    while (polledNodes.size() <= ROTATING_NODE_COUNT && !waitingAddresses.isEmpty()) {
+      polledNodes.add(new PolledNode(waitingAddresses.remove()));
+    }
+    nextRotationNanos = loop.getMonotonicNanos() + ROTATING_NODE_COUNT * ROTATION_INTERVAL_NANOS;
+  }
+
+  /** Replaces the oldest polled node after the parent, so that any holder of a cluster is found. */
+  private void rotatePolledNodes() {
+    nextRotationNanos = loop.getMonotonicNanos() + ROTATION_INTERVAL_NANOS;
+    PolledNode oldest = polledNodes.remove(1);
+    oldest.disconnect();
+    waitingAddresses.add(oldest.address);
+    polledNodes.add(new PolledNode(waitingAddresses.remove()));
+  }
+
   private void pollPeriodically() {
     if (polledNodes.isEmpty()) {
       return;
+    }
+    if (!waitingAddresses.isEmpty() && loop.getMonotonicNanos() >= nextRotationNanos) {
+      rotatePolledNodes();
     }
     polledNodes.forEach(PolledNode::sendPoll);
     if (loop.getMonotonicNanos() >= nextLogNanos) {
       nextLogNanos = loop.getMonotonicNanos() + LOG_INTERVAL_NANOS;
       LOGGER.info("Cluster formation is waiting for {}", describeObstacles());
     }
-    loop.schedule(
-        Math.max(MIN_POLL_INTERVAL_NANOS, polledNodes.size() * POLL_INTERVAL_PER_NODE_NANOS),
-        this::pollPeriodically);
+    long intervalNanos =
+        Math.max(
+            polledNodes.size() * POLL_INTERVAL_PER_NODE_NANOS,
+            settings.initialNodes().size() * POLL_INTERVAL_PER_ADDRESS_NANOS);
+    loop.schedule(Math.max(MIN_POLL_INTERVAL_NANOS, intervalNanos), this::pollPeriodically);
   }
 
   private String describeObstacles() {

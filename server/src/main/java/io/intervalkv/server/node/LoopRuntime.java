@@ -9,6 +9,7 @@ import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
+import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
@@ -69,6 +70,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
             tuning.failureDetection(),
             map,
             endpoint,
+            new TickTimer(loop, tuning.failureDetection(), this::tick),
             this::routeFrame);
     this.proposalScheduler = ProposalScheduler.createPaced(loop, this::getRoundTripNanos);
     this.restartCheck =
@@ -98,14 +100,12 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
    */
   void start(List<Integer> lostShardIds) {
     restartCheck.start(lostShardIds);
-    tick();
+    peerMonitor.getTickTimer().start();
   }
 
   private void tick() {
     long nowNanos = loop.getMonotonicNanos();
-    // Ticks at multiples of the interval put each ping and its heartbeats into one packet.
-    long intervalNanos = tuning.failureDetection().tickInterval().toNanos();
-    loop.schedule(intervalNanos - nowNanos % intervalNanos, this::tick);
+
     peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
     peerMonitor.tick(nowNanos);
 
@@ -114,6 +114,9 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
       replica.tick(nowNanos);
     }
 
+    if (restartCheck.getUncheckedCount() > 0) {
+      peerMonitor.getTickTimer().recordActivity();
+    }
     snapshotScheduler.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
@@ -122,6 +125,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   /** Runs {@code callback} once each leadership is transferred or has no eligible successor. */
   void drainLeaderships(Runnable callback) {
     peerMonitor.getHealth().startDraining();
+    peerMonitor.getTickTimer().recordActivity();
     // The delay covers a tick, which starts the transfers, and the redirects of the last requests.
     loop.schedule(
         tuning.failureDetection().minElectionTimeout().toNanos(),

@@ -1,5 +1,7 @@
 package io.intervalkv.server.peer;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Derives the election timeout for one peer from its round trips and the cluster's usual stalls.
  */
@@ -8,13 +10,19 @@ final class DelayEstimator {
   private static final int ROUND_TRIP_MULTIPLIER = 2;
   private static final double STALL_MULTIPLIER = 1.5;
 
+  /** Collector pauses have a long tail, which the timeout covers up to the following limit. */
+  private static final int STALL_TAIL_MULTIPLIER = 3;
+
+  /** The largest allowance with which a failover still takes less than 250 ms. */
+  private static final long MAX_STALL_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   /** A round trip is sustained once it has lasted this many ticks. */
   private static final int SUSTAINED_TICK_COUNT = 5;
 
   private final long tickNanos;
   private final long minTimeoutNanos;
   private final long maxTimeoutNanos;
-  private final double decayPerTick;
+
   private final long[] recentRoundTripsNanos = new long[SUSTAINED_TICK_COUNT];
   private int recentIndex;
   private long lastRoundTripNanos;
@@ -27,9 +35,9 @@ final class DelayEstimator {
     tickNanos = settings.tickInterval().toNanos();
     minTimeoutNanos = settings.minElectionTimeout().toNanos();
     maxTimeoutNanos = settings.maxElectionTimeout().toNanos();
-    decayPerTick = settings.getDecayPerTick();
+
     recordStartup();
-    tick(0);
+    tick(0, 1);
   }
 
   /** Doubles the minimum timeout for a while, because the peer's code is not compiled yet. */
@@ -43,8 +51,9 @@ final class DelayEstimator {
 
   /**
    * @param commonStallNanos see {@link PeerMonitor#getCommonStallNanos}
+   * @param decay see {@link FailureDetectionSettings#computeDecay}
    */
-  void tick(long commonStallNanos) {
+  void tick(long commonStallNanos, double decay) {
     recentIndex = (recentIndex + 1) % SUSTAINED_TICK_COUNT;
     recentRoundTripsNanos[recentIndex] = lastRoundTripNanos;
     sustainedRoundTripNanos = Long.MAX_VALUE;
@@ -53,11 +62,13 @@ final class DelayEstimator {
     }
     roundTripNanos +=
         (Math.min(lastRoundTripNanos, timeoutNanos) - roundTripNanos) / SMOOTHING_DIVISOR;
-    startupAllowanceNanos = (long) (startupAllowanceNanos * decayPerTick);
+    startupAllowanceNanos = (long) (startupAllowanceNanos * decay);
     long expectedGapNanos =
         tickNanos
             + ROUND_TRIP_MULTIPLIER * roundTripNanos
-            + (long) (STALL_MULTIPLIER * commonStallNanos);
+            + Math.max(
+                (long) (STALL_MULTIPLIER * commonStallNanos),
+                Math.min(STALL_TAIL_MULTIPLIER * commonStallNanos, MAX_STALL_TAIL_NANOS));
     timeoutNanos =
         Math.min(
             Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);

@@ -45,7 +45,13 @@ public record FailureDetectionSettings(
     }
   }
 
-  double getDecayPerTick() {
-    return StrictMath.pow(0.5, (double) tickInterval.toNanos() / delayHalfLife.toNanos());
+  /** Returns the tick interval of an idle loop: a multiple of {@code tickInterval}. */
+  long getIdleTickNanos() {
+    return tickInterval.toNanos() * Math.max(1, connectionTimeout.dividedBy(tickInterval) / 16);
+  }
+
+  /** Returns the factor by which a past delay loses its effect in {@code elapsedNanos}. */
+  double computeDecay(long elapsedNanos) {
+    return StrictMath.exp(-StrictMath.log(2) * elapsedNanos / delayHalfLife.toNanos());
   }
 }

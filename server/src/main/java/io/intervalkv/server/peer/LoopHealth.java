@@ -6,9 +6,12 @@ import java.util.concurrent.TimeUnit;
  * The delay that one loop adds to the requests that it leads: the largest of the mean waits for its
  * disk, its thread and its best link. A loop compares its present delay with the recent peaks of
  * its peers, so that leadership neither moves between equally slow loops nor returns at once.
+ *
+ * <p>A thread that is late because it is busy is no reason for a transfer: the load would follow
+ * the leadership. It only raises the peak, so that the loop receives no further leadership.
  */
 public final class LoopHealth {
-  /** One stall of about 90 ms reaches this mean, as do continuous waits of about 20 ms. */
+  /** Four consecutive stalls of 50 ms reach this mean, as do continuous waits of about 20 ms. */
   private static final long SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
   private static final int SLOW_RATIO = 4;
@@ -19,16 +22,25 @@ public final class LoopHealth {
   /** Bounds the time for which an outage affects the estimates. */
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A single stall of any length is no reason for a transfer, because it has ended by then. */
+  private static final long MAX_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long DRAINING_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final double MEAN_TIME_CONSTANT_NANOS = 320e6;
   private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
 
+  private final long tickNanos;
   private long storageDelayNanos;
   private double meanStorageNanos;
   private double meanLatenessNanos;
+  private double meanStallNanos;
   private long delayNanos;
   private long peakDelayNanos;
   private boolean isDraining;
+
+  LoopHealth(long tickNanos) {
+    this.tickNanos = tickNanos;
+  }
 
   /** Sets the sample for the next tick. */
   public void setStorageDelayNanos(long sampleNanos) {
@@ -40,23 +52,33 @@ public final class LoopHealth {
     isDraining = true;
   }
 
-  void recordTick(long elapsedNanos, long latenessNanos, long bestRoundTripNanos) {
-    double weight = -StrictMath.expm1(-elapsedNanos / MEAN_TIME_CONSTANT_NANOS);
+  /**
+   * @param stallNanos the part of {@code latenessNanos} in which the thread did not run
+   */
+  void recordTick(long elapsedNanos, long latenessNanos, long stallNanos, long bestRoundTripNanos) {
+    double weight = computeWeight(Math.min(elapsedNanos, tickNanos + latenessNanos));
     // A stall of the loop also delays the completion of disk tasks.
     long storageNanos = Math.clamp(storageDelayNanos - latenessNanos, 0, MAX_SAMPLE_NANOS);
     meanStorageNanos += weight * (storageNanos - meanStorageNanos);
     // A request that arrives during a stall waits for half of it on average.
     meanLatenessNanos +=
         weight * (Math.min(latenessNanos / 2, MAX_SAMPLE_NANOS) - meanLatenessNanos);
+    meanStallNanos +=
+        computeWeight(Math.min(elapsedNanos, tickNanos + Math.min(latenessNanos, MAX_STALL_NANOS)))
+            * (Math.min(stallNanos, MAX_STALL_NANOS) / 2.0 - meanStallNanos);
     long linkNanos = Math.min(bestRoundTripNanos / ROUND_TRIP_DIVISOR, MAX_SAMPLE_NANOS);
     delayNanos =
         isDraining
             ? DRAINING_DELAY_NANOS
-            : Math.max(linkNanos, (long) Math.max(meanStorageNanos, meanLatenessNanos));
+            : Math.max(linkNanos, (long) Math.max(meanStorageNanos, meanStallNanos));
     peakDelayNanos =
         Math.max(
-            delayNanos,
+            Math.max(delayNanos, (long) meanLatenessNanos),
             (long) (peakDelayNanos * StrictMath.exp(-elapsedNanos / PEAK_TIME_CONSTANT_NANOS)));
+  }
+
+  private static double computeWeight(long durationNanos) {
+    return -StrictMath.expm1(-durationNanos / MEAN_TIME_CONSTANT_NANOS);
   }
 
   /** Returns the highest delay of the last seconds. */

@@ -2,6 +2,7 @@ package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
@@ -19,6 +20,8 @@ public final class Peer {
   private static final long MAX_BULK_QUEUED_BYTES = 2L << 20;
 
   private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int MIN_KEEPALIVE_TICK_COUNT = 8;
 
   /** A replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
@@ -40,9 +43,10 @@ public final class Peer {
   private final FailureDetectionSettings settings;
   private final int endpoint;
   private final DelayEstimator delays;
-  private final StallEstimator stalls;
+  private final StallEstimator stalls = new StallEstimator();
   private final PeerChannel control;
   private final PeerChannel replication;
+  private final HeartbeatBatch heartbeats;
   private long incarnation;
   private long lastPingSentNanos;
   private long lastPingArrivalNanos;
@@ -63,9 +67,12 @@ public final class Peer {
     this.settings = settings;
     this.endpoint = endpoint;
     this.delays = new DelayEstimator(settings);
-    this.stalls = new StallEstimator(settings);
+
     this.control = createChannel(Handshake.Purpose.CONTROL);
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
+    this.heartbeats =
+        new HeartbeatBatch(
+            loop, control, replication, this::createPing, settings.tickInterval().toNanos());
   }
 
   private PeerChannel createChannel(Handshake.Purpose purpose) {
@@ -76,7 +83,7 @@ public final class Peer {
           public void handleFrame(PeerFrame frame) {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
-            } else if (isControl && frame instanceof PeerFrame.Ping ping) {
+            } else if (control.isEstablished() && frame instanceof PeerFrame.Ping ping) {
               handlePing(ping);
             }
           }
@@ -96,16 +103,23 @@ public final class Peer {
   }
 
   public void sendFrame(PeerFrame.ShardFrame frame) {
-    boolean isControl =
-        frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.message().isControl();
-    PeerChannel channel = isControl ? control : replication;
-    if (channel.isEstablished()) {
-      channel.sendFrame(frame);
+    if (!(frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.message().isControl())) {
+      if (replication.isEstablished()) {
+        heartbeats.sendData(frame);
+      }
+    } else if (raftFrame.message() instanceof RaftMessage.Heartbeat) {
+      heartbeats.addTickFrame(frame);
+    } else if (raftFrame.message() instanceof RaftMessage.HeartbeatResponse) {
+      heartbeats.addResponse(frame);
+    } else if (control.isEstablished()) {
+      control.sendFrame(frame);
     }
   }
 
   public void sendFrame(PeerFrame.DiskFrame frame) {
-    if (control.isEstablished()) {
+    if (frame instanceof PeerFrame.DiskPosition) {
+      heartbeats.addTickFrame(frame);
+    } else if (control.isEstablished()) {
       control.sendFrame(frame);
     }
   }
@@ -222,29 +236,35 @@ public final class Peer {
   }
 
   /** Sends a ping and maintains the connections. */
-  void tick(long nowNanos) {
-    delays.tick(monitor.getCommonStallNanos());
-    stalls.tick();
-    long tickNanos = settings.tickInterval().toNanos();
+  void tick(long nowNanos, double decay) {
+    delays.tick(monitor.getCommonStallNanos(), decay);
+    stalls.applyDecay(decay);
+    boolean isKeepaliveDue = nowNanos >= nextKeepaliveNanos;
+    boolean mayUseReplication = replication.hasActivity() && !isKeepaliveDue && !isLate();
+    long intervalNanos = monitor.getTickTimer().getIntervalNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
-    control.tick(nowNanos, tickNanos, timeoutNanos);
-    replication.tick(nowNanos, tickNanos, REPLICATION_TIMEOUT_MULTIPLIER * timeoutNanos);
-
-    long echoNanos =
-        lastPingArrivalNanos == 0 ? 0 : lastPingSentNanos + nowNanos - lastPingArrivalNanos;
-    PeerFrame.Ping ping =
-        new PeerFrame.Ping(
-            monitor.getIncarnation(),
-            nowNanos,
-            isReachable ? echoNanos : 0,
-            loop.getWallClockMicros(),
-            monitor.getHealth().getPeakDelayNanos(),
-            getSilenceNanos() > getElectionTimeoutNanos());
-    control.sendFrame(ping);
-    if (nowNanos >= nextKeepaliveNanos || !replication.isEstablished()) {
-      nextKeepaliveNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
-      replication.sendFrame(ping);
+    control.tick(nowNanos, intervalNanos, timeoutNanos);
+    replication.tick(nowNanos, intervalNanos, REPLICATION_TIMEOUT_MULTIPLIER * timeoutNanos);
+    heartbeats.startBatch(mayUseReplication && control.isEstablished());
+    if (isKeepaliveDue) {
+      nextKeepaliveNanos =
+          nowNanos + Math.max(KEEPALIVE_INTERVAL_NANOS, MIN_KEEPALIVE_TICK_COUNT * intervalNanos);
     }
+    if (isKeepaliveDue || !replication.isEstablished()) {
+      replication.sendFrame(createPing());
+    }
+  }
+
+  private PeerFrame.Ping createPing() {
+    long nowNanos = loop.getMonotonicNanos();
+    return new PeerFrame.Ping(
+        monitor.getIncarnation(),
+        nowNanos,
+        isReachable ? lastPingSentNanos + nowNanos - lastPingArrivalNanos : 0,
+        loop.getWallClockMicros(),
+        monitor.getHealth().getPeakDelayNanos(),
+        monitor.getTickTimer().getActivityNumber(),
+        getSilenceNanos() > getElectionTimeoutNanos());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
@@ -263,7 +283,9 @@ public final class Peer {
     lastPingRunningNanos = monitor.getRunningNanos();
     peakDelayNanos = ping.peakDelayNanos();
     isMissingLocalPings = ping.isReceiverSilent();
+    monitor.getTickTimer().observeActivityNumber(ping.activityNumber());
     if (!isReachable) {
+      monitor.getTickTimer().recordActivity();
       isReachable = true;
       lastRefusal = "";
       LOGGER.info("{} is connected to {}", monitor.describeLocalEndpoint(), this);
@@ -282,6 +304,7 @@ public final class Peer {
   private void handleControlClose(String reason, boolean isRefused) {
     if (isReachable) {
       isReachable = false;
+      monitor.getTickTimer().recordActivity();
       // After an outage, TCP's retransmission backoff would delay the old connection further.
       replication.disconnect();
       LOGGER.warn(

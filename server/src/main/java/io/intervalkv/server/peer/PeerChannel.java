@@ -54,6 +54,11 @@ final class PeerChannel {
     return isEstablished;
   }
 
+  /** Returns whether a frame has arrived since the previous tick. */
+  boolean hasActivity() {
+    return hasActivity;
+  }
+
   long getQueuedBytes() {
     return connection == null ? 0 : connection.getQueuedBytes();
   }

@@ -28,6 +28,7 @@ public sealed interface PeerFrame extends Encodable {
    * @param echoNanos the {@code sentNanos} of the receiver's latest ping, plus the time since it
    *     arrived; 0 if there was none. The receiver's clock minus this is one round trip.
    * @param peakDelayNanos the sender's {@link LoopHealth#getPeakDelayNanos}
+   * @param activityNumber see {@link TickTimer}
    * @param isReceiverSilent whether the receiver's pings have stopped arriving at the sender
    */
   record Ping(
@@ -36,6 +37,7 @@ public sealed interface PeerFrame extends Encodable {
       long echoNanos,
       long wallClockMicros,
       long peakDelayNanos,
+      long activityNumber,
       boolean isReceiverSilent)
       implements PeerFrame {
     @Override
@@ -46,6 +48,7 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeLong(echoNanos);
       writer.writeLong(wallClockMicros);
       writer.writeVarLong(peakDelayNanos);
+      writer.writeVarLong(activityNumber);
       writer.writeBoolean(isReceiverSilent);
     }
   }
@@ -195,6 +198,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readLong(),
                   reader.readLong(),
                   reader.readLong(),
+                  reader.readVarLong(),
                   reader.readVarLong(),
                   reader.readBoolean());
           case 1 ->

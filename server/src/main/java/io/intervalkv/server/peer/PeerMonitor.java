@@ -27,10 +27,12 @@ public final class PeerMonitor {
   private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
-  private final LoopHealth health = new LoopHealth();
-  private final StallEstimator localStalls;
+  private final LoopHealth health;
+  private final StallEstimator localStalls = new StallEstimator();
+  private final TickTimer tickTimer;
   private final long tickNanos;
   private long lastTickNanos;
+  private long lastTickCpuNanos;
   private long runningNanosAtTick;
   private long commonStallNanos;
   private long roundTripNanos;
@@ -41,6 +43,7 @@ public final class PeerMonitor {
       FailureDetectionSettings settings,
       ClusterMap map,
       int localEndpoint,
+      TickTimer tickTimer,
       BiConsumer<Peer, PeerFrame> frameHandler) {
     this.loop = loop;
     this.connector = connector;
@@ -48,8 +51,9 @@ public final class PeerMonitor {
     this.map = map;
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
+    this.health = new LoopHealth(settings.tickInterval().toNanos());
     this.clock = new ClusterClock(loop);
-    this.localStalls = new StallEstimator(settings);
+    this.tickTimer = tickTimer;
     this.tickNanos = settings.tickInterval().toNanos();
     this.lastTickNanos = loop.getMonotonicNanos();
     this.incarnation = loop.getRandom().nextLong(1, Long.MAX_VALUE);
@@ -58,6 +62,10 @@ public final class PeerMonitor {
   /** Returns the peer at {@code endpoint}, and monitors it from now on. */
   public Peer addPeer(int endpoint) {
     return peers.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  }
+
+  public TickTimer getTickTimer() {
+    return tickTimer;
   }
 
   public LoopHealth getHealth() {
@@ -97,11 +105,13 @@ public final class PeerMonitor {
 
   /** Pings the peers, and updates the delay estimates and the cluster clock. */
   public void tick(long nowNanos) {
+    double decay = settings.computeDecay(nowNanos - lastTickNanos);
+    localStalls.applyDecay(decay);
     updateDelays(nowNanos);
     long[] roundTripsNanos = new long[peers.size()];
     int responsiveCount = 0;
     for (Peer peer : peers.values()) {
-      peer.tick(nowNanos);
+      peer.tick(nowNanos, decay);
       if (peer.isResponsive()) {
         roundTripsNanos[responsiveCount++] = peer.getRoundTripNanos();
       }
@@ -115,10 +125,12 @@ public final class PeerMonitor {
     long elapsedNanos = nowNanos - lastTickNanos;
     runningNanosAtTick += Math.min(elapsedNanos, tickNanos);
     lastTickNanos = nowNanos;
-    localStalls.tick();
+    long latenessNanos = tickTimer.getLatenessNanos();
+    long cpuNanos = loop.getCpuNanos();
+    long offCpuNanos = Math.max(0, elapsedNanos - (cpuNanos - lastTickCpuNanos));
+    lastTickCpuNanos = cpuNanos;
     localStalls.recordStall(
-        elapsedNanos - tickNanos,
-        Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
+        latenessNanos, Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
 
     long[] stallsNanos = new long[peers.size() + 1];
     int count = 0;
@@ -134,7 +146,8 @@ public final class PeerMonitor {
     commonStallNanos = stallsNanos[(count - 1) / 2];
     health.recordTick(
         elapsedNanos,
-        Math.max(0, elapsedNanos - tickNanos),
+        latenessNanos,
+        Math.min(latenessNanos, offCpuNanos),
         bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
     for (Peer peer : peers.values()) {
       peer.updateExclusion(bestRoundTripNanos);

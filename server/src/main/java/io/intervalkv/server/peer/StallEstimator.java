@@ -2,13 +2,9 @@ package io.intervalkv.server.peer;
 
 /** Tracks the second longest recent stall of one loop, so that a single outlier has no effect. */
 final class StallEstimator {
-  private final double decayPerTick;
+
   private long longestNanos;
   private long secondLongestNanos;
-
-  StallEstimator(FailureDetectionSettings settings) {
-    decayPerTick = settings.getDecayPerTick();
-  }
 
   /**
    * @param limitNanos makes outages raise the estimate stepwise, and not by their whole length
@@ -19,9 +15,9 @@ final class StallEstimator {
     longestNanos = Math.max(longestNanos, sampleNanos);
   }
 
-  void tick() {
-    longestNanos = (long) (longestNanos * decayPerTick);
-    secondLongestNanos = (long) (secondLongestNanos * decayPerTick);
+  void applyDecay(double decay) {
+    longestNanos = (long) (longestNanos * decay);
+    secondLongestNanos = (long) (secondLongestNanos * decay);
   }
 
   long getRecurringStallNanos() {

@@ -83,10 +83,12 @@ final class PreferredLeaderTransfer {
     if (nowNanos < nextCheckNanos) {
       return false;
     }
+    // The ticks of an idle loop can be later than a check is due.
+    long elapsedNanos = CHECK_INTERVAL_NANOS + (healthyNanos == 0 ? 0 : nowNanos - nextCheckNanos);
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
     boolean isHealthy = raft.getFollowerStatuses().stream().anyMatch(this::isPreferredAndCaughtUp);
     checkedCommitIndex = raft.getCommitIndex();
-    healthyNanos = isHealthy ? healthyNanos + CHECK_INTERVAL_NANOS : 0;
+    healthyNanos = isHealthy ? healthyNanos + Math.min(elapsedNanos, 2 * CHECK_INTERVAL_NANOS) : 0;
     if (nowNanos - lastTransferNanos > BACKOFF_RESET_NANOS) {
       backoffExponent = 0;
     }

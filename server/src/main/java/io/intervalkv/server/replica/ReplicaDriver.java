@@ -24,6 +24,7 @@ import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
 import io.intervalkv.server.statemachine.StateMachine;
@@ -60,6 +61,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final MemberPeers peers;
   private final RaftReplica raft;
   private final RequestGate gate;
+  private final TickTimer tickTimer;
   private final ExcludedLeaderFilter leaderFilter;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
@@ -110,6 +112,7 @@ public final class ReplicaDriver implements RequestTarget {
     int shardId = shard.shardId();
     leaderFilter = new ExcludedLeaderFilter(raft, electionBackoff);
     environment.getRestartCheck().addReplica(shardId, raft);
+    tickTimer = environment.getPeerMonitor().getTickTimer();
     gate = new RequestGate(environment, raft, peers);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
@@ -162,6 +165,18 @@ public final class ReplicaDriver implements RequestTarget {
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
     snapshotSender.expireCatchUps(nowNanos);
+    if (!isSteady()) {
+      tickTimer.recordActivity();
+    }
+  }
+
+  /** Returns whether nothing depends on the next ticks, apart from requests. */
+  private boolean isSteady() {
+    int leaderId = raft.getLeaderId();
+    if (leaderId == 0 || raft.getAppliedIndex() < raft.getCommitIndex()) {
+      return false;
+    }
+    return leaderId == raft.getMemberId() ? gate.isServing() : raft.isStateMachineUsable();
   }
 
   /** Returns an index after which a follower needs all entries, or {@link Long#MAX_VALUE}. */
@@ -170,6 +185,9 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   public void handleFrame(Peer sender, PeerFrame.ShardFrame frame) {
+    if (!(frame instanceof PeerFrame.RaftFrame)) {
+      tickTimer.recordActivity();
+    }
     switch (frame) {
       case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
       case PeerFrame.ForwardedDecision forwarded ->
@@ -182,6 +200,9 @@ public final class ReplicaDriver implements RequestTarget {
 
   @Override
   public void handleRequest(InboundRequest request) {
+    if (!(request.getFrame().request() instanceof Request.ReportResolved)) {
+      tickTimer.recordActivity();
+    }
     if (request.getFrame().request() instanceof Request.GetChecksum) {
       sendChecksum(request);
     } else {

@@ -1,6 +1,8 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.random.RandomGenerator;
 
 /**
@@ -8,6 +10,8 @@ import java.util.random.RandomGenerator;
  * inconsistent, and must not reach the disk or a peer while the threads shut down.
  */
 final class GuardedEventLoop implements EventLoop {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final EventLoop delegate;
   private final StopSignal stopSignal;
 
@@ -24,6 +28,11 @@ final class GuardedEventLoop implements EventLoop {
   @Override
   public long getWallClockMicros() {
     return delegate.getWallClockMicros();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return THREADS.isCurrentThreadCpuTimeSupported() ? THREADS.getCurrentThreadCpuTime() : 0;
   }
 
   @Override

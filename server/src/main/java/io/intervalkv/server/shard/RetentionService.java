@@ -1,8 +1,8 @@
 package io.intervalkv.server.shard;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.metadata.WatermarkTree;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.time.Duration;
@@ -14,14 +14,19 @@ import java.util.concurrent.TimeUnit;
 final class RetentionService implements ShardRequester.ReplyHandler {
   private final LeaderContext context;
   private final long intervalNanos;
+  private final WatermarkTree tree;
   private long watermarkMicros;
+
+  /** The highest logged time that a descendant in the tree has reported. */
+  private long descendantLoggedMicros;
 
   RetentionService(LeaderContext context) {
     this.context = context;
+    this.tree = new WatermarkTree(context.loop.getClusterMap(), context.shard.shardId());
     this.intervalNanos = context.settings.maintenanceInterval().toNanos();
   }
 
-  /** Logs the bounds now, and again one interval after each commit. */
+  /** Logs the bounds now, and again within one interval after each commit. */
   void logBounds() {
     ShardSettings settings = context.settings;
     long nowMicros = context.loop.getClusterMicros();
@@ -62,7 +67,10 @@ final class RetentionService implements ShardRequester.ReplyHandler {
         .runAfterApplied(
             () -> {
               reportResolved();
-              context.schedule(intervalNanos, this::logBounds);
+              // The leaders of a loop log at the same time, and so share packets and syncs.
+              context.schedule(
+                  intervalNanos - context.eventLoop.getMonotonicNanos() % intervalNanos,
+                  this::logBounds);
             });
   }
 
@@ -112,9 +120,17 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     return context.log.appendCommand(new ShardCommand.SetPins(pins));
   }
 
+  void handleReport(Request.ReportResolved report, Responder responder) {
+    if (tree.recordReport(report)) {
+      descendantLoggedMicros = Math.max(descendantLoggedMicros, report.loggedMicros());
+    }
+    responder.sendReply(new Reply.WatermarkReply(watermarkMicros, context.loop.getClusterMicros()));
+  }
+
   /** Reports from committed state only: a horizon that a later leader lacks would not bind it. */
   private void reportResolved() {
-    long resolvedBeforeMicros = context.applied.getBounds().prepareHorizonMicros();
+    long resolvedBeforeMicros =
+        Math.min(tree.computeMinimumMicros(), context.applied.getBounds().prepareHorizonMicros());
     for (ShardCommand.Accept accept : context.applied.getUndecidedVotes()) {
       resolvedBeforeMicros = Math.min(resolvedBeforeMicros, accept.id().creationMicros());
     }
@@ -122,13 +138,13 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     // refuse them. A version that was within the permitted lead never moves the time.
     long loggedMicros =
         Math.max(
-            context.applied.getBounds().loggedMicros(),
+            Math.max(descendantLoggedMicros, context.applied.getBounds().loggedMicros()),
             subtractDuration(context.applied.getMaxVersion(), context.settings.maxClockLead()));
     context
         .loop
         .getRequester()
         .sendRequest(
-            ClusterMap.METADATA_SHARD_ID,
+            tree.getParentId(),
             new Request.ReportResolved(context.shard.shardId(), resolvedBeforeMicros, loggedMicros),
             context.eventLoop.getMonotonicNanos() + intervalNanos,
             this);
@@ -144,7 +160,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   @Override
   public void handleTimeout(String lastError) {
-    // Without the metadata shard, records are only kept longer.
+    // Without the parent shard, records are only kept longer.
     context.loop.countEvent("watermark_report_timeouts");
   }
 

@@ -106,10 +106,8 @@ final class ShardLeader implements LeaderService {
           context.attempts.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
         }
       }
-      case Request.GetClusterMap _,
-          Request.GetStatus _,
-          Request.GetChecksum _,
-          Request.ReportResolved _ ->
+      case Request.ReportResolved report -> retention.handleReport(report, responder);
+      case Request.GetClusterMap _, Request.GetStatus _, Request.GetChecksum _ ->
           responder.sendReply(
               new Reply.Failure(
                   ErrorCode.INVALID_REQUEST,

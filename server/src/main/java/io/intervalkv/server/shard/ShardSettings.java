@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param outcomeRetention how long the home shard answers outcome queries
  * @param resolvedOutcomeRetention the same, for outcomes that a resolver set
  * @param idempotencyRetention how long the row of an idempotency key is kept at least
- * @param maintenanceInterval how often a leader logs the above bounds and reports to the metadata
- *     shard
+ * @param maintenanceInterval how often a leader logs the above bounds and reports them for the
+ *     watermark
  * @param maxClockLead how far a version or an id may be ahead of the cluster time
  * @param recoveryDelay how long a vote stays undecided before its leader resolves it
  * @param outcomeSlotCount the size of the filter with which a leader avoids lookups of new ids

@@ -30,13 +30,13 @@ class DelayEstimatorTest {
   void excludesOneOutlierFromSustainedRoundTrip() {
     runSteadyTicks(Duration.ofMillis(2), Duration.ZERO);
     estimator.recordRoundTrip(TimeUnit.SECONDS.toNanos(1));
-    estimator.tick(0);
+    estimator.tick(0, 1);
     assertThat(estimator.getSustainedRoundTripNanos()).isEqualTo(2_000_000);
   }
 
   @Test
   void countsOnlyRecurringStalls() {
-    StallEstimator stalls = new StallEstimator(SETTINGS);
+    StallEstimator stalls = new StallEstimator();
     stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
     assertThat(stalls.getRecurringStallNanos()).isZero();
     stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
@@ -46,7 +46,8 @@ class DelayEstimatorTest {
   private void runSteadyTicks(Duration roundTrip, Duration commonStall) {
     for (int tick = 0; tick < 20_000; tick++) {
       estimator.recordRoundTrip(roundTrip.toNanos());
-      estimator.tick(commonStall.toNanos());
+      estimator.tick(
+          commonStall.toNanos(), SETTINGS.computeDecay(SETTINGS.tickInterval().toNanos()));
     }
   }
 }

@@ -17,6 +17,7 @@ import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -58,6 +59,19 @@ public record ClusterConfiguration(
         rowCacheBytes,
         restartQuorum,
         createTuning(settings));
+  }
+
+  /** Returns this configuration with {@code nodeCount} nodes of one loop each. */
+  public ClusterConfiguration withSize(int nodeCount, int newShardCount) {
+    return new ClusterConfiguration(
+        Collections.nCopies(nodeCount, 1),
+        newShardCount,
+        replicationFactor,
+        networkLatency,
+        diskLatency,
+        rowCacheBytes,
+        restartQuorum,
+        tuning);
   }
 
   public ClusterConfiguration withRestartQuorum(RestartQuorum quorum) {
@@ -163,8 +177,12 @@ public record ClusterConfiguration(
 
   List<NodeAddress> listAddresses() {
     List<NodeAddress> addresses = new ArrayList<>();
+    // Node ids follow the order of the host names.
+    int digitCount = Integer.toString(loopCounts.size()).length();
     for (int nodeId = 1; nodeId <= loopCounts.size(); nodeId++) {
-      addresses.add(new NodeAddress("node" + nodeId, 7400));
+      addresses.add(
+          new NodeAddress(
+              "node" + "0".repeat(digitCount - Integer.toString(nodeId).length()) + nodeId, 7400));
     }
     return addresses;
   }

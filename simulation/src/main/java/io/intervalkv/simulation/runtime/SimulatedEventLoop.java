@@ -21,7 +21,9 @@ public final class SimulatedEventLoop implements EventLoop {
   private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean isWakeupScheduled;
   private long pausedUntilNanos;
+  private long busyUntilNanos;
   private long frameCostNanos;
+  private long cpuNanos;
   private int deferredInputCount;
 
   SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos) {
@@ -45,6 +47,12 @@ public final class SimulatedEventLoop implements EventLoop {
   @Override
   public long getWallClockMicros() {
     return process.getMachine().getWallClockMicros();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    // A charge counts while the loop is busy with it, and not before.
+    return cpuNanos - Math.clamp(busyUntilNanos - scheduler.getNowNanos(), 0, cpuNanos);
   }
 
   @Override
@@ -93,8 +101,10 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   public void chargeFrames(int frameCount) {
+    cpuNanos += frameCount * frameCostNanos;
     pausedUntilNanos =
         Math.max(pausedUntilNanos, scheduler.getNowNanos()) + frameCount * frameCostNanos;
+    busyUntilNanos = pausedUntilNanos;
   }
 
   private void runQueuedTasks() {

@@ -14,6 +14,11 @@ final class LeaderBypass {
   private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The probe queues behind the pending requests, which a relay would send to the leader again. */
+  private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** No pending request has this id, so the router discards the reply. */
   private static final RequestFrame PROBE =
       new RequestFrame(Long.MAX_VALUE, 0, 0, new Request.GetClusterMap());
@@ -32,9 +37,12 @@ final class LeaderBypass {
   }
 
   /** Returns whether requests for {@code leader}, which a follower has named, must be relayed. */
-  boolean startIfUnreachable(RequestChannel leader, long expectedDelayNanos, long nowNanos) {
+  boolean startIfUnreachable(
+      RequestChannel leader, long expectedDelayNanos, int pendingCount, long nowNanos) {
     long unansweredNanos = leader.getUnansweredNanos(nowNanos);
-    long timeoutNanos = Math.max(MIN_SILENCE_NANOS, expectedDelayNanos);
+    long timeoutNanos =
+        Math.max(MIN_SILENCE_NANOS, expectedDelayNanos)
+            + Math.min(pendingCount * NANOS_PER_PENDING_REQUEST, MAX_BACKLOG_DELAY_NANOS);
     if (!isEnabled || unansweredNanos <= timeoutNanos) {
       return false;
     }

@@ -190,7 +190,7 @@ final class ShardRoute {
     if (canFollowHint
         && hinted != null
         && hinted != source
-        && bypass.startIfUnreachable(hinted, getExpectedDelayNanos(), nowNanos)) {
+        && bypass.startIfUnreachable(hinted, getExpectedDelayNanos(), requests.size(), nowNanos)) {
       canFollowHint = false;
       changeLeader(source, nowNanos);
     } else if (canFollowHint
