@@ -39,7 +39,7 @@ public final class WatermarkTree {
               .orElseThrow(() -> new IllegalArgumentException("unknown shardId=" + shardId));
       ancestorId = currentId;
       descendantIds = new ArrayList<>(run);
-      currentId = descendantIds.remove(run.size() / 2);
+      currentId = descendantIds.remove(/* index */ run.size() / 2);
     }
     parentId = ancestorId;
     for (List<Integer> run : splitIntoRuns(descendantIds, childCount)) {

@@ -25,6 +25,7 @@ final class DelayEstimator {
 
   private final long[] recentRoundTripsNanos = new long[SUSTAINED_TICK_COUNT];
   private int recentIndex;
+  private boolean hasNewSample;
   private long lastRoundTripNanos;
   private long roundTripNanos;
   private long sustainedRoundTripNanos;
@@ -47,6 +48,7 @@ final class DelayEstimator {
 
   void recordRoundTrip(long sampleNanos) {
     lastRoundTripNanos = sampleNanos;
+    hasNewSample = true;
   }
 
   /**
@@ -60,8 +62,12 @@ final class DelayEstimator {
     for (long sampleNanos : recentRoundTripsNanos) {
       sustainedRoundTripNanos = Math.min(sustainedRoundTripNanos, sampleNanos);
     }
-    roundTripNanos +=
-        (Math.min(lastRoundTripNanos, timeoutNanos) - roundTripNanos) / SMOOTHING_DIVISOR;
+    // The last sample of a silent peer would otherwise raise the timeout faster than it can expire.
+    if (hasNewSample) {
+      hasNewSample = false;
+      roundTripNanos +=
+          (Math.min(lastRoundTripNanos, timeoutNanos) - roundTripNanos) / SMOOTHING_DIVISOR;
+    }
     startupAllowanceNanos = (long) (startupAllowanceNanos * decay);
     long expectedGapNanos =
         tickNanos

@@ -35,6 +35,18 @@ class DelayEstimatorTest {
   }
 
   @Test
+  void countsLastRoundTripOfSilentPeerOnce() {
+    runSteadyTicks(Duration.ofMillis(2), Duration.ZERO);
+
+    estimator.recordRoundTrip(TimeUnit.SECONDS.toNanos(2));
+    for (int tick = 0; tick < 100; tick++) {
+      estimator.tick(0, 1);
+    }
+
+    assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
+  }
+
+  @Test
   void countsOnlyRecurringStalls() {
     StallEstimator stalls = new StallEstimator();
     stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
