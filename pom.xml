@@ -24,6 +24,7 @@
     <module>simulation</module>
     <module>verification</module>
     <module>cli</module>
+    <module>peers</module>
   </modules>
 
   <properties>

@@ -39,18 +39,26 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    int exitCode;
-    try {
-      exitCode = createCommandLine().execute(arguments);
-    } catch (Error error) {
-      // The JVM's code for an uncaught error is 1, which means that a key is absent.
-      exitCode = ErrorReporter.reportFailure(error);
-    }
-    System.exit(exitCode);
+    System.exit(runCommand(arguments));
   }
 
-  private static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /** Returns the exit code of {@code intervalkv} with {@code arguments}. */
+  public static int runCommand(String[] arguments) {
+    return runCommand(new CommandLine(new Main()), arguments);
+  }
+
+  /** Runs another top-level command with the parsing and error reporting of this one. */
+  public static int runCommand(CommandLine commandLine, String[] arguments) {
+    try {
+      return configureCommandLine(commandLine).execute(arguments);
+    } catch (Error error) {
+      // The JVM's code for an uncaught error is 1, which means that a key is absent.
+      return ErrorReporter.reportFailure(error);
+    }
+  }
+
+  private static CommandLine configureCommandLine(CommandLine commandLine) {
+    return commandLine
         // A key or a value that starts with "@" is not the name of an argument file.
         .setExpandAtFiles(false)
         .setPosixClusteredShortOptionsAllowed(false)

@@ -231,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  static void deleteDirectory(Path root) {
+  public static void deleteDirectory(Path root) {
     if (!Files.exists(root)) {
       return;
     }

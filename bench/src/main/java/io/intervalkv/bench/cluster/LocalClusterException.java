@@ -2,7 +2,7 @@ package io.intervalkv.bench.cluster;
 
 /** A local cluster could not be started, stopped or signaled. The message names the cause. */
 public final class LocalClusterException extends RuntimeException {
-  LocalClusterException(String message) {
+  public LocalClusterException(String message) {
     super(message);
   }
 

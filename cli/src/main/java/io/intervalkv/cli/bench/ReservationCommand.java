@@ -7,6 +7,8 @@ import io.intervalkv.bench.plot.PlotSecond;
 import io.intervalkv.bench.plot.RunPlot;
 import io.intervalkv.bench.run.BenchmarkResult;
 import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.bench.run.HighestRateBenchmark;
 import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.ReservationBenchmark;
@@ -15,6 +17,7 @@ import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
+import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.cli.ExitCode;
 import java.io.IOException;
 import java.io.Writer;
@@ -66,6 +69,12 @@ final class ReservationCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Bookings plus releases per second. Default: ${DEFAULT-VALUE}.")
   int rate = 1000;
+
+  @Option(
+      names = "--find-rate",
+      description =
+          "Repeat the run, starting at --rate, to find the highest rate within the limits.")
+  boolean isRateSearched;
 
   @Option(
       names = "--skew",
@@ -131,8 +140,8 @@ final class ReservationCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BenchmarkSettings settings = createSettings();
-    if (!settings.machine().isCoordinator()) {
+    BenchmarkSettings settings = createSettings(options.selectCluster(), rate, 0);
+    if (!settings.machine().isCoordinator() && !isRateSearched) {
       var _ = ReservationBenchmark.runBenchmark(settings, System.err::println);
       return ExitCode.SUCCESS;
     }
@@ -141,7 +150,11 @@ final class ReservationCommand implements Callable<Integer> {
     // Opened first, so that an invalid path does not discard a complete run.
     try (Writer timeline =
         timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timelineFile)) {
-      result = ReservationBenchmark.runBenchmark(settings, System.err::println).orElseThrow();
+      result =
+          isRateSearched
+              ? HighestRateBenchmark.findHighestRate(
+                  settings, this::createSettings, System.err::println)
+              : ReservationBenchmark.runBenchmark(settings, System.err::println).orElseThrow();
       timeline.write(TimelineReport.formatResult(result));
     }
     System.out.print(
@@ -151,7 +164,7 @@ final class ReservationCommand implements Callable<Integer> {
             String.format(
                 Locale.ROOT,
                 "%,d reservations per second on %d nodes and %d shards",
-                settings.rate(),
+                result.settings().rate(),
                 result.nodeCount(),
                 result.shardCount()),
             result.timeline().getMeasurementStartMillis(),
@@ -168,7 +181,7 @@ final class ReservationCommand implements Callable<Integer> {
     return isHistoryChecked ? HistoryCheck.ALL_KEYS : HistoryCheck.NONE;
   }
 
-  private BenchmarkSettings createSettings() {
+  private BenchmarkSettings createSettings(ClusterSelection cluster, int runRate, int runIndex) {
     if (burstRate == null && burstSeconds != null) {
       throw new IllegalArgumentException("--burst-seconds needs --burst-rate");
     }
@@ -179,23 +192,24 @@ final class ReservationCommand implements Callable<Integer> {
     MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
     return new BenchmarkSettings(
-        options.selectCluster(),
+        cluster,
         machine,
         Objects.requireNonNullElse(keyCount, BenchmarkSettings.computeDefaultKeyCount(rate)),
         capacity,
         skew,
-        seed,
-        rate,
+        seed + runIndex,
+        runRate,
         options.warmupSeconds,
         options.seconds,
         Objects.requireNonNullElse(
             clientProcessCount,
-            BenchmarkSettings.computeDefaultClientProcessCount(rate, machine, cpus)),
+            BenchmarkSettings.computeDefaultClientProcessCount(runRate, machine, cpus)),
         cpus,
         Fault.parseFault(fault),
         selectHistoryCheck(),
         keysPerTransaction,
-        isDataReused,
+        isDataReused
+            || (runIndex > 0 && updateModeOptions.getUpdateMode() != UpdateMode.COUNTER_ADD),
         updateModeOptions.getUpdateMode(),
         burst);
   }

@@ -1,0 +1,84 @@
+package io.intervalkv.peers.cluster;
+
+import io.intervalkv.bench.cluster.LocalClusterException;
+import io.intervalkv.bench.measurement.ServerMeasurements;
+import io.intervalkv.bench.measurement.StoreMonitor;
+import io.intervalkv.bench.measurement.Timeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Measures the CPU time of a peer's process trees. It counts no packets, syncs or elections. */
+public final class ProcessMonitor implements StoreMonitor {
+  private static final int NODE_COUNT = 3;
+
+  /** {@code USER_HZ} is 100 on Linux. */
+  private static final long MICROS_PER_TICK = 10_000;
+
+  /** After the command name in {@code /proc/PID/stat}: utime, stime, cutime and cstime. */
+  private static final int FIRST_TIME_FIELD_INDEX = 11;
+
+  private static final int TIME_FIELD_COUNT = 4;
+
+  private final List<Long> pids;
+  private long cpuMicros;
+  private int seconds;
+
+  public ProcessMonitor(List<Long> pids) {
+    this.pids = pids;
+  }
+
+  @Override
+  public int getNodeCount() {
+    return NODE_COUNT;
+  }
+
+  @Override
+  public void measureServers(Timeline timeline) throws InterruptedException {
+    Timeline.sleepUntil(timeline.getMeasurementStartMillis());
+    long startMicros = sampleCpuMicros();
+    Timeline.sleepUntil(timeline.getEndMillis());
+    cpuMicros = sampleCpuMicros() - startMicros;
+    seconds = timeline.seconds();
+  }
+
+  @Override
+  public ServerMeasurements getMeasurements() {
+    return new ServerMeasurements(cpuMicros, 0, 0, 0, 0, Collections.nCopies(seconds, 0L));
+  }
+
+  @Override
+  public void close() {}
+
+  private long sampleCpuMicros() {
+    return pids.stream()
+        .map(ProcessMonitor::findServer)
+        .flatMap(server -> Stream.concat(Stream.of(server), server.descendants()))
+        .mapToLong(ProcessMonitor::readCpuMicros)
+        .sum();
+  }
+
+  private static ProcessHandle findServer(long pid) {
+    return ProcessHandle.of(pid)
+        .orElseThrow(() -> new LocalClusterException("the server with pid " + pid + " has exited"));
+  }
+
+  private static long readCpuMicros(ProcessHandle process) {
+    String line;
+    try {
+      line = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+    } catch (IOException processExited) {
+      // The parent's cutime and cstime include this process from now on.
+      return 0;
+    }
+    return Stream.of(line.substring(line.lastIndexOf(')') + 2).split(" "))
+            .skip(FIRST_TIME_FIELD_INDEX)
+            .limit(TIME_FIELD_COUNT)
+            .mapToLong(Long::parseLong)
+            .sum()
+        * MICROS_PER_TICK;
+  }
+}
