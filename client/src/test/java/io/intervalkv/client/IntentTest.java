@@ -82,7 +82,7 @@ class IntentTest extends ScriptedSessionFixture {
   void queuesAloneForARefusedKeyAndRemembersIt() {
     var values = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
     Read first = answerRead(1, createRead(1, 9));
-    assertThat(getClaim(first).maxWaitMicros()).isEqualTo(5000);
+    assertThat(getClaim(first).maxWaitMicros()).isEqualTo(20_000);
     takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));
     assertReleased(1, first);
     Call queued = takeCall(Read.class, 2);
@@ -90,9 +90,9 @@ class IntentTest extends ScriptedSessionFixture {
     assertThat(claim.maxWaitMicros()).isBetween(4_900_000, 5_000_000);
     assertThat(claim.ownerId()).isNotEqualTo(getClaim(first).ownerId());
     assertThat(cluster.getCalls(Read.class)).isEmpty();
-    assertThat(claim.isGrantOnly()).isTrue();
+    assertThat(claim.readMode()).isEqualTo(IntentClaim.ReadMode.NEVER);
     queued.sendReply(new Reply.ReadReply(List.of()));
-    assertThat(getClaim(answerRead(1, createRead(6, 19))).maxWaitMicros()).isEqualTo(5000);
+    assertThat(getClaim(answerRead(1, createRead(6, 19))).maxWaitMicros()).isEqualTo(20_000);
     assertThat(getClaim(answerRead(2, createRead(5, 19))).ownerId()).isEqualTo(claim.ownerId());
     assertThat(getResult(values)).map(value -> (int) value.orElseThrow()[0]).containsExactly(6, 5);
 
@@ -109,7 +109,33 @@ class IntentTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void waitsLongerAfterTwoRefusalsAndRemembersTheLongerQueue() {
+  void readsAllKeysAgainAfterGrantWithoutValues() {
+    var values = transaction.getAllForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
+    answerRead(2, createRead(1, 9));
+    IntentClaim claim = getClaim(answerRead(1));
+    assertThat(claim.readMode()).isEqualTo(IntentClaim.ReadMode.UNLESS_QUEUED);
+    assertThat(getClaim(answerRead(1, createRead(12, 19))).ownerId()).isEqualTo(claim.ownerId());
+    assertThat(answerRead(2, createRead(11, 19)).atVersion()).isEqualTo(Read.LATEST);
+    assertThat(getResult(values))
+        .map(value -> (int) value.orElseThrow()[0])
+        .containsExactly(12, 11);
+    assertThat(cluster.getCalls(UpdateIntents.class)).isEmpty();
+  }
+
+  @Test
+  void reportsClaimedKeyAsValidOnlyBelowAnyOwnCommit() {
+    var values = transaction.getAllVersionedForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
+    answerRead(1, createRead(1, 9));
+    answerRead(2, createRead(4, 8));
+    assertThat(getResult(values)).map(VersionedValue::validThrough).containsExactly(4L, 8L);
+    transaction.put(KEY_1, VALUE);
+    var result = transaction.commitAsync();
+    assertThat(answerState(Prepare.class, 1, createVote(5)).sessionVersion()).isEqualTo(4);
+    assertThat(result).isNotDone();
+  }
+
+  @Test
+  void remembersTheLongerQueueOfTwoRefusedKeys() {
     var values = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
     answerRead(1, createRead(1, 9));
     takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));

@@ -122,11 +122,10 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
 
     Transaction secondWriter = database.beginTransaction();
     secondWriter.put(contendedKey, VALUE);
-    assertThat(cluster.waitForResult(secondWriter.commitAsync()))
-        .isEqualTo(new CommitResult.Aborted(AbortReason.WRITE_CONFLICT, contendedKey, ""));
+    long secondVersion = waitForCommitVersion(secondWriter.commitAsync());
+    assertThat(secondVersion).as("above the reader's interval").isGreaterThan(token.version());
     prepares.releaseFrames();
-    assertThat(cluster.waitForResult(readerResult).getStatus())
-        .isEqualTo(CommitResult.Status.COMMITTED);
+    assertThat(waitForCommitVersion(readerResult)).isLessThan(secondVersion);
     assertThat(cluster.waitForResult(firstResult).getStatus())
         .isEqualTo(CommitResult.Status.ABORTED);
   }

@@ -9,6 +9,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -158,7 +159,7 @@ final class ConsistentReader {
         rereadLaggingData();
       } else {
         session.raiseVersion(minValidThrough == Long.MAX_VALUE ? 0 : readVersion);
-        pendingCalls.remove().completeCall();
+        pendingCalls.remove().completeCall(readVersion);
       }
     }
   }
@@ -187,7 +188,8 @@ final class ConsistentReader {
     sentEntries.addAll(unsentEntries);
     Collection<EntryRead> reads = groupEntries(unsentEntries, Request.Read.LATEST);
     unsentEntries.clear();
-    reads.forEach(EntryRead::sendEntries);
+    ReadMode readMode = reads.size() > 1 ? ReadMode.UNLESS_QUEUED : ReadMode.ALWAYS;
+    reads.forEach(read -> read.sendEntries(readMode));
   }
 
   private void queueForEntry(KeyEntry entry) {
@@ -233,7 +235,8 @@ final class ConsistentReader {
     RangeRead read = scan.createRead(scope, atVersion);
     IntentClaim claim =
         atVersion == Request.Read.LATEST && intents.shouldClaimRanges()
-            ? intents.createClaim(read.shardId, /* isLongWait= */ false, scope.deadlineNanos)
+            ? intents.createClaim(
+                read.shardId, /* isLongWait= */ false, ReadMode.ALWAYS, scope.deadlineNanos)
             : null;
     read.startRead(
         claim,
@@ -263,7 +266,7 @@ final class ConsistentReader {
         sendScan(scan, readVersion);
       }
     }
-    groupEntries(laggingEntries, readVersion).forEach(EntryRead::sendEntries);
+    groupEntries(laggingEntries, readVersion).forEach(read -> read.sendEntries(ReadMode.ALWAYS));
   }
 
   /** Returns whether the data must be read again; otherwise it bounds the view. */
@@ -389,7 +392,8 @@ final class ConsistentReader {
     }
 
     void sendClaim() {
-      IntentClaim claim = intents.createGrantOnlyClaim(shardId, scope.deadlineNanos);
+      IntentClaim claim =
+          intents.createClaim(shardId, /* isLongWait= */ true, ReadMode.NEVER, scope.deadlineNanos);
       sendRequest(
           new Request.Read(scope.getSessionVersion(), Request.Read.LATEST, List.of(key), claim, 1));
     }
@@ -421,11 +425,11 @@ final class ConsistentReader {
       claimedKeyCount += isFirstRead && entry.isClaimed ? 1 : 0;
     }
 
-    void sendEntries() {
+    void sendEntries(ReadMode readMode) {
       IntentClaim claim = null;
       if (claimedKeyCount > 0 && failure == null) {
         entries.sort(CLAIM_ORDER);
-        claim = intents.createClaim(shardId, queuedEntry != null, scope.deadlineNanos);
+        claim = intents.createClaim(shardId, queuedEntry != null, readMode, scope.deadlineNanos);
       }
       List<Key> keys = new ArrayList<>(entries.size());
       for (KeyEntry entry : entries) {
@@ -445,6 +449,18 @@ final class ConsistentReader {
       }
       entry.read = result;
       narrowView(result.validFrom(), result.validThrough());
+      return true;
+    }
+
+    /** The other results would be older than the previous owner's commit, so all are read again. */
+    @Override
+    boolean acceptGrant() {
+      if (claimedKeyCount == 0) {
+        return false;
+      }
+      finishQueueWait();
+      discardUnshownReads();
+      advanceCalls();
       return true;
     }
 

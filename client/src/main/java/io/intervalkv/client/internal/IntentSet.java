@@ -2,6 +2,7 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Arrays;
@@ -22,15 +23,6 @@ final class IntentSet {
   private static final int SHORT_WAIT_REQUEST_COUNT = 5;
 
   private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
-
-  /**
-   * Up to this many refusals, the short wait is divided by {@link #INITIAL_WAIT_DIVISOR}: to queue
-   * alone costs the attempt a round trip, but to wait blocks its other keys. Later it waits in
-   * full, or else it could never hold two hot keys.
-   */
-  private static final int INITIAL_REFUSAL_COUNT = 2;
-
-  private static final int INITIAL_WAIT_DIVISOR = 4;
 
   /** Bounds the turns on hot keys that one attempt can take and then give up. */
   private static final int MAX_REFUSAL_COUNT = 8;
@@ -98,17 +90,7 @@ final class IntentSet {
   }
 
   /** Returns the claim for a request to {@code shardId}, whose intents must end later. */
-  IntentClaim createClaim(int shardId, boolean isLongWait, long deadlineNanos) {
-    return createClaim(shardId, isLongWait, /* isGrantOnly= */ false, deadlineNanos);
-  }
-
-  /** Like {@link #createClaim}, for a request that may wait long and reads nothing. */
-  IntentClaim createGrantOnlyClaim(int shardId, long deadlineNanos) {
-    return createClaim(shardId, /* isLongWait= */ true, /* isGrantOnly= */ true, deadlineNanos);
-  }
-
-  private IntentClaim createClaim(
-      int shardId, boolean isLongWait, boolean isGrantOnly, long deadlineNanos) {
+  IntentClaim createClaim(int shardId, boolean isLongWait, ReadMode readMode, long deadlineNanos) {
     while (ownerId == IntentClaim.NO_OWNER) {
       ownerId = session.getLoop().getRandom().nextLong();
     }
@@ -117,14 +99,12 @@ final class IntentSet {
       scheduleRenewal();
     }
     long longWaitNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()) / 2;
-    long shortWaitNanos =
-        getShortWaitNanos() / (refusalCount < INITIAL_REFUSAL_COUNT ? INITIAL_WAIT_DIVISOR : 1);
-    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, shortWaitNanos);
+    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
     return new IntentClaim(
         ownerId,
         context.getStartMicros(),
         context.isProtected(),
-        isGrantOnly,
+        readMode,
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)));
   }
 

@@ -27,6 +27,11 @@ abstract class KeyRead extends ReadScope.ShardRead {
   /** Receives the result for the key at {@code index}. Returns false to end the read. */
   abstract boolean acceptResult(int index, ReadResult result);
 
+  /** Handles a reply that grants intents without results. Returns false if that is invalid. */
+  boolean acceptGrant() {
+    return false;
+  }
+
   /** Runs after the last result. */
   abstract void finishRead();
 
@@ -49,9 +54,11 @@ abstract class KeyRead extends ReadScope.ShardRead {
   @Override
   final boolean acceptReply(Reply reply) {
     if (!(reply instanceof Reply.ReadReply readReply)
-        || readReply.results().isEmpty()
         || readReply.results().size() > keys.size() - resultCount) {
       return false;
+    }
+    if (readReply.results().isEmpty()) {
+      return acceptGrant();
     }
     for (ReadResult result : readReply.results()) {
       if (!acceptResult(resultCount++, result)) {

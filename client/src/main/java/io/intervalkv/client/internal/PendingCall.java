@@ -8,13 +8,17 @@ import java.util.concurrent.CompletableFuture;
 abstract class PendingCall<T> {
   final CompletableFuture<T> result = new CompletableFuture<>();
 
-  /** Builds the result, and marks the data that it reveals as shown. */
-  abstract T showResult();
+  /**
+   * Builds the result, and marks the data that it reveals as shown.
+   *
+   * @param viewVersion all data of the attempt is valid at this version, and its commit is above it
+   */
+  abstract T showResult(long viewVersion);
 
-  final void completeCall() {
+  final void completeCall(long viewVersion) {
     T value;
     try {
-      value = showResult();
+      value = showResult(viewVersion);
     } catch (CounterException | LimitExceededException exception) {
       result.completeExceptionally(exception);
       return;

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.message.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,14 +50,18 @@ final class ReadCall extends PendingCall<List<VersionedValue>> {
   }
 
   @Override
-  List<VersionedValue> showResult() {
+  List<VersionedValue> showResult(long viewVersion) {
     List<VersionedValue> values = new ArrayList<>(entries.length);
     for (int index = 0; index < entries.length; index++) {
       KeyEntry entry = entries[index];
       entry.isShown |= isStoredValueNeeded(index);
       BufferedWrite write = getWrite(index);
       if (write == null) {
-        values.add(Values.decodeRead(entry.key, Objects.requireNonNull(entry.read)));
+        ReadResult read = Objects.requireNonNull(entry.read);
+        // The attempt itself may overwrite a claimed key at any version above its view.
+        values.add(
+            Values.decodeRead(
+                entry.key, read, entry.isClaimed ? viewVersion : read.validThrough()));
       } else {
         byte[] storedValue = entry.read == null ? null : entry.read.value();
         values.add(Values.decodeOwnWrite(entry.key, write.computeValue(entry.key, storedValue)));

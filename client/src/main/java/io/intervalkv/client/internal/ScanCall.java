@@ -107,7 +107,7 @@ final class ScanCall extends PendingCall<ScanPage> {
   }
 
   @Override
-  ScanPage showResult() {
+  ScanPage showResult(long viewVersion) {
     RangeResult rangeResult = Objects.requireNonNull(stored);
     Map<Key, BufferedWrite> ownWrites = writesByKey;
     stored = null;

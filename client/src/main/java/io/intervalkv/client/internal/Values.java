@@ -13,8 +13,12 @@ final class Values {
   private Values() {}
 
   static VersionedValue decodeRead(Key key, ReadResult read) {
+    return decodeRead(key, read, read.validThrough());
+  }
+
+  static VersionedValue decodeRead(Key key, ReadResult read, long validThrough) {
     return new VersionedValue(
-        key, decodeValue(read.value()), read.writeVersion(), read.validFrom(), read.validThrough());
+        key, decodeValue(read.value()), read.writeVersion(), read.validFrom(), validThrough);
   }
 
   /** Converts a row of a page that is valid through {@code validThrough}. */

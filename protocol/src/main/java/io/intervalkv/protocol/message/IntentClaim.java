@@ -6,17 +6,30 @@ import io.intervalkv.protocol.codec.Encodable;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Asks for write intents along with a read. Intents are advisory, and play no part in safety.
+ * Asks for write intents along with a read. Intents are advisory: losing one is always safe.
  *
  * @param ownerId random and not 0; identifies the attempt until it has an id
  * @param startMicros server time at the start of the first attempt; older transactions go first
  * @param isRenewed whether the client renews its intents, which gives them a longer lease
- * @param isGrantOnly whether the request reads nothing, and gets an empty reply with its intents
+ * @param readMode whether the request reads its keys once it has the intents
  * @param maxWaitMicros how long the request may queue for one key
  */
 public record IntentClaim(
-    long ownerId, long startMicros, boolean isRenewed, boolean isGrantOnly, int maxWaitMicros)
+    long ownerId, long startMicros, boolean isRenewed, ReadMode readMode, int maxWaitMicros)
     implements Encodable {
+  /**
+   * A request that reads nothing gets an empty reply, and keeps its intents. Its client then reads
+   * all keys of the transaction while the previous owner commits, instead of afterward.
+   */
+  public enum ReadMode {
+    ALWAYS,
+    /** Reads nothing if the request has queued, and the previous owner is still undecided. */
+    UNLESS_QUEUED,
+    NEVER
+  }
+
+  private static final ReadMode[] READ_MODES = ReadMode.values();
+
   public static final long NO_OWNER = 0;
 
   /** How often a client sends {@link Request.UpdateIntents} for renewed intents. */
@@ -27,7 +40,7 @@ public record IntentClaim(
     writer.writeLong(ownerId);
     writer.writeLong(startMicros);
     writer.writeBoolean(isRenewed);
-    writer.writeBoolean(isGrantOnly);
+    writer.writeEnum(readMode);
     writer.writeVarLong(maxWaitMicros);
   }
 
@@ -36,7 +49,7 @@ public record IntentClaim(
         reader.readLong(),
         reader.readNonNegativeLong(),
         reader.readBoolean(),
-        reader.readBoolean(),
+        reader.readEnum(READ_MODES),
         reader.readVarInt());
   }
 }

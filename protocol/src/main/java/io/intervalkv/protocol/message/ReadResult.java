@@ -6,7 +6,8 @@ import io.intervalkv.protocol.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one key at every version from {@code validFrom} through {@code validThrough}.
+ * The state of one key at every version from {@code validFrom} through {@code validThrough}. An
+ * attempt that claimed the key with this read may itself overwrite it inside that range.
  *
  * @param value the {@linkplain TaggedValues tagged value}, or null if the key is absent
  * @param writeVersion the version of the row or tombstone, or 0 if the key has neither

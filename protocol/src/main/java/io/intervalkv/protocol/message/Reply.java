@@ -34,7 +34,7 @@ public sealed interface Reply extends Encodable {
   /**
    * Results for a non-empty prefix of the requested keys, in their order. The prefix is shorter
    * than the request if the values are large; the client requests the remaining keys again. It is
-   * empty only for a claim with {@link IntentClaim#isGrantOnly}.
+   * empty only if the {@link IntentClaim#readMode} of a claim allows that.
    */
   record ReadReply(List<ReadResult> results) implements Reply {
     @Override

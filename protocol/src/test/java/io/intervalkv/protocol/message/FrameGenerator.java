@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Generates valid frames of every type from a seed. */
 final class FrameGenerator {
+  private static final List<IntentClaim.ReadMode> READ_MODES =
+      List.of(IntentClaim.ReadMode.values());
+
   private final Random random;
 
   FrameGenerator(long seed) {
@@ -134,7 +137,7 @@ final class FrameGenerator {
         random.nextLong(),
         generateLong(),
         random.nextBoolean(),
-        random.nextBoolean(),
+        READ_MODES.get(random.nextInt(READ_MODES.size())),
         generateInt());
   }
 

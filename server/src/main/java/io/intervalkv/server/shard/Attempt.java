@@ -116,6 +116,11 @@ final class Attempt {
     return getAccept().vote().lower();
   }
 
+  /** Returns the highest version at which this voted attempt can commit. */
+  long getUpper() {
+    return getAccept().vote().upper();
+  }
+
   /** Returns the entry that holds the latest transition. */
   CommandLog.Batch getBatch() {
     return Objects.requireNonNull(batch, "attempt is validating");

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that wait for the intent of one key, oldest transaction first. */
@@ -26,12 +27,23 @@ final class IntentQueue {
 
     long queuedAtNanos;
 
+    /** Whether it got an intent from a queue while the key had an undecided writer. */
+    boolean isBehindWriter;
+
     Acquisition(Request.Read request, Responder responder, IntentOwner owner, long maxWaitNanos) {
       this.request = request;
       this.responder = responder;
       this.owner = owner;
       this.maxWaitNanos = maxWaitNanos;
       this.firstStateIndex = owner.states.size();
+    }
+
+    boolean shouldRead() {
+      return switch (Objects.requireNonNull(request.claim()).readMode()) {
+        case ALWAYS -> true;
+        case UNLESS_QUEUED -> !isBehindWriter;
+        case NEVER -> false;
+      };
     }
   }
 
@@ -55,6 +67,11 @@ final class IntentQueue {
       position--;
     }
     return position;
+  }
+
+  /** Returns whether {@code owner}, which would queue at {@code position}, is queued already. */
+  boolean hasWaiter(IntentOwner owner, int position) {
+    return position > 0 && waiters.get(position - 1).owner.equals(owner);
   }
 
   long estimateWaitNanos(int position) {

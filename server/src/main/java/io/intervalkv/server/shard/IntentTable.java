@@ -11,13 +11,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
  * Write intents: advisory, expiring claims that make transactions take turns on a key instead of
- * reading the same version and aborting. They are not logged, and play no part in safety.
+ * reading the same version and aborting. They are not logged, and losing one is always safe.
  *
  * <p>An intent passes to the oldest waiter when its owner votes, releases it, or lets its lease
  * expire. An older waiter also takes it after a shorter delay, which ends any deadlock.
@@ -31,7 +30,7 @@ final class IntentTable {
    */
   private static final long MAX_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** A handover takes a read, a repeated read of the other keys, and a commit. */
+  /** A handover takes a commit, its decision, a reply, and the slowest read of other keys. */
   private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
 
   private static final long MIN_HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -98,9 +97,7 @@ final class IntentTable {
 
   private long getBaseLeaseNanos() {
     return Math.clamp(
-        LEASE_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos(),
-        MIN_LEASE_NANOS,
-        MAX_LEASE_NANOS);
+        LEASE_ROUND_TRIP_COUNT * context.roundTrip.getNanos(), MIN_LEASE_NANOS, MAX_LEASE_NANOS);
   }
 
   private void extendLease(IntentOwner owner) {
@@ -115,7 +112,7 @@ final class IntentTable {
         acquisition.keyIndex < request.claimedKeyCount() && !owner.isReleased;
         acquisition.keyIndex++) {
       KeyState state = context.keys.pinState(request.keys().get(acquisition.keyIndex));
-      IntentOwner holder = state.intentOwner;
+      IntentOwner holder = state.getIntentOwner();
       boolean isAvailable =
           state.intentQueue == null && (holder == null || holder.isExpired(nowNanos));
       if (!isAvailable && !owner.equals(holder)) {
@@ -124,7 +121,7 @@ final class IntentTable {
       }
       grantIntent(owner, state);
     }
-    if (Objects.requireNonNull(request.claim()).isGrantOnly()) {
+    if (!acquisition.shouldRead()) {
       acquisition.responder.sendReply(new Reply.ReadReply(List.of()));
       return;
     }
@@ -134,14 +131,14 @@ final class IntentTable {
 
   /** Takes over one pin of {@code state}. */
   private void grantIntent(IntentOwner owner, KeyState state) {
-    if (owner.equals(state.intentOwner)) {
+    if (owner.equals(state.getIntentOwner())) {
       context.keys.unpinState(state);
       return;
     }
-    if (state.intentOwner != null) {
+    if (state.getIntentOwner() != null) {
       context.loop.countEvent("intent_takeovers");
     }
-    state.intentOwner = owner;
+    state.setIntentOwner(owner);
     owner.states.add(state);
     extendLease(owner);
   }
@@ -155,12 +152,14 @@ final class IntentTable {
           new IntentQueue(
               nowNanos,
               Math.max(
-                  MIN_HANDOVER_NANOS,
-                  HANDOVER_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos()));
+                  MIN_HANDOVER_NANOS, HANDOVER_ROUND_TRIP_COUNT * context.roundTrip.getNanos()));
     }
     int position = queue.findPosition(acquisition.owner.startMicros);
     long waitNanos = queue.estimateWaitNanos(position);
-    if (waitNanos > acquisition.maxWaitNanos || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
+    // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
+    boolean isTooSlow =
+        waitNanos > acquisition.maxWaitNanos && !queue.hasWaiter(acquisition.owner, position);
+    if (isTooSlow || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
       refuseAcquisition(acquisition, state, waitNanos);
       return;
     }
@@ -206,7 +205,7 @@ final class IntentTable {
     queue.waiters.removeIf(
         waiter ->
             (waiter.owner.isReleased
-                    || waiter.owner.equals(state.intentOwner)
+                    || waiter.owner.equals(state.getIntentOwner())
                     || nowNanos > waiter.queuedAtNanos + waiter.maxWaitNanos + graceNanos)
                 && removedWaiters.add(waiter));
     if (queue.waiters.isEmpty()) {
@@ -217,7 +216,8 @@ final class IntentTable {
     }
     for (Acquisition waiter : removedWaiters) {
       waiter.owner.queuedRequestCount--;
-      if (waiter.owner.isReleased || waiter.owner.equals(state.intentOwner)) {
+      if (waiter.owner.isReleased || waiter.owner.equals(state.getIntentOwner())) {
+        waiter.isBehindWriter |= state.writer != null;
         continueAcquisition(waiter);
         context.keys.unpinState(state);
       } else {
@@ -229,7 +229,7 @@ final class IntentTable {
   /** Returns when {@code waiter} may take the intent, unless the holder extends its lease. */
   private long computeDueNanos(
       KeyState state, IntentQueue queue, Acquisition waiter, long nowNanos) {
-    IntentOwner holder = state.intentOwner;
+    IntentOwner holder = state.getIntentOwner();
     if (holder == null) {
       return nowNanos;
     }
@@ -259,8 +259,8 @@ final class IntentTable {
   private void releaseKeys(IntentOwner owner, int firstStateIndex) {
     while (owner.states.size() > firstStateIndex) {
       KeyState state = owner.states.removeLast();
-      if (owner.equals(state.intentOwner)) {
-        state.intentOwner = null;
+      if (owner.equals(state.getIntentOwner())) {
+        state.setIntentOwner(null);
         state.wakeWaiters();
         if (state.intentQueue != null) {
           scheduleQueue(state, state.intentQueue, 0);

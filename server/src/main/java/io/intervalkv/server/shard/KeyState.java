@@ -3,6 +3,7 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ final class KeyState {
   /** The latest value stays current through this version. Overestimating it is safe. */
   long readVersion;
 
+  /** {@link #readVersion} without the reads that {@link #intentOwner} made with this intent. */
+  private long foreignReadVersion;
+
   /** The count of operations and holds that use this state. It is dropped at 0. */
   int pinCount;
 
@@ -50,7 +54,7 @@ final class KeyState {
   /** Null if no validation has waited for this key. */
   @Nullable WaitQueue queue;
 
-  @Nullable IntentOwner intentOwner;
+  private @Nullable IntentOwner intentOwner;
 
   /** Null if no read waits for the intent. */
   @Nullable IntentQueue intentQueue;
@@ -168,7 +172,44 @@ final class KeyState {
   }
 
   void raiseReadVersion(long version) {
+    raiseReadVersion(version, null);
+  }
+
+  /** Promises {@code version} to a read, whose request claimed intents for {@code reader}. */
+  void raiseReadVersion(long version, @Nullable IntentOwner reader) {
     readVersion = Math.max(readVersion, version);
+    if (reader == null || !reader.equals(intentOwner)) {
+      foreignReadVersion = Math.max(foreignReadVersion, version);
+    }
+  }
+
+  /**
+   * Returns the version that a write by the attempt with {@code intentOwnerId} must exceed, because
+   * of reads. Its own promise does not bind it: it relies on that only through the session version
+   * of its prepare request. An undecided reader with an upper bound counts with that bound.
+   */
+  long getMaxReaderVersion(long intentOwnerId) {
+    long version =
+        intentOwner != null && intentOwner.ownerId == intentOwnerId
+            ? foreignReadVersion
+            : readVersion;
+    if (readers != null) {
+      for (Attempt reader : readers) {
+        if (reader.getUpper() != Vote.UNBOUNDED) {
+          version = Math.max(version, reader.getUpper());
+        }
+      }
+    }
+    return version;
+  }
+
+  @Nullable IntentOwner getIntentOwner() {
+    return intentOwner;
+  }
+
+  void setIntentOwner(@Nullable IntentOwner owner) {
+    intentOwner = owner;
+    foreignReadVersion = readVersion;
   }
 
   void addReader(Attempt reader) {
@@ -188,7 +229,10 @@ final class KeyState {
     }
   }
 
-  /** Returns an undecided attempt whose hold conflicts with the access, or null. */
+  /**
+   * Returns an undecided attempt whose hold conflicts with the access, or null. A reader with an
+   * upper bound does not: see {@link #getMaxReaderVersion}.
+   */
   @Nullable Attempt findConflictingHolder(AccessMode mode) {
     if (writer != null) {
       return writer;
@@ -196,6 +240,13 @@ final class KeyState {
     if (mode != AccessMode.ADD && escrow != null) {
       return escrow.getAdders().iterator().next();
     }
-    return mode != AccessMode.READ && readers != null ? readers.getFirst() : null;
+    if (mode != AccessMode.READ && readers != null) {
+      for (Attempt reader : readers) {
+        if (reader.getUpper() == Vote.UNBOUNDED) {
+          return reader;
+        }
+      }
+    }
+    return null;
   }
 }

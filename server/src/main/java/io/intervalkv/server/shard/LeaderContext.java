@@ -32,6 +32,7 @@ final class LeaderContext {
   final VoteLedger ledger;
   final RecoveryService recovery;
   final ContentionTracker contention;
+  final EffectiveRoundTrip roundTrip;
 
   /** A read version for all keys, which enumerations raise. */
   long shardReadVersion;
@@ -78,6 +79,7 @@ final class LeaderContext {
     this.ledger = new VoteLedger(this);
     this.recovery = new RecoveryService(this);
     this.contention = new ContentionTracker(eventLoop);
+    this.roundTrip = new EffectiveRoundTrip(loop);
   }
 
   /**

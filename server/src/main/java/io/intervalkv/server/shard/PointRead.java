@@ -37,7 +37,7 @@ final class PointRead extends ReadOperation {
   @Override
   void promiseVersion() {
     for (KeyState state : states) {
-      state.raiseReadVersion(getVersion());
+      state.raiseReadVersion(getVersion(), intentOwner);
       if (state.writer != null) {
         waitForWriter(state.writer);
       }

@@ -156,7 +156,7 @@ final class PrepareValidation {
       context.loop.countEvent("prepare_waits");
       context.contention.recordConflict(newBlocker.key());
       long waitNanos =
-          Math.max(YOUNGER_WAIT_NANOS, WAIT_ROUND_TRIP_COUNT * context.loop.getRoundTripNanos());
+          Math.max(YOUNGER_WAIT_NANOS, WAIT_ROUND_TRIP_COUNT * context.roundTrip.getNanos());
       boolean isOlder = holder != null && attempt.startMicros < holder.startMicros;
       waitTimer =
           context.schedule(

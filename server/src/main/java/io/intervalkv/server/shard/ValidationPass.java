@@ -9,6 +9,7 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,10 @@ final class ValidationPass {
   private long lower;
   private long upper = Vote.UNBOUNDED;
   private @Nullable Key upperKey;
+
+  /** Whether the request only reads a key that another transaction is about to write. */
+  private boolean readsClaimedKey;
+
   private @Nullable Aborted rejection;
   private @Nullable Blocker blocker;
 
@@ -81,7 +86,15 @@ final class ValidationPass {
   }
 
   Vote createVote() {
-    return new Vote(lower, upper, context.loop.getClusterMicros());
+    long nowMicros = context.loop.getClusterMicros();
+    if (!readsClaimedKey) {
+      return new Vote(lower, upper, nowMicros);
+    }
+    // With an upper bound, the owner of the intent need not wait for this vote's decision. The
+    // margin admits the lower bounds of participants that vote later.
+    long marginMicros = TimeUnit.NANOSECONDS.toMicros(context.roundTrip.getNanos()) / 2;
+    long boundVersion = Math.max(context.computeFreshVersion(lower), nowMicros + marginMicros);
+    return new Vote(lower, Math.min(upper, boundVersion), nowMicros);
   }
 
   private void checkRead(KeyState state, long observedVersion, AccessMode mode) {
@@ -91,6 +104,11 @@ final class ValidationPass {
       // Undecided writes and adds are above the latest row, so they cannot lower this bound.
       requireBelow(successorVersion, state.key);
     } else if (mode == AccessMode.READ) {
+      IntentOwner owner = state.getIntentOwner();
+      readsClaimedKey |=
+          owner != null
+              && owner.ownerId != request.intentOwnerId()
+              && !owner.isExpired(context.eventLoop.getMonotonicNanos());
       Attempt holder = state.findConflictingHolder(mode);
       if (!isTimedOut) {
         // Waiting is better than a bound: the writer may abort, or commit far above its lower.
@@ -103,12 +121,13 @@ final class ValidationPass {
   }
 
   private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {
-    requireAbove(Math.max(state.getWriteVersion(), state.readVersion));
+    requireAbove(
+        Math.max(state.getWriteVersion(), state.getMaxReaderVersion(request.intentOwnerId())));
     requireAbove(Math.max(context.ranges.getReadVersion(state.key), context.shardReadVersion));
     Attempt holder = state.findConflictingHolder(mode);
     waitIfContended(state, mode, holder);
-    if (state.intentOwner != null
-        && state.intentOwner.precedes(request, context.eventLoop.getMonotonicNanos())) {
+    IntentOwner owner = state.getIntentOwner();
+    if (owner != null && owner.precedes(request, context.eventLoop.getMonotonicNanos())) {
       if (access.isRead()) {
         // The owner is about to overwrite what this transaction has read.
         reject(AbortReason.WRITE_CONFLICT, state.key);

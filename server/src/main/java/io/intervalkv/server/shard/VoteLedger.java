@@ -89,7 +89,9 @@ final class VoteLedger {
         decision instanceof Committed committed ? committed.version() : ShardState.ABORTED;
     CommandLog.Batch batch =
         context.log.appendCommand(new ShardCommand.Finish(attempt.id, version, isFromResolver));
-    undecidedMicros.getCurrent().accept(getVoteAgeMicros(attempt));
+    long voteAgeMicros = getVoteAgeMicros(attempt);
+    undecidedMicros.getCurrent().accept(voteAgeMicros);
+    context.roundTrip.recordUndecidedMicros(voteAgeMicros);
     context.attempts.markDecided(attempt, decision, batch);
     if (version != ShardState.ABORTED) {
       installEffects(accept, heldStates, version, batch);

@@ -27,6 +27,9 @@ import java.util.function.Supplier;
  * extreme numbers, because requests from random bytes rarely interact.
  */
 final class RequestFuzzer {
+  private static final List<IntentClaim.ReadMode> READ_MODES =
+      List.of(IntentClaim.ReadMode.values());
+
   private static final long[] NUMBERS = {
     0, 1, -1, 2, -2, 10, 50_000, 1 << 30, Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MIN_VALUE
   };
@@ -145,7 +148,7 @@ final class RequestFuzzer {
             chooseIndex(4),
             chooseVersion(),
             chooseBoolean(),
-            chooseBoolean(),
+            READ_MODES.get(chooseIndex(READ_MODES.size())),
             (int) Math.min(Integer.MAX_VALUE, chooseNumber()))
         : null;
   }

@@ -269,7 +269,12 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   /** Returns the claim of a transaction that starts now, after all earlier ones. */
   IntentClaim createClaim(boolean isRenewed, int maxWaitMillis) {
     loop.advanceTime(Duration.ofNanos(1000));
-    return new IntentClaim(++lastNonce, getClusterMicros(), isRenewed, false, maxWaitMillis * 1000);
+    return new IntentClaim(
+        ++lastNonce,
+        getClusterMicros(),
+        isRenewed,
+        IntentClaim.ReadMode.ALWAYS,
+        maxWaitMillis * 1000);
   }
 
   Call readForUpdate(IntentClaim claim, Key... keys) {

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -27,6 +28,15 @@ class ShardIntentTest {
 
   private IntentClaim createClaim() {
     return shard.createClaim(false, 1000);
+  }
+
+  private static IntentClaim changeReadMode(IntentClaim claim, ReadMode readMode) {
+    return new IntentClaim(
+        claim.ownerId(), claim.startMicros(), claim.isRenewed(), readMode, claim.maxWaitMicros());
+  }
+
+  private ParticipantState.Vote prepareUpdate(IntentClaim claim) {
+    return shard.prepare(shard.createHomeId(), 0, List.of(), claim, update).getVote();
   }
 
   private void releaseIntents(IntentClaim claim) {
@@ -52,11 +62,7 @@ class ShardIntentTest {
     IntentClaim first = createClaim();
     IntentClaim second = createClaim();
     shard.readForUpdate(first, key);
-    Call grant =
-        shard.readForUpdate(
-            new IntentClaim(
-                second.ownerId(), second.startMicros(), false, true, second.maxWaitMicros()),
-            key);
+    Call grant = shard.readForUpdate(changeReadMode(second, ReadMode.NEVER), key);
     Call thirdRead = shard.readForUpdate(createClaim(), key);
     assertThat(grant.reply).isNull();
     AttemptId id = shard.createHomeId();
@@ -66,6 +72,108 @@ class ShardIntentTest {
     shard.decide(id, new Committed(lower));
     assertThat(secondRead.getResult().writeVersion()).isEqualTo(lower);
     assertThat(thirdRead.reply).isNull();
+  }
+
+  @Test
+  void omitsValuesOnlyAfterQueueingBehindUndecidedWriter() {
+    IntentClaim first = changeReadMode(createClaim(), ReadMode.UNLESS_QUEUED);
+    IntentClaim second = changeReadMode(createClaim(), ReadMode.UNLESS_QUEUED);
+    assertThat(shard.readForUpdate(first, key).getResult().writeVersion()).isZero();
+    Call secondRead = shard.readForUpdate(second, key);
+    Call thirdRead =
+        shard.readForUpdate(changeReadMode(createClaim(), ReadMode.UNLESS_QUEUED), key);
+    releaseIntents(first);
+    assertThat(secondRead.getResult().writeVersion()).isZero();
+    prepareUpdate(second);
+    assertThat(thirdRead.reply).isEqualTo(new Reply.ReadReply(List.of()));
+  }
+
+  @Test
+  void admitsRepeatedReadOfQueuedOwner() {
+    IntentClaim holder = createClaim();
+    IntentClaim waiter = shard.createClaim(false, 1);
+    shard.readForUpdate(holder, key);
+    shard.readForUpdate(waiter, key);
+    Call repeatedRead = shard.readForUpdate(waiter, key);
+    assertThat(shard.readForUpdate(shard.createClaim(false, 1), key).reply)
+        .isInstanceOf(Reply.KeyOverloaded.class);
+    releaseIntents(holder);
+    assertThat(repeatedRead.getResult().writeVersion()).isZero();
+  }
+
+  @Test
+  void letsOwnerWriteBelowItsOwnPromiseButNotBelowOthers() {
+    long earlierPromise = shard.readLatest(key).getResult().validThrough();
+    IntentClaim owner = createClaim();
+    shard.advanceMillis(1);
+    long ownPromise = shard.readForUpdate(owner, key).getResult().validThrough();
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(earlierPromise + 1).isLessThan(ownPromise);
+  }
+
+  @Test
+  void ordersOwnerAfterReadDuringItsIntent() {
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    shard.advanceMillis(1);
+    long promise = shard.readLatest(key).getResult().validThrough();
+    shard.advanceMillis(1);
+    shard.readForUpdate(owner, key);
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(promise + 1);
+  }
+
+  @Test
+  void ordersOwnerAfterPromiseToPreviousOwner() {
+    long promise = shard.readForUpdate(createClaim(), key).getResult().validThrough();
+    shard.advanceMillis(31);
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(promise + 1);
+  }
+
+  @Test
+  void ordersOtherWriterAfterPromiseToOwner() {
+    IntentClaim older = createClaim();
+    long promise = shard.readForUpdate(createClaim(), key).getResult().validThrough();
+    assertThat(prepareUpdate(older).lower()).isEqualTo(promise + 1);
+  }
+
+  @Test
+  void boundsReaderOfClaimedKeySoThatOwnerDoesNotWait() {
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    shard.advanceMillis(1);
+    long readerUpper =
+        shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
+    assertThat(readerUpper).isEqualTo(shard.getClusterMicros());
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(readerUpper + 1);
+  }
+
+  @Test
+  void ordersWriterAfterBoundedReaderOfPreviousLeader() {
+    shard.roundTripNanos = 2_000_000;
+    IntentClaim owner = createClaim();
+    long promise = shard.readForUpdate(owner, key).getResult().validThrough();
+    long readerUpper =
+        shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
+    assertThat(readerUpper).isGreaterThan(promise);
+    shard.changeLeader();
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(readerUpper + 1);
+  }
+
+  @Test
+  void extendsLeaseWhenDecisionsAreSlow() {
+    for (int index = 0; index < 200; index++) {
+      AttemptId id = shard.createHomeId();
+      shard.prepare(id, ShardHarness.createWrite(key, VALUE));
+      shard.advanceMillis(15);
+      shard.decide(id, Aborted.UNSPECIFIED);
+    }
+    shard.readForUpdate(createClaim(), key);
+    Call read = shard.readForUpdate(createClaim(), key);
+    shard.advanceMillis(60);
+    assertThat(read.reply).isNull();
+    shard.advanceMillis(15);
+    assertThat(read.reply).isInstanceOf(Reply.ReadReply.class);
   }
 
   @Test

@@ -85,8 +85,7 @@ class ShardValidationTest {
 
     shard.decide(writer, Aborted.UNSPECIFIED);
     Call secondWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
-    shard.advanceMillis(10);
-    assertThat(secondWrite.getState()).isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, key));
+    assertThat(secondWrite.getVote().lower()).isEqualTo(read.getVote().upper() + 1);
   }
 
   @Test

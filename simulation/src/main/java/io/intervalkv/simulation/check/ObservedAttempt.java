@@ -24,6 +24,7 @@ final class ObservedAttempt {
   private int[] participants = {};
   private @Nullable Decision decision;
   private boolean isResolutionPossible;
+  private long intentOwnerId;
   private int rejectingShardId = -1;
 
   ObservedAttempt(AttemptId id) {
@@ -38,6 +39,10 @@ final class ObservedAttempt {
     return participants.length;
   }
 
+  long getIntentOwnerId() {
+    return intentOwnerId;
+  }
+
   Set<Key> getWrittenKeys() {
     return writtenKeys;
   }
@@ -48,6 +53,7 @@ final class ObservedAttempt {
           "was prepared with participants " + Arrays.toString(prepare.participants()));
     }
     participants = prepare.participants();
+    intentOwnerId = prepare.intentOwnerId();
     prepare.accesses().stream()
         .filter(access -> access.isWrite() || access.add() != null)
         .forEach(access -> writtenKeys.add(access.key()));

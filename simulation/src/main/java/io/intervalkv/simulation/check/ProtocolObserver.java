@@ -7,6 +7,7 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -30,7 +31,16 @@ import org.jspecify.annotations.Nullable;
  * those that are lost and those that no application sees.
  */
 public final class ProtocolObserver {
-  private record ObservedRead(Key key, long writeVersion, long validFrom, long validThrough) {}
+  /**
+   * @param intentOwnerId the owner that claimed the key with this read, or {@link
+   *     IntentClaim#NO_OWNER}
+   */
+  private record ObservedRead(
+      Key key, long writeVersion, long validFrom, long validThrough, long intentOwnerId) {
+    ObservedRead(Key key, long writeVersion, long validFrom, long validThrough) {
+      this(key, writeVersion, validFrom, validThrough, IntentClaim.NO_OWNER);
+    }
+  }
 
   private record ObservedScan(ScanRange range, long validFrom, long validThrough) {}
 
@@ -96,9 +106,16 @@ public final class ProtocolObserver {
     }
   }
 
-  private static void verifyPromise(ObservedRead read, NavigableMap<Long, AttemptId> writers) {
+  private void verifyPromise(ObservedRead read, NavigableMap<Long, AttemptId> writers) {
     Map.Entry<Long, AttemptId> write =
         writers.higherEntry(read.writeVersion > 0 ? read.writeVersion : read.validFrom);
+    // A promise does not bind the attempt that claimed the key with the read.
+    if (write != null
+        && read.intentOwnerId != IntentClaim.NO_OWNER
+        && read.intentOwnerId == getAttempt(write.getValue()).getIntentOwnerId()) {
+      trace.addCount("commit.below_own_promise", write.getKey() <= read.validThrough ? 1 : 0);
+      write = writers.higherEntry(write.getKey());
+    }
     if (write != null && write.getKey() <= read.validThrough) {
       throw new SimulationFailure(
           "attempt %s committed at %d, inside the range of %s"
@@ -159,7 +176,10 @@ public final class ProtocolObserver {
               request.keys().get(index),
               result.writeVersion(),
               result.validFrom(),
-              result.validThrough()));
+              result.validThrough(),
+              request.claim() != null && index < request.claimedKeyCount()
+                  ? request.claim().ownerId()
+                  : IntentClaim.NO_OWNER));
     }
   }
 

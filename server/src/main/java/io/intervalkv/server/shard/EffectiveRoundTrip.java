@@ -1,0 +1,37 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.server.statemachine.LoopContext;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The round trip as transactions experience it, which scales the waits for contended keys. Batching
+ * and load make it several times longer than the round trip of heartbeats, and a lease that is
+ * shorter than a healthy transaction turns waits into aborts.
+ */
+final class EffectiveRoundTrip {
+  /** Replication, the reply and the decision, and the wait for the slowest participant. */
+  private static final int UNDECIDED_ROUND_TRIP_COUNT = 3;
+
+  /** Bounds the effect of dead clients and failovers. */
+  private static final long MAX_SAMPLE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
+  private static final int SMOOTHING_DIVISOR = 64;
+
+  private final LoopContext loop;
+  private long meanUndecidedNanos;
+
+  EffectiveRoundTrip(LoopContext loop) {
+    this.loop = loop;
+  }
+
+  /** Records the time from a vote to its decision. */
+  void recordUndecidedMicros(long undecidedMicros) {
+    long sampleNanos =
+        TimeUnit.MICROSECONDS.toNanos(Math.clamp(undecidedMicros, 0, MAX_SAMPLE_MICROS));
+    meanUndecidedNanos += (sampleNanos - meanUndecidedNanos) / SMOOTHING_DIVISOR;
+  }
+
+  long getNanos() {
+    return Math.max(loop.getRoundTripNanos(), meanUndecidedNanos / UNDECIDED_ROUND_TRIP_COUNT);
+  }
+}
