@@ -121,6 +121,10 @@ public final class BinaryReader {
 
   public <T> List<T> readList(Function<BinaryReader, T> decoder, int maxCount) {
     int count = readCount(maxCount);
+    if (count <= 1) {
+      // Most lists of a request are this short, and these forms need no array.
+      return count == 0 ? List.of() : List.of(decoder.apply(this));
+    }
     List<T> elements = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       elements.add(decoder.apply(this));
