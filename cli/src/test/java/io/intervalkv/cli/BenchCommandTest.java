@@ -6,6 +6,13 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LoopbackPorts;
+import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.workload.ReservationRecords;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.Key;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,25 +52,63 @@ class BenchCommandTest {
 
   @Test
   void mergesAndVerifiesLoadOfTwoMachines() {
-    try (LocalCluster cluster = LocalCluster.startTemporary(1, 4)) {
-      String flags =
-          "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 1 --seconds 3 --json --machine-count 2 --coordinator %s:%d --machine-index "
-              .formatted(
-                  cluster.getConnectString(), LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
-      CompletableFuture<CommandResult> otherMachine =
-          CompletableFuture.supplyAsync(() -> runBenchmark(flags + 1), Thread::startVirtualThread);
-      CommandResult result = runBenchmark(flags + 0);
-
-      assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
-      assertThat(result.stderr()).contains("commits/s");
-      assertThat(otherMachine.join().exitCode()).as(otherMachine.join().stderr()).isZero();
-      assertThat(otherMachine.join().getStdout()).isEmpty();
-      JsonObject report = JsonParser.parseString(result.getStdout()).getAsJsonObject();
-      assertThat(report.get("request_count").getAsInt()).isEqualTo(303);
+    try (LocalCluster cluster = LocalCluster.startTemporary(1, 4);
+        Database database = Database.connect(cluster.getConnectString())) {
+      JsonObject report = runOnTwoMachines(cluster, ExitCode.SUCCESS);
+      assertThat(report.get("request_count").getAsInt()).isEqualTo(202);
       assertThat(report.get("client_processes").getAsInt()).isEqualTo(2);
       assertThat(report.get("live_shipment_count").getAsInt()).isPositive();
       assertThat(report.get("history_key_ratio").getAsDouble()).isEqualTo(1);
+
+      // Each shard gets one damaged resource, so both machines have to report.
+      Map<Integer, Integer> indexesByShardId = new TreeMap<>();
+      for (int index = 0; index < 100; index++) {
+        indexesByShardId.put(
+            database
+                .getClusterMap()
+                .findShard(createResourceKey(index).getHashPosition())
+                .shardId(),
+            index);
+      }
+      database.runTransaction(
+          transaction -> {
+            for (int index : indexesByShardId.values()) {
+              transaction.put(
+                  createResourceKey(index), new byte[ReservationRecords.RESOURCE_BYTES]);
+            }
+            return true;
+          });
+      assertThat(runOnTwoMachines(cluster, ExitCode.VIOLATION).getAsJsonArray("violations"))
+          .map(violation -> violation.getAsString().replaceAll(" was .*", ""))
+          .hasSize(4)
+          .containsExactlyInAnyOrderElementsOf(
+              indexesByShardId.values().stream()
+                  .map(index -> "corrupt resource: resource " + index)
+                  .toList());
     }
+  }
+
+  private static JsonObject runOnTwoMachines(LocalCluster cluster, int expectedExitCode) {
+    String flags =
+        "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 0 --seconds 2 --reuse-data --json --machine-count 2 --coordinator %s:%d --machine-index "
+            .formatted(
+                cluster.getConnectString(), LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
+    CompletableFuture<CommandResult> otherMachine =
+        CompletableFuture.supplyAsync(() -> runBenchmark(flags + 1), Thread::startVirtualThread);
+    CommandResult result = runBenchmark(flags + 0);
+
+    assertThat(result.exitCode())
+        .as(result.stderr() + result.getStdout())
+        .isEqualTo(expectedExitCode);
+    assertThat(result.stderr()).contains("commits/s");
+    assertThat(otherMachine.join().exitCode()).as(otherMachine.join().stderr()).isZero();
+    assertThat(otherMachine.join().getStdout()).isEmpty();
+    return JsonParser.parseString(result.getStdout()).getAsJsonObject();
+  }
+
+  private static Key createResourceKey(int index) {
+    return Key.of(ByteBuffer.allocate(5).put((byte) 'r').putInt(index).array())
+        .withNamespace(ReservationKeys.NAMESPACE);
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,8 +118,11 @@ public final class MachineGroup {
 
   /** Returns the highest {@code value} of all machines, and so also waits for them. */
   public long findMaximum(long value) throws IOException, InterruptedException {
-    return broadcastValue(
-        gatherValues(value, Long.class).stream().reduce(value, Math::max), Long.class);
+    return reduceValues(value, Math::max);
+  }
+
+  public long computeSum(long value) throws IOException, InterruptedException {
+    return reduceValues(value, Long::sum);
   }
 
   /**
@@ -176,6 +180,12 @@ public final class MachineGroup {
         case null, default -> throw new IllegalStateException(exception.getMessage(), exception);
       }
     }
+  }
+
+  private long reduceValues(long value, BinaryOperator<Long> operator)
+      throws IOException, InterruptedException {
+    return broadcastValue(
+        gatherValues(value, Long.class).stream().reduce(operator).orElse(null), Long.class);
   }
 
   private void sendError(String reason) throws InterruptedException {

@@ -13,7 +13,8 @@ public record MachineSettings(
     int machineCount, int machineIndex, @Nullable NodeAddress coordinator) {
   public static final MachineSettings SINGLE = new MachineSettings(1, 0, null);
 
-  private static final int MAX_MACHINE_COUNT = 1000;
+  /** Each machine pins a snapshot for its verification, and a cluster allows 256 pins. */
+  private static final int MAX_MACHINE_COUNT = 200;
 
   public MachineSettings {
     if (machineCount < 1 || machineCount > MAX_MACHINE_COUNT) {

@@ -172,7 +172,8 @@ final class MachineRun implements AutoCloseable {
    */
   LogAnalysis analyzeLogs(Violations violations) throws IOException, InterruptedException {
     ReservationVerifier verifier =
-        new ReservationVerifier(group, plan.parameters(), plan.history(), clockOffset, violations);
+        new ReservationVerifier(
+            group, store.getReader(), plan.parameters(), plan.history(), clockOffset, violations);
     ShardStalls stalls =
         new ShardStalls(store.getLayout(), measurementStartNanos, settings.seconds());
     for (WorkerProcess worker : workers) {
@@ -193,7 +194,7 @@ final class MachineRun implements AutoCloseable {
       throws IOException, InterruptedException {
     group.broadcastValue(true, Boolean.class);
     try {
-      VerificationResult part = verifier.verifyStore(store.getReader(), loadVersion);
+      VerificationResult part = verifier.verifyStore(loadVersion);
       return group.gatherValues(part, VerificationResult.class).stream()
           .reduce(VerificationResult::addPart)
           .orElse(part);

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.store;
 
+import io.intervalkv.bench.verification.ResourcePartition;
 import io.intervalkv.bench.verification.StoreReader;
 import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.ReservationParameters;
@@ -115,8 +116,35 @@ final class BulkAccess implements StoreReader {
   }
 
   @Override
-  public void readResources(IndexRange range, ValueConsumer consumer) {
-    processBatches(range, keys::createResourceKey, batch -> readBatch(batch, consumer));
+  public ResourcePartition partitionResources(int resourceCount, int partCount) {
+    return new ResourcePartition() {
+      @Override
+      public int findPart(int resourceIndex) {
+        return keys.findResourceShard(resourceIndex) % partCount;
+      }
+
+      @Override
+      public void readPart(int partIndex, ValueConsumer consumer) {
+        openSessions(resourceCount / partCount);
+        ShardEnumeration.readRows(
+            sessions,
+            ReservationKeys.NAMESPACE,
+            cursor -> keys.findShard((int) cursor.hashRange().start()) % partCount == partIndex,
+            pendingCalls,
+            rows -> acceptResources(rows, resourceCount, consumer));
+      }
+    };
+  }
+
+  private synchronized void acceptResources(
+      List<VersionedValue> rows, int resourceCount, ValueConsumer consumer) {
+    for (VersionedValue row : rows) {
+      int index = keys.findResourceIndex(row.key());
+      // An earlier run may have loaded more resources.
+      if (index >= 0 && index < resourceCount) {
+        consumer.accept(index, convertValue(index, row));
+      }
+    }
   }
 
   @Override
@@ -193,17 +221,21 @@ final class BulkAccess implements StoreReader {
         : value.value().orElse(null);
   }
 
+  private void openSessions(int keyCount) {
+    while (sessions.size() < Math.min(MAX_SESSION_COUNT, keyCount / KEYS_PER_SESSION)) {
+      sessions.add(Database.connect(connectString));
+    }
+  }
+
   private void processBatches(
       IndexRange range,
       IntFunction<Key> keyFactory,
       Function<Batch, CompletableFuture<?>> operation) {
-    while (sessions.size() < Math.min(MAX_SESSION_COUNT, range.getSize() / KEYS_PER_SESSION)) {
-      sessions.add(Database.connect(connectString));
-    }
+    openSessions(range.getSize());
     Map<Integer, Batch> batchesByShard = new HashMap<>();
     for (int index = range.start(); index < range.end(); index++) {
       Key key = keyFactory.apply(index);
-      int shard = keys.findShard(key);
+      int shard = keys.findShard(key.getHashPosition());
       Batch batch =
           batchesByShard.computeIfAbsent(
               shard,

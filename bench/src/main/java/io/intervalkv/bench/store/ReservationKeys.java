@@ -14,6 +14,10 @@ import java.nio.ByteBuffer;
 public final class ReservationKeys implements ShardLayout {
   public static final String NAMESPACE = "intervalkv-bench";
 
+  /** Separate, so that an enumeration of the resources reads no shipments of earlier runs. */
+  public static final String SHIPMENT_NAMESPACE = NAMESPACE + "-shipments";
+
+  private static final int RESOURCE_KEY_BYTES = 1 + Integer.BYTES;
   private static final byte[] NO_SORT_KEY = {};
 
   private final long runId;
@@ -27,16 +31,29 @@ public final class ReservationKeys implements ShardLayout {
   }
 
   Key createResourceKey(int resourceIndex) {
-    return createKey(ByteBuffer.allocate(5).put(resourcePrefix).putInt(resourceIndex).array());
+    return createKey(
+        NAMESPACE,
+        ByteBuffer.allocate(RESOURCE_KEY_BYTES).put(resourcePrefix).putInt(resourceIndex).array());
+  }
+
+  /** Returns a negative number if {@code key}, which is in {@link #NAMESPACE}, is no resource. */
+  int findResourceIndex(Key key) {
+    byte[] partition = key.getPartition();
+    return partition.length == RESOURCE_KEY_BYTES
+            && partition[0] == resourcePrefix
+            && key.getSort().length == 0
+        ? ByteBuffer.wrap(partition).getInt(1)
+        : -1;
   }
 
   /** Returns the key whose value is the number of resources that a complete load has written. */
   Key createLoadMarkerKey() {
-    return createKey(new byte[] {'l'});
+    return createKey(NAMESPACE, new byte[] {'l'});
   }
 
   Key createShipmentKey(ShipmentId shipmentId) {
     return createKey(
+        SHIPMENT_NAMESPACE,
         ByteBuffer.allocate(17)
             .put((byte) 's')
             .putLong(runId)
@@ -52,19 +69,19 @@ public final class ReservationKeys implements ShardLayout {
 
   @Override
   public int findResourceShard(int resourceIndex) {
-    return findShard(createResourceKey(resourceIndex));
+    return findShard(createResourceKey(resourceIndex).getHashPosition());
   }
 
   @Override
   public int findShipmentShard(ShipmentId shipmentId) {
-    return findShard(createShipmentKey(shipmentId));
+    return findShard(createShipmentKey(shipmentId).getHashPosition());
   }
 
-  int findShard(Key key) {
-    return map.findShard(key.getHashPosition()).shardId();
+  int findShard(int hashPosition) {
+    return map.findShard(hashPosition).shardId();
   }
 
-  private static Key createKey(byte[] partition) {
-    return Key.of(NAMESPACE, partition, NO_SORT_KEY);
+  private static Key createKey(String namespace, byte[] partition) {
+    return Key.of(namespace, partition, NO_SORT_KEY);
   }
 }

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The outcome of each unknown commit, as the store reports it, agrees with rule 3.
  * </ol>
  *
- * Each machine checks the shipments of its own clients, and one range of the resources. Without the
- * history, it needs 4 bytes for each resource and each taken unit, and 2 bits for each shipment.
+ * Each machine checks the shipments of its own clients, and one part of the resources. Without the
+ * history, it needs 1 bit for each resource, 60 bytes for each taken one in its part, and 2 bits
+ * for each shipment.
  */
 public final class ReservationVerifier {
   private record RequestId(ShipmentId shipmentId, boolean isRelease) {}
@@ -41,6 +42,7 @@ public final class ReservationVerifier {
   }
 
   private final ReservationParameters parameters;
+  private final StoreReader store;
   private final Violations violations;
   private final HistoryExchange history;
   private final double historyKeyRatio;
@@ -58,15 +60,17 @@ public final class ReservationVerifier {
    */
   public ReservationVerifier(
       MachineGroup group,
+      StoreReader store,
       ReservationParameters parameters,
       HistoryPartition historyPartition,
       ClockOffset clockOffset,
       Violations violations) {
+    this.store = store;
     this.parameters = parameters;
     this.violations = violations;
     this.history = new HistoryExchange(group, parameters, historyPartition, clockOffset);
     this.historyKeyRatio = historyPartition.getCheckedKeyRatio();
-    this.resources = new ResourceVerifier(group, parameters, violations);
+    this.resources = new ResourceVerifier(group, parameters, store, violations);
   }
 
   /** Adds one entry. The entries of one client must be added in the order of its log. */
@@ -99,8 +103,7 @@ public final class ReservationVerifier {
    *
    * @param loadVersion the highest commit version of the load
    */
-  public VerificationResult verifyStore(StoreReader store, long loadVersion)
-      throws IOException, InterruptedException {
+  public VerificationResult verifyStore(long loadVersion) throws IOException, InterruptedException {
     // The queries come first: each makes its attempt final, so that the data cannot change later.
     List<LoggedRequest> unknownEntries = List.copyOf(unknownRequests.values());
     long[] commitVersions =
@@ -109,9 +112,9 @@ public final class ReservationVerifier {
     for (int index = 0; index < commitVersions.length; index++) {
       settleRequest(unknownEntries.get(index), commitVersions[index]);
     }
-    checkReportedOutcomes(store);
-    long shipmentIdCount = checkShipments(store);
-    int resourceCount = resources.checkResources(store);
+    checkReportedOutcomes();
+    long shipmentIdCount = checkShipments();
+    int resourceCount = resources.checkResources();
     int historyTransactionCount = history.checkHistory(loadVersion, violations);
     return new VerificationResult(
         resourceCount,
@@ -126,7 +129,7 @@ public final class ReservationVerifier {
   }
 
   /** Reads the ids of all clients in one call, because there may be thousands with one id each. */
-  private int checkShipments(StoreReader store) {
+  private int checkShipments() {
     TreeMap<Integer, Integer> clientsByFirstPosition = new TreeMap<>();
     int idCount = 0;
     for (Map.Entry<Integer, ClientState> client : clients.entrySet()) {
@@ -144,7 +147,7 @@ public final class ReservationVerifier {
     return idCount;
   }
 
-  private void checkReportedOutcomes(StoreReader store) {
+  private void checkReportedOutcomes() {
     List<String> transactionIds = List.copyOf(reportedVersions.keySet());
     long[] commitVersions = store.queryCommitVersions(transactionIds);
     int index = 0;

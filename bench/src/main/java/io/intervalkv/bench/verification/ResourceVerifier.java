@@ -1,55 +1,73 @@
 package io.intervalkv.bench.verification;
 
 import io.intervalkv.bench.machine.MachineGroup;
-import io.intervalkv.bench.machine.MachineSettings;
-import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Compares this machine's range of the resources with the live shipments of all machines. */
+/** Compares this machine's part of the resources with the live shipments of all machines. */
 final class ResourceVerifier {
+  private final MachineGroup group;
+  private final int machineIndex;
   private final ReservationParameters parameters;
-  private final MachineSettings machine;
+  private final ResourcePartition partition;
   private final Violations violations;
   private final Outboxes takenUnits;
+  private final BitSet presentResources = new BitSet();
 
-  ResourceVerifier(MachineGroup group, ReservationParameters parameters, Violations violations) {
+  ResourceVerifier(
+      MachineGroup group,
+      ReservationParameters parameters,
+      StoreReader store,
+      Violations violations) {
+    this.group = group;
+    this.machineIndex = group.getSettings().machineIndex();
     this.parameters = parameters;
-    this.machine = group.getSettings();
+    this.partition =
+        store.partitionResources(parameters.resourceCount(), group.getSettings().machineCount());
     this.violations = violations;
     this.takenUnits = new Outboxes(group);
   }
 
-  /** Records that a live shipment holds one unit of a resource, which may be in any range. */
+  /** Records that a live shipment holds one unit of a resource, which may be in any part. */
   void addTakenUnit(int resourceIndex) {
-    takenUnits
-        .getWriter(
-            IndexRange.findPart(parameters.resourceCount(), machine.machineCount(), resourceIndex))
-        .writeInt(resourceIndex);
+    takenUnits.getWriter(partition.findPart(resourceIndex)).writeInt(resourceIndex);
   }
 
   /**
    * Is collective, and reads nothing before all machines have called it. Returns the number of
-   * resources that it read.
+   * resources that it found.
    */
-  int checkResources(StoreReader store) throws IOException, InterruptedException {
-    IndexRange range =
-        IndexRange.computePart(
-            parameters.resourceCount(), machine.machineCount(), machine.machineIndex());
-    int[] takenCounts = new int[range.getSize()];
-    takenUnits.exchangeRecords(reader -> takenCounts[reader.readInt() - range.start()]++);
-    store.readResources(
-        range, (index, value) -> checkResource(index, value, takenCounts[index - range.start()]));
-    return range.getSize();
+  int checkResources() throws IOException, InterruptedException {
+    Map<Integer, Integer> takenCounts = new HashMap<>();
+    takenUnits.exchangeRecords(reader -> takenCounts.merge(reader.readInt(), 1, Integer::sum));
+    partition.readPart(
+        machineIndex,
+        (index, value) -> {
+          if (value != null) {
+            presentResources.set(index);
+            checkResource(index, value, takenCounts.getOrDefault(index, 0));
+          }
+        });
+    // The parts are disjoint, so the sum spares each machine the search through all indexes.
+    if (group.computeSum(presentResources.cardinality()) != parameters.resourceCount()) {
+      reportAbsentResources();
+    }
+    return presentResources.cardinality();
   }
 
-  private void checkResource(int resourceIndex, byte @Nullable [] storedValue, int takenCount) {
-    if (storedValue == null) {
-      violations.addViolation("lost resource: resource " + resourceIndex + " is absent");
-      return;
+  private void reportAbsentResources() {
+    for (int index = 0; index < parameters.resourceCount(); index++) {
+      if (!presentResources.get(index) && partition.findPart(index) == machineIndex) {
+        violations.addViolation("lost resource: resource " + index + " is absent");
+      }
     }
+  }
+
+  private void checkResource(int resourceIndex, byte[] storedValue, int takenCount) {
     byte[] value = ReservationRecords.adoptResource(storedValue, parameters);
     if (!ReservationRecords.isIntactResource(value, parameters.runId(), resourceIndex)) {
       violations.addViolation(

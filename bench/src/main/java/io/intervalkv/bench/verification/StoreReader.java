@@ -1,6 +1,5 @@
 package io.intervalkv.bench.verification;
 
-import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.ShipmentId;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -13,7 +12,10 @@ public interface StoreReader {
     void accept(int index, byte @Nullable [] value);
   }
 
-  void readResources(IndexRange range, ValueConsumer consumer);
+  /**
+   * Divides the resources with the indexes below {@code resourceCount}, equally on all machines.
+   */
+  ResourcePartition partitionResources(int resourceCount, int partCount);
 
   /** Reads the shipments that {@code idFactory} returns for the indexes below {@code idCount}. */
   void readShipments(int idCount, IntFunction<ShipmentId> idFactory, ValueConsumer consumer);

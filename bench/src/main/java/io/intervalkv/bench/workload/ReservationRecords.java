@@ -1,6 +1,7 @@
 package io.intervalkv.bench.workload;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -18,7 +19,11 @@ public final class ReservationRecords {
 
   public static byte[] encodeResource(long runId, int resourceIndex, int remainingCapacity) {
     byte[] value = new byte[RESOURCE_BYTES];
-    new SplittableRandom(resourceIndex).nextBytes(value);
+    // The bytes of nextBytes, which stores them one at a time.
+    ByteBuffer padding = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+    for (SplittableRandom random = new SplittableRandom(resourceIndex); padding.hasRemaining(); ) {
+      padding.putLong(random.nextLong());
+    }
     ByteBuffer.wrap(value).putLong(runId).putInt(resourceIndex).putInt(remainingCapacity);
     return value;
   }

@@ -113,9 +113,9 @@ class ReservationVerifierTest {
 
   @Test
   void rejectsLostAndCorruptResources() {
-    resources.remove(0);
-    resources.get(1)[200] ^= 1;
-    assertViolations("lost resource", "corrupt resource");
+    resources.get(0)[200] ^= 1;
+    resources.remove(2);
+    assertViolations("corrupt resource: resource 0", "lost resource: resource 2");
   }
 
   @Test
@@ -252,6 +252,7 @@ class ReservationVerifierTest {
               ReservationVerifier verifier =
                   new ReservationVerifier(
                       group,
+                      new MapReader(),
                       PARAMETERS,
                       partition,
                       new ClockOffset(0, maxClockErrorNanos),
@@ -260,7 +261,7 @@ class ReservationVerifierTest {
                   .filter(
                       entry -> entry.request().booking().shipmentId().clientIndex() == machineIndex)
                   .forEach(verifier::addEntry);
-              return verifier.verifyStore(new MapReader(), LOAD_VERSION);
+              return verifier.verifyStore(LOAD_VERSION);
             })
         .stream()
         .map(CompletableFuture::join)
@@ -308,7 +309,11 @@ class ReservationVerifierTest {
 
   private final class MapReader implements StoreReader {
     @Override
-    public void readResources(IndexRange range, ValueConsumer consumer) {
+    public ResourcePartition partitionResources(int resourceCount, int partCount) {
+      return ResourcePartition.createRanges(resourceCount, partCount, this::readResources);
+    }
+
+    private void readResources(IndexRange range, ValueConsumer consumer) {
       IntStream.range(range.start(), range.end())
           .forEach(i -> consumer.accept(i, resources.get(i)));
     }

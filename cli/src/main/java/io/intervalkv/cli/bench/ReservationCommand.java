@@ -37,8 +37,10 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Book and release 2 to 11 resources per transaction at a fixed rate, then verify the data."
-          + " Writes only to the namespace '"
+          + " Writes only to the namespaces '"
           + ReservationKeys.NAMESPACE
+          + "' and '"
+          + ReservationKeys.SHIPMENT_NAMESPACE
           + "'. Exits with 6 after a violation."
     })
 final class ReservationCommand implements Callable<Integer> {

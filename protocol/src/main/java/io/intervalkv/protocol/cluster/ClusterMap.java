@@ -109,7 +109,14 @@ public final class ClusterMap implements Encodable {
 
   /** Returns the data shard that owns {@code hashPosition}. */
   public ShardInfo findShard(int hashPosition) {
-    int index = Arrays.binarySearch(rangeStarts, Integer.toUnsignedLong(hashPosition));
+    long position = Integer.toUnsignedLong(hashPosition);
+    // With ranges of equal size, this avoids the mispredicted branches of the search.
+    int index = (int) (position * rangeStarts.length >>> Integer.SIZE);
+    if (rangeStarts[index] <= position
+        && (index + 1 == rangeStarts.length || position < rangeStarts[index + 1])) {
+      return dataShards.get(index);
+    }
+    index = Arrays.binarySearch(rangeStarts, position);
     return dataShards.get(index >= 0 ? index : -index - 2);
   }
 

@@ -19,6 +19,18 @@ class ClusterMapTest {
   }
 
   @Test
+  void findsShardsWithUnequalRanges() {
+    ClusterMap map =
+        createMap(
+            createShard(1, 0, 10),
+            createShard(2, 10, 2 * MIDDLE - 10),
+            createShard(3, 2 * MIDDLE - 10, 2 * MIDDLE));
+    assertThat(List.of(9, 10, Integer.MAX_VALUE, -11, -10))
+        .map(position -> map.findShard(position).shardId())
+        .containsExactly(1, 2, 2, 2, 3);
+  }
+
+  @Test
   void refusesGapsDuplicateIdsAndUnknownEndpoints() {
     ShardInfo firstShard = createShard(1, 0, MIDDLE);
     HashRange wholeRange = new HashRange(0, HashRange.SPACE_SIZE);
