@@ -40,8 +40,8 @@ public final class Key implements Encodable, Comparable<Key> {
     this.namespaceLength = (short) namespaceLength;
     this.partitionLength = (short) partitionLength;
     this.sortLength = (short) sortLength;
-    this.hashPosition = computeHash(getPartitionEnd() - partitionLength, partitionLength);
-    this.hashCode = computeHash(0, encoding.length);
+    this.hashPosition = computeHash(encoding, getPartitionEnd() - partitionLength, partitionLength);
+    this.hashCode = computeHash(encoding, 0, encoding.length);
   }
 
   private static Key createKey(String namespace, byte[] partition, byte[] sort) {
@@ -140,13 +140,18 @@ public final class Key implements Encodable, Comparable<Key> {
     return hashPosition;
   }
 
+  /** Returns the {@link #getHashPosition} of all keys with this partition key. */
+  public static int computeHashPosition(byte[] partition) {
+    return computeHash(partition, 0, partition.length);
+  }
+
   /**
-   * Computes CRC-32C of a part of the encoding, followed by the 32-bit finalizer of MurmurHash3,
+   * Computes CRC-32C of a part of {@code bytes}, followed by the 32-bit finalizer of MurmurHash3,
    * which removes the linear structure of a CRC. This function is part of the durable format.
    */
-  private int computeHash(int offset, int length) {
+  private static int computeHash(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(encoding, offset, length);
+    checksum.update(bytes, offset, length);
     int hash = (int) checksum.getValue();
     hash = (hash ^ (hash >>> 16)) * 0x85EBCA6B;
     hash = (hash ^ (hash >>> 13)) * 0xC2B2AE35;

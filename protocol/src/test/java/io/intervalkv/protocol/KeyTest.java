@@ -25,7 +25,8 @@ class KeyTest {
   })
   void computesGoldenHashPositions(String partition, String expectedHex) {
     assertThat(Key.of(partition).getHashPosition())
-        .isEqualTo(Integer.parseUnsignedInt(expectedHex, 16));
+        .isEqualTo(Integer.parseUnsignedInt(expectedHex, 16))
+        .isEqualTo(Key.computeHashPosition(Key.of(partition).getPartition()));
   }
 
   @Test

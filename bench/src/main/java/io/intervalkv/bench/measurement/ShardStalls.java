@@ -10,11 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -30,12 +30,19 @@ public final class ShardStalls {
   public record Stall(int shardId, int durationMillis) {}
 
   /** Bit {@code i} describes millisecond {@code i} of the measured period. */
-  private record ShardActivity(BitSet outstanding, BitSet committed) {}
+  private record ShardActivity(int shardId, BitSet outstanding, BitSet committed) {
+    void addInterval(int startMillis, int endMillis, boolean isCommitted) {
+      outstanding.set(startMillis, endMillis);
+      if (isCommitted) {
+        committed.set(endMillis);
+      }
+    }
+  }
 
   private final ShardLayout layout;
   private final long originNanos;
   private final int seconds;
-  private final Map<Integer, ShardActivity> activityByShard = new HashMap<>();
+  private final List<ShardActivity> activities = new ArrayList<>();
 
   /**
    * @param originNanos the start of the measured period, on the clock of the logs
@@ -51,18 +58,23 @@ public final class ShardStalls {
       return;
     }
     Booking booking = entry.request().booking();
-    addInterval(layout.findShipmentShard(booking.shipmentId()), entry);
+    int startMillis = convertToMillis(entry.startNanos());
+    int endMillis = convertToMillis(entry.endNanos());
+    boolean isCommitted = entry.outcome() == LoggedRequest.Outcome.COMMITTED;
+    getActivity(layout.findShipmentShard(booking.shipmentId()))
+        .addInterval(startMillis, endMillis, isCommitted);
     for (int resourceIndex : booking.resourceIndexes()) {
-      addInterval(layout.findResourceShard(resourceIndex), entry);
+      getActivity(layout.findResourceShard(resourceIndex))
+          .addInterval(startMillis, endMillis, isCommitted);
     }
   }
 
-  /** Returns the input of another machine's {@link #addEncodedActivity}. */
+  /** Returns the input of another machine's {@link #addEncodedActivities}. */
   public byte[] encodeActivity() throws IOException {
     BinaryWriter writer = new BinaryWriter();
-    activityByShard.forEach(
-        (shardId, activity) -> {
-          writer.writeInt(shardId);
+    activities.forEach(
+        activity -> {
+          writer.writeInt(activity.shardId());
           writer.writeBytes(activity.outstanding().toByteArray());
           writer.writeBytes(activity.committed().toByteArray());
         });
@@ -74,14 +86,24 @@ public final class ShardStalls {
     return bytes.toByteArray();
   }
 
-  /** Has the effect of adding the other machine's requests. */
-  public void addEncodedActivity(byte[] bytes) throws IOException {
+  /** Has the effect of adding the other machines' requests. */
+  public void addEncodedActivities(List<byte[]> encodedActivities) {
+    encodedActivities.parallelStream().forEach(bytes -> addActivity(inflateBytes(bytes)));
+  }
+
+  private synchronized void addActivity(byte[] bytes) {
+    for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
+      ShardActivity activity = getActivity(reader.readInt());
+      activity.outstanding().or(BitSet.valueOf(reader.readBytes()));
+      activity.committed().or(BitSet.valueOf(reader.readBytes()));
+    }
+  }
+
+  private static byte[] inflateBytes(byte[] bytes) {
     try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
-      for (BinaryReader reader = new BinaryReader(input.readAllBytes()); reader.hasRemaining(); ) {
-        ShardActivity activity = getActivity(reader.readInt());
-        activity.outstanding().or(BitSet.valueOf(reader.readBytes()));
-        activity.committed().or(BitSet.valueOf(reader.readBytes()));
-      }
+      return input.readAllBytes();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -89,15 +111,15 @@ public final class ShardStalls {
   public List<Stall> findLongestStallBySecond() {
     Stall[] stalls = new Stall[seconds];
     Arrays.fill(stalls, new Stall(0, 0));
-    activityByShard.forEach(
-        (shardId, activity) -> {
+    activities.forEach(
+        activity -> {
           BitSet stalled = (BitSet) activity.outstanding().clone();
           stalled.andNot(activity.committed());
           int startMillis = stalled.nextSetBit(0);
           while (startMillis >= 0 && startMillis / 1000 < seconds) {
             int endMillis = stalled.nextClearBit(startMillis);
             if (endMillis - startMillis > stalls[startMillis / 1000].durationMillis()) {
-              stalls[startMillis / 1000] = new Stall(shardId, endMillis - startMillis);
+              stalls[startMillis / 1000] = new Stall(activity.shardId(), endMillis - startMillis);
             }
             startMillis = stalled.nextSetBit(endMillis);
           }
@@ -105,18 +127,11 @@ public final class ShardStalls {
     return List.of(stalls);
   }
 
-  private void addInterval(int shardId, LoggedRequest entry) {
-    ShardActivity activity = getActivity(shardId);
-    int endMillis = convertToMillis(entry.endNanos());
-    activity.outstanding().set(convertToMillis(entry.startNanos()), endMillis);
-    if (entry.outcome() == LoggedRequest.Outcome.COMMITTED) {
-      activity.committed().set(endMillis);
-    }
-  }
-
   private ShardActivity getActivity(int shardId) {
-    return activityByShard.computeIfAbsent(
-        shardId, _ -> new ShardActivity(new BitSet(), new BitSet()));
+    while (activities.size() <= shardId) {
+      activities.add(new ShardActivity(activities.size(), new BitSet(), new BitSet()));
+    }
+    return activities.get(shardId);
   }
 
   private int convertToMillis(long timeNanos) {

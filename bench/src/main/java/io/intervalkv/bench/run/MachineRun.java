@@ -183,9 +183,7 @@ final class MachineRun implements AutoCloseable {
     }
     List<byte[]> activities =
         group.gatherBytes(machine.isCoordinator() ? new byte[0] : stalls.encodeActivity());
-    for (int index = 1; index < activities.size(); index++) {
-      stalls.addEncodedActivity(activities.get(index));
-    }
+    stalls.addEncodedActivities(activities.stream().skip(1).toList());
     return new LogAnalysis(verifier, stalls.findLongestStallBySecond());
   }
 

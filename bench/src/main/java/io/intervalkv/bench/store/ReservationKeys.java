@@ -31,9 +31,7 @@ public final class ReservationKeys implements ShardLayout {
   }
 
   Key createResourceKey(int resourceIndex) {
-    return createKey(
-        NAMESPACE,
-        ByteBuffer.allocate(RESOURCE_KEY_BYTES).put(resourcePrefix).putInt(resourceIndex).array());
+    return createKey(NAMESPACE, encodeResourcePartition(resourceIndex));
   }
 
   /** Returns a negative number if {@code key}, which is in {@link #NAMESPACE}, is no resource. */
@@ -52,14 +50,7 @@ public final class ReservationKeys implements ShardLayout {
   }
 
   Key createShipmentKey(ShipmentId shipmentId) {
-    return createKey(
-        SHIPMENT_NAMESPACE,
-        ByteBuffer.allocate(17)
-            .put((byte) 's')
-            .putLong(runId)
-            .putInt(shipmentId.clientIndex())
-            .putInt(shipmentId.sequence())
-            .array());
+    return createKey(SHIPMENT_NAMESPACE, encodeShipmentPartition(shipmentId));
   }
 
   @Override
@@ -69,16 +60,32 @@ public final class ReservationKeys implements ShardLayout {
 
   @Override
   public int findResourceShard(int resourceIndex) {
-    return findShard(createResourceKey(resourceIndex).getHashPosition());
+    return findShard(Key.computeHashPosition(encodeResourcePartition(resourceIndex)));
   }
 
   @Override
   public int findShipmentShard(ShipmentId shipmentId) {
-    return findShard(createShipmentKey(shipmentId).getHashPosition());
+    return findShard(Key.computeHashPosition(encodeShipmentPartition(shipmentId)));
   }
 
   int findShard(int hashPosition) {
     return map.findShard(hashPosition).shardId();
+  }
+
+  private byte[] encodeResourcePartition(int resourceIndex) {
+    return ByteBuffer.allocate(RESOURCE_KEY_BYTES)
+        .put(resourcePrefix)
+        .putInt(resourceIndex)
+        .array();
+  }
+
+  private byte[] encodeShipmentPartition(ShipmentId shipmentId) {
+    return ByteBuffer.allocate(17)
+        .put((byte) 's')
+        .putLong(runId)
+        .putInt(shipmentId.clientIndex())
+        .putInt(shipmentId.sequence())
+        .array();
   }
 
   private static Key createKey(String namespace, byte[] partition) {

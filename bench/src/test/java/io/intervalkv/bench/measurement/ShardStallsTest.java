@@ -9,6 +9,7 @@ import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.ReservationRequest;
 import io.intervalkv.bench.workload.ShardLayout;
 import io.intervalkv.bench.workload.ShipmentId;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class ShardStallsTest {
         }
       };
 
-  private final ShardStalls stalls = new ShardStalls(LAYOUT, 0, 3);
+  private ShardStalls stalls = new ShardStalls(LAYOUT, 0, 3);
 
   @Test
   void measuresIntervalsWithOutstandingRequestsAndNoCommit() {
@@ -45,6 +46,20 @@ class ShardStallsTest {
 
     assertThat(stalls.findLongestStallBySecond())
         .containsExactly(new Stall(2, 600), new Stall(0, 0), new Stall(2, 5));
+  }
+
+  @Test
+  void combinesRequestsOfSeveralMachines() throws IOException {
+    addRequest(2, 2, 100, 400, Outcome.NOT_COMMITTED);
+    byte[] firstActivity = stalls.encodeActivity();
+    stalls = new ShardStalls(LAYOUT, 0, 3);
+    addRequest(2, 2, 590, 600, Outcome.COMMITTED);
+    byte[] secondActivity = stalls.encodeActivity();
+    stalls = new ShardStalls(LAYOUT, 0, 3);
+    addRequest(2, 2, 300, 700, Outcome.COMMITTED);
+
+    stalls.addEncodedActivities(List.of(firstActivity, secondActivity));
+    assertThat(stalls.findLongestStallBySecond().getFirst()).isEqualTo(new Stall(2, 500));
   }
 
   private void addRequest(

@@ -111,7 +111,7 @@ public final class ClusterMap implements Encodable {
   public ShardInfo findShard(int hashPosition) {
     long position = Integer.toUnsignedLong(hashPosition);
     // With ranges of equal size, this avoids the mispredicted branches of the search.
-    int index = (int) (position * rangeStarts.length >>> Integer.SIZE);
+    int index = (int) ((position * rangeStarts.length) >>> Integer.SIZE);
     if (rangeStarts[index] <= position
         && (index + 1 == rangeStarts.length || position < rangeStarts[index + 1])) {
       return dataShards.get(index);
