@@ -3,6 +3,7 @@ package io.intervalkv.peers.store;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.store.ReservationClient;
 import io.intervalkv.bench.store.ReservationStore;
+import io.intervalkv.bench.verification.ResourcePartition;
 import io.intervalkv.bench.verification.StoreReader;
 import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.RequestExecutor;
@@ -105,7 +106,11 @@ public final class PeerStore implements ReservationStore, StoreReader, ShardLayo
   }
 
   @Override
-  public void readResources(IndexRange range, ValueConsumer consumer) {
+  public ResourcePartition partitionResources(int resourceCount, int partCount) {
+    return ResourcePartition.createRanges(resourceCount, partCount, this::readResources);
+  }
+
+  private void readResources(IndexRange range, ValueConsumer consumer) {
     for (IndexRange batch : splitRange(range)) {
       Map<Long, byte[]> values = client.readResources(batch);
       for (int index = batch.start(); index < batch.end(); index++) {
