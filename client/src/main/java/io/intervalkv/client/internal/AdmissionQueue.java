@@ -19,13 +19,21 @@ final class AdmissionQueue {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_WAITING_COUNT = 1 << 17;
 
-  /** The growth of a backlog older than {@link #MAX_WAIT_NANOS} at which refusals start. */
+  /**
+   * Applies while the backlog grows. The oldest transactions are then refused in any case, and the
+   * collector's pauses grow with their count until throughput collapses.
+   */
+  static final int MAX_SHEDDING_COUNT = 2048;
+
+  private static final long GROWTH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Refusals start once the backlog has grown in consecutive periods, and by this in total. */
   private static final int MAX_BACKLOG_GROWTH = 128;
+
+  private static final int MIN_GROWTH_PERIOD_COUNT = 2;
 
   /** After its timeout divided by this, a transaction precedes newer ones, so that none starves. */
   private static final int STARVATION_DIVISOR = 4;
-
-  private static final int NO_BACKLOG_LIMIT = Integer.MAX_VALUE;
 
   /** A waiting transaction. It gets at most one of the two results. */
   interface Waiter {
@@ -41,7 +49,10 @@ final class AdmissionQueue {
   private final EventLoop loop;
   private final AdmissionWindow window = new AdmissionWindow();
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private int backlogLimit = NO_BACKLOG_LIMIT;
+  private long periodEndNanos;
+  private long periodBacklog;
+  private long initialBacklog;
+  private int growthPeriodCount;
   private boolean isShedding;
   private boolean isSweepScheduled;
   private boolean isAdmitting;
@@ -128,6 +139,9 @@ final class AdmissionQueue {
     long nowNanos = loop.getMonotonicNanos();
     updateShedding(nowNanos);
     List<Entry> removedEntries = new ArrayList<>();
+    while (isShedding && entries.size() > MAX_SHEDDING_COUNT) {
+      removedEntries.add(entries.removeFirst());
+    }
     entries.removeIf(
         entry ->
             (isExpired(entry, nowNanos) || !entry.waiter.isWaiting()) && removedEntries.add(entry));
@@ -143,17 +157,27 @@ final class AdmissionQueue {
 
   private void updateShedding(long nowNanos) {
     Entry oldest = entries.peekFirst();
-    if (oldest == null || nowNanos - oldest.arrivalNanos < MAX_WAIT_NANOS / 2) {
+    if (oldest == null
+        || (nowNanos - oldest.arrivalNanos < GROWTH_PERIOD_NANOS
+            && entries.size() < MAX_SHEDDING_COUNT)) {
       isShedding = false;
-      backlogLimit = NO_BACKLOG_LIMIT;
+      periodEndNanos = 0;
+      return;
+    }
+    if (nowNanos < periodEndNanos) {
       return;
     }
     // With the running attempts, the backlog of a closed loop is constant whatever the window.
-    int backlog = entries.size() + window.getRunningCount(nowNanos);
-    if (backlogLimit == NO_BACKLOG_LIMIT) {
-      backlogLimit = backlog + MAX_BACKLOG_GROWTH;
+    long backlog = entries.size() + window.getUnreleasedCount();
+    if (periodEndNanos == 0) {
+      initialBacklog = backlog;
     }
-    isShedding |= backlog > backlogLimit;
+    growthPeriodCount = periodEndNanos != 0 && backlog > periodBacklog ? growthPeriodCount + 1 : 0;
+    periodBacklog = backlog;
+    periodEndNanos = nowNanos + GROWTH_PERIOD_NANOS;
+    isShedding |=
+        growthPeriodCount >= MIN_GROWTH_PERIOD_COUNT
+            && backlog > initialBacklog + MAX_BACKLOG_GROWTH;
   }
 
   private boolean isExpired(Entry entry, long nowNanos) {

@@ -21,10 +21,16 @@ final class AdmissionWindow {
   private long generation;
   private int currentCount;
   private int previousCount;
+  private long unreleasedCount;
 
   int getRunningCount(long nowNanos) {
     advanceGeneration(nowNanos);
     return currentCount + previousCount;
+  }
+
+  /** Includes the expired permits. */
+  long getUnreleasedCount() {
+    return unreleasedCount;
   }
 
   boolean hasCapacity(long nowNanos) {
@@ -35,10 +41,12 @@ final class AdmissionWindow {
   long acquirePermit(long nowNanos) {
     advanceGeneration(nowNanos);
     currentCount++;
+    unreleasedCount++;
     return generation;
   }
 
   void releasePermit(long permitGeneration) {
+    unreleasedCount--;
     if (permitGeneration == generation) {
       currentCount--;
     } else if (permitGeneration == generation - 1) {

@@ -56,6 +56,27 @@ class AdmissionQueueTest {
         .allMatch(millis -> millis >= 1000 && millis <= 1020);
   }
 
+  @Test
+  void boundsFastGrowingBacklogWithinHalfASecond() {
+    for (int step = 0; step < 50; step++) {
+      addWaiters(200);
+      completeAttempts();
+    }
+
+    assertThat(waiterCount - admittedIndexes.size() - refusalWaitsMillis.size())
+        .isLessThanOrEqualTo(AdmissionQueue.MAX_SHEDDING_COUNT + 400);
+  }
+
+  @Test
+  void refusesNothingOfLargeClosedLoop() {
+    addWaiters(4 * AdmissionQueue.MAX_SHEDDING_COUNT);
+    for (int step = 0; step < 300; step++) {
+      addWaiters(completeAttempts());
+    }
+
+    assertThat(refusalWaitsMillis).isEmpty();
+  }
+
   /** Runs the admitted attempts for 10 ms under congestion, and returns their count. */
   private int completeAttempts() {
     reportCongestion();
