@@ -10,6 +10,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class RequestDispatcher {
 
   private final EventLoop loop;
   private final RequestLimits limits;
+  private final RequestScheduler scheduler;
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;
@@ -55,6 +57,7 @@ public final class RequestDispatcher {
   public RequestDispatcher(EventLoop loop, RequestLimits limits) {
     this.loop = loop;
     this.limits = limits;
+    this.scheduler = new RequestScheduler(loop, this::serveRequest);
   }
 
   /** Until this call, every request gets a failure that tells the sender to repeat it. */
@@ -99,17 +102,19 @@ public final class RequestDispatcher {
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
       case Request.GetStatus _ ->
           host.collectNodeStatus(status -> request.sendReply(new Reply.StatusReply(status)));
-      default -> {
-        RequestTarget replica = host.findReplica(frame.shardId());
-        if (replica != null) {
-          replica.handleRequest(request);
-        } else {
-          request.sendReply(
-              new Reply.Failure(
-                  ErrorCode.WRONG_SHARD,
-                  "this endpoint has no replica of shard " + frame.shardId()));
-        }
-      }
+      default -> scheduler.addRequest(request);
+    }
+  }
+
+  private void serveRequest(InboundRequest request) {
+    int shardId = request.getFrame().shardId();
+    RequestTarget replica = Objects.requireNonNull(host).findReplica(shardId);
+    if (replica != null) {
+      replica.handleRequest(request);
+    } else {
+      request.sendReply(
+          new Reply.Failure(
+              ErrorCode.WRONG_SHARD, "this endpoint has no replica of shard " + shardId));
     }
   }
 

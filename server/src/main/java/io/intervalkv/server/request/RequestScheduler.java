@@ -1,0 +1,72 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Serves the requests of a loop in slices, between which it runs its timers and its replication. A
+ * loop that served a whole burst at once would send no heartbeats, and lose its leaderships.
+ *
+ * <p>Of the queued requests, those that finish transactions go first, because they release keys.
+ */
+final class RequestScheduler {
+  /** A few milliseconds of work. */
+  static final int SLICE_COUNT = 512;
+
+  /**
+   * The share of each slice that is reserved for reads, so that blind writes cannot starve them.
+   */
+  private static final int MIN_READ_COUNT = SLICE_COUNT / 8;
+
+  /** Bounds the requests that are never refused, such as decisions. */
+  private static final int MAX_QUEUED_COUNT = 1 << 16;
+
+  private final EventLoop loop;
+  private final Consumer<InboundRequest> server;
+  private final ArrayDeque<InboundRequest> reads = new ArrayDeque<>();
+  private final ArrayDeque<InboundRequest> commits = new ArrayDeque<>();
+
+  /** At 0 or below, the next slice is scheduled. */
+  private int remainingCount = SLICE_COUNT;
+
+  RequestScheduler(EventLoop loop, Consumer<InboundRequest> server) {
+    this.loop = loop;
+    this.server = server;
+  }
+
+  /** Serves {@code request} during this call, unless the present slice is used up. */
+  void addRequest(InboundRequest request) {
+    if (remainingCount > 0 || getQueuedCount() >= MAX_QUEUED_COUNT) {
+      serveRequest(request);
+      return;
+    }
+    // A release of intents must not overtake the read that claims them.
+    switch (request.getFrame().request()) {
+      case Request.Read _, Request.Scan _, Request.Enumerate _, Request.UpdateIntents _ ->
+          reads.add(request);
+      default -> commits.add(request);
+    }
+  }
+
+  private int getQueuedCount() {
+    return reads.size() + commits.size();
+  }
+
+  private void serveRequest(InboundRequest request) {
+    if (--remainingCount == 0) {
+      loop.execute(this::startSlice);
+    }
+    server.accept(request);
+  }
+
+  private void startSlice() {
+    remainingCount = SLICE_COUNT;
+    while (remainingCount > 0 && getQueuedCount() > 0) {
+      boolean isReadDue =
+          commits.isEmpty() || (remainingCount <= MIN_READ_COUNT && !reads.isEmpty());
+      serveRequest(isReadDue ? reads.remove() : commits.remove());
+    }
+  }
+}
