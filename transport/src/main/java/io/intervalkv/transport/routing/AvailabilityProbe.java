@@ -16,10 +16,14 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
   private static final String NAMESPACE = "intervalkv.probe";
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Otherwise all idle clients would probe the last replica of a failed shard forever. */
+  private static final long MAX_UNUSED_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final int shardId;
   private boolean isActive;
+  private long lastUseNanos;
 
   AvailabilityProbe(EventLoop loop, ShardRouter router, int shardId) {
     this.loop = loop;
@@ -31,7 +35,17 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     return isActive;
   }
 
-  void sendProbe() {
+  void start() {
+    recordUse();
+    sendProbe();
+  }
+
+  /** Keeps the probe running, because a transaction has asked for its result. */
+  void recordUse() {
+    lastUseNanos = loop.getMonotonicNanos();
+  }
+
+  private void sendProbe() {
     isActive = true;
     router.sendRequest(
         shardId,
@@ -48,9 +62,14 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
   @Override
   public void handleTimeout(String lastError) {
     isActive = false;
-    if (!router.isClosed() && !router.isFull() && router.getClusterMap().hasShard(shardId)) {
+    if (loop.getMonotonicNanos() - lastUseNanos < MAX_UNUSED_NANOS
+        && !router.isClosed()
+        && !router.isFull()
+        && router.getClusterMap().hasShard(shardId)) {
       router.reloadClusterMap(); // The replicas may have moved.
       sendProbe();
+    } else {
+      router.stopUnusedMapReload();
     }
   }
 

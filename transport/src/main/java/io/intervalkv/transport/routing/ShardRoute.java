@@ -33,7 +33,7 @@ final class ShardRoute {
   private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Applies while all requests may be queued for intents, which explains the leader's silence. */
-  private static final long QUEUED_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_QUEUED_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   private static final int MIN_BACKLOG_COUNT = 128;
   private static final long MAX_BACKLOG_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -328,8 +328,8 @@ final class ShardRoute {
       return;
     }
     if (leader != null
-        && Math.min(silenceNanos, nowNanos - lastSearchNanos) < QUEUED_SEARCH_INTERVAL_NANOS
-        && requests.stream().allMatch(request -> request.getMaxQueueNanos() > 0)) {
+        && Math.min(silenceNanos - getExpectedDelayNanos(), nowNanos - lastSearchNanos)
+            < findMinQueueNanos()) {
       return;
     }
     lastSearchNanos = nowNanos;
@@ -340,6 +340,18 @@ final class ShardRoute {
         sendCopy(request, replica, nowNanos);
       }
     }
+  }
+
+  /** Returns for how long waits for intents can explain the silence of the leader. */
+  private long findMinQueueNanos() {
+    long queueNanos = MAX_QUEUED_SEARCH_DELAY_NANOS;
+    for (PendingRequest request : requests) {
+      queueNanos = Math.min(queueNanos, request.getMaxQueueNanos());
+      if (queueNanos == 0) {
+        break;
+      }
+    }
+    return queueNanos;
   }
 
   /** Returns the smallest request that {@code replica} is not working on. */

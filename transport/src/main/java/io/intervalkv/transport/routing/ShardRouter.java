@@ -140,8 +140,15 @@ public final class ShardRouter implements ShardRequester {
    */
   public boolean isShardUnavailable(int shardId) {
     ShardRoute route = getRoute(shardId);
-    return route.getSilenceNanos(loop.getMonotonicNanos())
-        > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
+    if (route.getSilenceNanos(loop.getMonotonicNanos())
+        <= UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos()) {
+      return false;
+    }
+    AvailabilityProbe probe = probesByShardId.get(shardId);
+    if (probe != null) {
+      probe.recordUse();
+    }
+    return true;
   }
 
   /** Returns the smoothed time from a request to its reply, without waits for intents. */
@@ -230,6 +237,13 @@ public final class ShardRouter implements ShardRequester {
     mapLoader.sendNextRequest();
   }
 
+  void stopUnusedMapReload() {
+    if (mapLoader != null && requests.isEmpty()) {
+      mapLoader.close();
+      mapLoader = null;
+    }
+  }
+
   private void addRequest(
       ShardRoute route, Request request, long deadlineNanos, ReplyHandler handler) {
     if (isClosed || requests.isFull()) {
@@ -286,7 +300,7 @@ public final class ShardRouter implements ShardRequester {
     AvailabilityProbe probe =
         probesByShardId.computeIfAbsent(shardId, id -> new AvailabilityProbe(loop, this, id));
     if (!probe.isActive()) {
-      probe.sendProbe();
+      probe.start();
     }
   }
 

@@ -178,6 +178,17 @@ class ShardRouterTest {
   }
 
   @Test
+  void stopsProbingAFailedShardThatNoTransactionUses() {
+    List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "wrong clusterId"));
+    sendRequests(1);
+    loop.advanceMillis(20_000);
+    int connectCount = cluster.connectCount;
+    loop.advanceMillis(20_000);
+    assertThat(cluster.connectCount).isEqualTo(connectCount);
+    assertThat(router.isShardUnavailable(1)).isFalse();
+  }
+
+  @Test
   void keepsAShardAvailableWhileOneRequestWaitsForAKey() {
     cluster.script =
         call -> {
