@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
 /** The log and the state store of one loop, and the flushes that let the log be truncated. */
@@ -33,6 +34,7 @@ final class LoopStorage {
   private final StateStore stateStore;
   private final Timers timers;
   private final long maxReplayBytes;
+  private final long writeDelayNanos;
   private final Map<Integer, RecoveredReplica> recoveredReplicas;
   private final Map<Integer, ReplicaState> states = new LinkedHashMap<>();
   private long unflushedBytes;
@@ -43,12 +45,13 @@ final class LoopStorage {
       WriteAheadLog log,
       StateStore stateStore,
       Timers timers,
-      long maxReplayBytes,
+      NodeTuning tuning,
       Map<Integer, RecoveredReplica> recoveredReplicas) {
     this.log = log;
     this.stateStore = stateStore;
     this.timers = timers;
-    this.maxReplayBytes = maxReplayBytes;
+    this.maxReplayBytes = tuning.maxReplayBytes();
+    this.writeDelayNanos = tuning.stateStore().writeDelayNanos();
     this.recoveredReplicas = recoveredReplicas;
   }
 
@@ -57,6 +60,7 @@ final class LoopStorage {
       NodeEnvironment.LoopResources resources,
       NodeTuning tuning,
       List<ShardInfo> shards,
+      long writeBufferBytes,
       long saltSeed) {
     StateExecutors executors = resources.stateExecutors();
     Timers timers =
@@ -70,7 +74,7 @@ final class LoopStorage {
             resources.engine(),
             new StateExecutors(
                 timers.stateWrites, timers.stateReads, executors.backgroundExecutor()),
-            tuning.stateStore());
+            tuning.stateStore().limitMemory(writeBufferBytes));
     Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
     Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
     for (ShardInfo shard : shards) {
@@ -89,7 +93,7 @@ final class LoopStorage {
             resources.eventLoop(),
             timers.logWrites,
             executors.backgroundExecutor());
-    return new LoopStorage(log, stateStore, timers, tuning.maxReplayBytes(), replicas);
+    return new LoopStorage(log, stateStore, timers, tuning, replicas);
   }
 
   /** Returns the delay that the disk causes for a leader, since the previous call. */
@@ -127,16 +131,23 @@ final class LoopStorage {
    * @param retainedIndexes gives {@link ReplicaDriver#findRetainedIndex} by shard id
    */
   void flushIfRequired(long nowNanos, IntToLongFunction retainedIndexes) {
-    if (isFlushing
-        || nowNanos < nextFlushNanos
-        || unflushedBytes == 0
-        || (unflushedBytes < maxReplayBytes && !isTruncationWaitingForFlush(retainedIndexes))) {
+    if (isFlushing || nowNanos < nextFlushNanos || unflushedBytes == 0) {
+      return;
+    }
+    Consumer<Runnable> flush;
+    if (unflushedBytes >= maxReplayBytes) {
+      // Under load, buffers are written by size. Sealing them here would shrink their batches.
+      flush = stateStore::flushSealedBatches;
+    } else if (nowNanos >= nextFlushNanos + writeDelayNanos
+        && isTruncationWaitingForFlush(retainedIndexes)) {
+      flush = stateStore::flush;
+    } else {
       return;
     }
     isFlushing = true;
     unflushedBytes = 0;
     nextFlushNanos = nowNanos + MIN_FLUSH_INTERVAL_NANOS;
-    stateStore.flush(
+    flush.accept(
         () -> {
           isFlushing = false;
           states.forEach(

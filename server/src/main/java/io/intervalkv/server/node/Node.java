@@ -148,6 +148,10 @@ public final class Node {
     return config.getRowCacheBytes() / loops.size();
   }
 
+  long getWriteBufferBytesPerLoop() {
+    return config.memoryBudgetBytes() / 8 / loops.size();
+  }
+
   /** Visits all loops in turn, and then runs {@code callback} on {@code callerLoop}. */
   void collectStatus(EventLoop callerLoop, Consumer<NodeStatus> callback) {
     NodeStatus status =

@@ -61,7 +61,9 @@ final class NodeLoop implements Acceptor {
         .backgroundExecutor()
         .submit(
             () -> {
-              LoopStorage storage = LoopStorage.openStorage(resources, tuning, shards, saltSeed);
+              LoopStorage storage =
+                  LoopStorage.openStorage(
+                      resources, tuning, shards, node.getWriteBufferBytesPerLoop(), saltSeed);
               log = storage.getLog();
               return storage;
             },

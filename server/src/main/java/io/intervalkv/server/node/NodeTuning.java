@@ -12,7 +12,7 @@ import io.intervalkv.storage.wal.LogSettings;
  * The settings of a node that may differ between nodes and between restarts.
  *
  * @param maxReplayBytes the size of applied log entries per loop at which the state is flushed,
- *     which bounds the time that a restart spends on applying them again
+ *     which, with the write buffers, bounds the entries that a restart applies again
  */
 public record NodeTuning(
     RaftSettings raft,

@@ -136,6 +136,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   private final ProposalScheduler proposalScheduler = new ProposalScheduler(loop, _ -> 0, 0);
   private final MemoryEngine engine = new MemoryEngine();
   private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
+  private StateStore store;
   private ReplicaState state;
   private ShardStateMachine stateMachine;
   private LeaderService leader;
@@ -149,10 +150,10 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   }
 
   private void startFromStore() {
-    RecoveredReplica replica =
+    store =
         StateStore.open(
-                loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT)
-            .openReplica(1, map.getShard(1).range());
+            loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT);
+    RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();
     stateMachine =
         new ShardStateMachine(
@@ -184,7 +185,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   void changeLeader() {
     leader.stop();
     uncommittedEntries.clear();
-    state.runAfterWritten(() -> {});
+    store.flush(() -> {});
     runPendingTasks();
     isCommitting = true;
     startFromStore();

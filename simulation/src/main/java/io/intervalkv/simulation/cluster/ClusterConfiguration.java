@@ -133,7 +133,7 @@ public record ClusterConfiguration(
             drawInt(random, LogSettings.MIN_SEGMENT_BYTES, 32 << 10),
             drawLogUniform(random, 256, 128 << 10)),
         new StateStoreSettings(
-            drawDuration(random, 1, 200).toNanos(),
+            drawDuration(random, 1, 10_000).toNanos(),
             batchBytes,
             Math.max(batchBytes, drawLogUniform(random, 2 << 10, 1 << 20))),
         new FailureDetectionSettings(

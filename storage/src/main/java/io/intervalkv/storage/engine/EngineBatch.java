@@ -1,36 +1,30 @@
 package io.intervalkv.storage.engine;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** The operations of one atomic write. Arrays are not copied and must not be modified later. */
-public final class EngineBatch {
-  public sealed interface Operation {}
+/** Records operations, and repeats them in order on each writer that it accepts. */
+public final class EngineBatch implements EngineWriter, Consumer<EngineWriter> {
+  private final List<Consumer<EngineWriter>> operations = new ArrayList<>();
 
-  public record Put(KeySpace keySpace, byte[] key, byte[] value) implements Operation {}
-
-  public record Delete(KeySpace keySpace, byte[] key) implements Operation {}
-
-  public record DeleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey)
-      implements Operation {}
-
-  private final List<Operation> operations = new ArrayList<>();
-
+  @Override
   public void put(KeySpace keySpace, byte[] key, byte[] value) {
-    operations.add(new Put(keySpace, key, value));
+    operations.add(writer -> writer.put(keySpace, key, value));
   }
 
+  @Override
   public void delete(KeySpace keySpace, byte[] key) {
-    operations.add(new Delete(keySpace, key));
+    operations.add(writer -> writer.delete(keySpace, key));
   }
 
-  /** Deletes the keys from {@code startKey} up to, but excluding, {@code endKey}. */
+  @Override
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
-    operations.add(new DeleteRange(keySpace, startKey, endKey));
+    operations.add(writer -> writer.deleteRange(keySpace, startKey, endKey));
   }
 
-  public List<Operation> getOperations() {
-    return Collections.unmodifiableList(operations);
+  @Override
+  public void accept(EngineWriter writer) {
+    operations.forEach(operation -> operation.accept(writer));
   }
 }

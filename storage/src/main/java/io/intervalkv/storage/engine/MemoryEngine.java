@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,11 @@ public final class MemoryEngine implements StorageEngine {
   }
 
   @Override
-  public synchronized void write(EngineBatch batch) {
-    currentContent.applyBatch(batch);
-    unflushedBatches.add(batch);
+  public synchronized void write(Consumer<EngineWriter> batch) {
+    EngineBatch operations = new EngineBatch();
+    batch.accept(operations);
+    operations.accept(currentContent);
+    unflushedBatches.add(operations);
   }
 
   @Override
@@ -62,7 +65,7 @@ public final class MemoryEngine implements StorageEngine {
 
   @Override
   public synchronized void flush() {
-    unflushedBatches.forEach(flushedContent::applyBatch);
+    unflushedBatches.forEach(batch -> batch.accept(flushedContent));
     unflushedBatches.clear();
   }
 
@@ -75,7 +78,7 @@ public final class MemoryEngine implements StorageEngine {
     return "in-memory state";
   }
 
-  private final class Content implements EngineSnapshot {
+  private final class Content implements EngineSnapshot, EngineWriter {
     private final Map<KeySpace, NavigableMap<byte[], byte[]>> entriesByKeySpace =
         new EnumMap<>(KeySpace.class);
 
@@ -90,15 +93,19 @@ public final class MemoryEngine implements StorageEngine {
       return copy;
     }
 
-    void applyBatch(EngineBatch batch) {
-      for (EngineBatch.Operation operation : batch.getOperations()) {
-        switch (operation) {
-          case EngineBatch.Put put -> getEntries(put.keySpace()).put(put.key(), put.value());
-          case EngineBatch.Delete delete -> getEntries(delete.keySpace()).remove(delete.key());
-          case EngineBatch.DeleteRange range ->
-              getEntries(range.keySpace()).subMap(range.startKey(), range.endKey()).clear();
-        }
-      }
+    @Override
+    public void put(KeySpace keySpace, byte[] key, byte[] value) {
+      getEntries(keySpace).put(key, value);
+    }
+
+    @Override
+    public void delete(KeySpace keySpace, byte[] key) {
+      getEntries(keySpace).remove(key);
+    }
+
+    @Override
+    public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
+      getEntries(keySpace).subMap(startKey, endKey).clear();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,11 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
   /** Returns the value of {@code key}, which the caller must not modify, or null. */
   byte @Nullable [] get(KeySpace keySpace, byte[] key);
 
-  /** Applies the operations of {@code batch} atomically and in order. */
-  void write(EngineBatch batch);
+  /**
+   * Applies the operations that {@code batch} passes to its argument, atomically and in order.
+   * {@code batch} may read the engine, and does not see its own operations.
+   */
+  void write(Consumer<EngineWriter> batch);
 
   /**
    * Opens a cursor on {@link KeySpace#ROWS} that uses bloom filters. The {@code startKey} and

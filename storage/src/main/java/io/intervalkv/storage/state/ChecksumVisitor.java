@@ -6,14 +6,14 @@ import java.util.zip.CRC32C;
 
 /**
  * Sums the hashes of a replica's logical items. It omits everything that garbage collection may
- * have deleted, and a sum does not depend on how batches grouped the outcome records.
+ * have deleted, and a sum does not depend on how batches grouped rows and outcome records.
  */
 final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
   private final RetentionBounds bounds;
   private final CRC32C crc = new CRC32C();
   private long checksum;
 
-  /** The last visited row that was its key's newest at or below the gc version. */
+  /** The last visited entry that held its key's newest row at or below the gc version. */
   private byte[] baseRowKey = new byte[0];
 
   ChecksumVisitor(RetentionBounds bounds) {
@@ -38,13 +38,22 @@ final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
   }
 
   private void visitRow(byte[] key, byte[] value) {
-    if (RowFormat.getVersion(key) > bounds.gcVersion()) {
-      addItem(key, value);
-    } else if (!RowFormat.hasSameUserKey(key, baseRowKey)) {
-      baseRowKey = key;
-      if (!RowFormat.isTombstone(value)) {
-        addItem(key, value);
+    if (RowFormat.hasSameUserKey(key, baseRowKey)) {
+      return;
+    }
+    byte[] userKey = RowFormat.getUserKey(key);
+    VersionChain chain = new VersionChain(key, value);
+    boolean isBase;
+    do {
+      isBase = chain.getVersion() <= bounds.gcVersion();
+      if (!isBase || chain.getValue() != null) {
+        BinaryWriter writer = new BinaryWriter();
+        writer.writeNullableBytes(chain.getValue());
+        addItem(RowFormat.encodeRowKey(userKey, chain.getVersion()), writer.toByteArray());
       }
+    } while (!isBase && chain.moveToOlder());
+    if (isBase) {
+      baseRowKey = key;
     }
   }
 

@@ -2,26 +2,30 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 
 /**
  * Deletes the superseded rows and expired outcome records of one replica. Runs in writer tasks.
  *
- * <p>Each batch appends one queue record with the rows that it makes deletable. Records are
+ * <p>Each batch appends queue records with the row entries that it makes deletable. Records are
  * consumed whole and in log order. In any other order, a tombstone could be deleted before an older
  * row of its key, which would then be visible again.
  */
 final class GarbageCollector {
   /** Bounds a step beyond its share for new rows. A step ends at a queue record boundary. */
-  private static final int BASE_STEP_ROW_COUNT = 2048;
+  private static final int BASE_STEP_ROW_COUNT = 8192;
 
   /** About 17 s of creation time. Each range tombstone slows lookups until it is compacted. */
   private static final long MIN_DROPPED_BUCKET_COUNT = 256;
+
+  /** A record ends with the key at which it reaches this size. */
+  private static final int TARGET_RECORD_BYTES = 32 << 10;
 
   private static final long EMPTY_QUEUE = -1;
 
@@ -29,7 +33,7 @@ final class GarbageCollector {
   private final Map<OutcomeClass, Long> droppedBuckets = new EnumMap<>(OutcomeClass.class);
 
   /** Seeks start here, so that they do not traverse the tombstones of consumed records. */
-  private long nextQueueIndex;
+  private byte[] nextQueueKey;
 
   /** A lower bound of the gc version that the first record needs, or {@link #EMPTY_QUEUE}. */
   private long headVersion;
@@ -38,33 +42,35 @@ final class GarbageCollector {
   private long recordVersion;
   private long appendedRowCount;
 
+  /** Orders the records of one batch. */
+  private long nextRecordNumber;
+
   GarbageCollector(ReplicaKeys keys) {
     this.keys = keys;
+    this.nextQueueKey = keys.createKey(ReplicaKeys.GC_QUEUE);
   }
 
-  /** Adds the rows that {@code row} makes deletable to the current record. */
-  void addRow(byte[] userKey, Mutation.PutRow row) {
-    if (row.previousVersion() != 0) {
-      addDeletableRow(userKey, row.previousVersion(), row.version());
-    }
-    if (row.value() == null) {
-      addDeletableRow(userKey, row.version(), row.version());
-    }
-  }
-
-  private void addDeletableRow(byte[] userKey, long rowVersion, long requiredGcVersion) {
-    recordWriter.writeBytes(RowFormat.encodeRowKey(userKey, rowVersion));
+  /** Adds the entry at {@code rowKey} to the current record. */
+  void addDeletableEntry(byte[] rowKey, long requiredGcVersion) {
+    recordWriter.writeBytes(rowKey);
     recordVersion = Math.max(recordVersion, requiredGcVersion);
     appendedRowCount++;
   }
 
+  /** Follows the entries of one user key, which share a record and so are deleted atomically. */
+  void finishKey(long appliedIndex, EngineWriter batch) {
+    if (recordWriter.getSize() >= TARGET_RECORD_BYTES) {
+      finishRecord(appliedIndex, batch);
+    }
+  }
+
   /** Appends the current record to the queue, unless it is empty. */
-  void finishRecord(long appliedIndex, EngineBatch batch) {
+  void finishRecord(long appliedIndex, EngineWriter batch) {
     if (recordWriter.getSize() == 0) {
       return;
     }
     recordWriter.writeLong(recordVersion);
-    byte[] key = keys.createKey(ReplicaKeys.GC_QUEUE, appliedIndex);
+    byte[] key = keys.createKey(ReplicaKeys.GC_QUEUE, appliedIndex, nextRecordNumber++);
     batch.put(KeySpace.METADATA, key, recordWriter.toByteArray());
     if (headVersion == EMPTY_QUEUE) {
       headVersion = recordVersion;
@@ -74,7 +80,7 @@ final class GarbageCollector {
   }
 
   /** Adds a bounded number of deletions to {@code batch}. All finished records must be written. */
-  void collectGarbage(EngineReader reader, RetentionBounds bounds, EngineBatch batch) {
+  void collectGarbage(EngineReader reader, RetentionBounds bounds, EngineWriter batch) {
     // Deleting twice as many rows as were queued lets a backlog shrink at any write rate.
     long maxRowCount = BASE_STEP_ROW_COUNT + 2 * appendedRowCount;
     appendedRowCount = 0;
@@ -98,12 +104,11 @@ final class GarbageCollector {
   }
 
   private void consumeQueue(
-      EngineReader reader, long gcVersion, long maxRowCount, EngineBatch batch) {
+      EngineReader reader, long gcVersion, long maxRowCount, EngineWriter batch) {
     long rowCount = 0;
     try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
-      byte[] startKey = keys.createKey(ReplicaKeys.GC_QUEUE, nextQueueIndex);
       byte[] endKey = keys.createKey(ReplicaKeys.GC_QUEUE + 1);
-      for (boolean isValid = cursor.seek(startKey, endKey); isValid; isValid = cursor.next()) {
+      for (boolean isValid = cursor.seek(nextQueueKey, endKey); isValid; isValid = cursor.next()) {
         byte[] queueRecord = cursor.getValue();
         int rowKeyBytes = queueRecord.length - Long.BYTES;
         headVersion = new BinaryReader(queueRecord, rowKeyBytes, Long.BYTES).readLong();
@@ -117,7 +122,7 @@ final class GarbageCollector {
         }
         byte[] queueKey = cursor.getKey();
         batch.delete(KeySpace.METADATA, queueKey);
-        nextQueueIndex = ReplicaKeys.getFirstField(queueKey) + 1;
+        nextQueueKey = Arrays.copyOf(queueKey, queueKey.length + 1);
       }
     }
     headVersion = EMPTY_QUEUE;

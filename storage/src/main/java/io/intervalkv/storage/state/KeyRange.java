@@ -1,6 +1,6 @@
 package io.intervalkv.storage.state;
 
-import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.Arrays;
 
@@ -12,7 +12,7 @@ record KeyRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
         && Arrays.compareUnsigned(key, endKey) < 0;
   }
 
-  void addDeletion(EngineBatch batch) {
+  void addDeletion(EngineWriter batch) {
     batch.deleteRange(keySpace, startKey, endKey);
   }
 }

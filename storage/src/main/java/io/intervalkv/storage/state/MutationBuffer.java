@@ -1,6 +1,8 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayList;
@@ -12,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect of the entries that one replica has applied since its last batch. The event loop
- * fills it, and then hands it to the writer thread. It keeps few objects alive, because each one
+ * fills it, and then shares it with the writer thread. It keeps few objects alive, because each one
  * that survives a young collection lengthens the pause.
  */
 final class MutationBuffer {
+  /** A packed record, in an array that is partly unused. */
+  private static final int OUTCOME_BYTES = 24;
+
   record OutcomeGroup(OutcomeClass outcomeClass, long bucket) {}
 
-  final List<Mutation.PutRow> rows = new ArrayList<>();
+  final RowBuffer rows;
 
   /** A vote that is removed again is dropped at once: its size does not count as backpressure. */
   final Map<AttemptId, Encodable> votes = new LinkedHashMap<>();
@@ -29,12 +34,42 @@ final class MutationBuffer {
   final Map<OutcomeGroup, BinaryWriter> outcomes = new LinkedHashMap<>();
   @Nullable Encodable header;
 
+  /** Run on the loop once the engine has this buffer. */
+  final List<Runnable> writeCallbacks = new ArrayList<>();
+
+  /** An estimate of the memory use. */
+  long sizeBytes;
+
+  MutationBuffer(SlabPool slabPool) {
+    rows = new RowBuffer(slabPool);
+  }
+
+  long findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses) {
+    long bucket = OutcomeFormat.getBucket(id.creationMicros());
+    for (OutcomeClass outcomeClass : outcomeClasses) {
+      BinaryWriter records = outcomes.get(new OutcomeGroup(outcomeClass, bucket));
+      if (records != null) {
+        long version =
+            OutcomeFormat.findRecord(
+                new BinaryReader(records.getBuffer(), 0, records.getSize()), id);
+        if (version != ShardState.NO_OUTCOME) {
+          return version;
+        }
+      }
+    }
+    return ShardState.NO_OUTCOME;
+  }
+
   /**
    * @param storedVoteIds the votes of earlier batches; an id is removed from it with its vote
    */
   void addMutation(Mutation mutation, Set<AttemptId> storedVoteIds) {
     switch (mutation) {
-      case Mutation.PutRow row -> rows.add(row);
+      case Mutation.PutRow(Key key, long version, byte[] value, long previousVersion) -> {
+        rows.addRow(key, version, value, previousVersion);
+        sizeBytes +=
+            RowBuffer.ROW_OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
+      }
       case Mutation.PutVote(AttemptId id, Encodable vote) -> votes.put(id, vote);
       case Mutation.RemoveVote(AttemptId id) -> {
         votes.remove(id);
@@ -47,6 +82,7 @@ final class MutationBuffer {
             new OutcomeGroup(outcomeClass, OutcomeFormat.getBucket(id.creationMicros()));
         OutcomeFormat.appendRecord(
             outcomes.computeIfAbsent(group, _ -> new BinaryWriter()), id, version);
+        sizeBytes += OUTCOME_BYTES;
       }
       case Mutation.PutHeader(Encodable newHeader) -> header = newHeader;
     }

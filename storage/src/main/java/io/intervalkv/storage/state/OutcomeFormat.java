@@ -6,7 +6,6 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
@@ -50,8 +49,12 @@ final class OutcomeFormat {
 
   /** Passes the id and the version of each record in an entry to {@code visitor}. */
   static void visitRecords(byte[] key, byte[] value, ObjLongConsumer<AttemptId> visitor) {
-    long bucketMicros = ReplicaKeys.getFirstField(key) << BUCKET_BITS;
-    BinaryReader reader = new BinaryReader(value);
+    visitRecords(ReplicaKeys.getFirstField(key), new BinaryReader(value), visitor);
+  }
+
+  private static void visitRecords(
+      long bucket, BinaryReader reader, ObjLongConsumer<AttemptId> visitor) {
+    long bucketMicros = bucket << BUCKET_BITS;
     while (reader.hasRemaining()) {
       long creationMicros =
           bucketMicros | ((long) reader.readByte() << Byte.SIZE) | reader.readByte();
@@ -63,25 +66,31 @@ final class OutcomeFormat {
     }
   }
 
+  /** Searches records of the bucket of {@code id}. */
+  static long findRecord(BinaryReader records, AttemptId id) {
+    long[] result = {ShardState.NO_OUTCOME};
+    visitRecords(
+        getBucket(id.creationMicros()),
+        records,
+        (recordId, version) -> {
+          if (recordId.equals(id)) {
+            result[0] = version;
+          }
+        });
+    return result[0];
+  }
+
   static long findOutcome(
       EngineReader reader, ReplicaKeys keys, AttemptId id, List<OutcomeClass> outcomeClasses) {
     long bucket = getBucket(id.creationMicros());
-    List<Long> versions = new ArrayList<>(1);
     try (EngineCursor cursor = reader.openCursor(KeySpace.OUTCOMES)) {
       for (OutcomeClass outcomeClass : outcomeClasses) {
         byte[] startKey = createKey(keys, outcomeClass, bucket, 0);
         byte[] endKey = createKey(keys, outcomeClass, bucket + 1, 0);
         for (boolean isValid = cursor.seek(startKey, endKey); isValid; isValid = cursor.next()) {
-          visitRecords(
-              cursor.getKey(),
-              cursor.getValue(),
-              (recordId, version) -> {
-                if (recordId.equals(id)) {
-                  versions.add(version);
-                }
-              });
-          if (!versions.isEmpty()) {
-            return versions.getFirst();
+          long version = findRecord(new BinaryReader(cursor.getValue()), id);
+          if (version != ShardState.NO_OUTCOME) {
+            return version;
           }
         }
       }

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a range of rows at one version. Runs on a reader thread. */
 final class RangeReader {
@@ -30,9 +31,14 @@ final class RangeReader {
     for (boolean isValid = cursor.seek(range.startKey(), range.endKey());
         isValid;
         isValid = cursor.next()) {
-      long rowVersion = RowFormat.getVersion(cursor.getKey());
-      if (rowVersion > version && (nextVersion == 0 || rowVersion < nextVersion)) {
-        nextVersion = rowVersion;
+      byte[] rowKey = cursor.getKey();
+      if (RowFormat.getVersion(rowKey) > version) {
+        VersionChain chain = new VersionChain(rowKey, cursor.getValue());
+        do {
+          if (nextVersion == 0 || chain.getVersion() < nextVersion) {
+            nextVersion = chain.getVersion();
+          }
+        } while (chain.moveToOlder() && chain.getVersion() > version);
       }
     }
     return nextVersion;
@@ -47,17 +53,10 @@ final class RangeReader {
       Key key = RowFormat.decodeUserKey(userKey);
       // Namespaces whose hashes collide share a range.
       boolean isSelected = key.getNamespace().equals(namespace);
-      if (RowFormat.getVersion(rowKey) > version) {
-        isValid = cursor.seek(RowFormat.encodeRowKey(userKey, version), range.endKey());
-      }
-      if (isValid && RowFormat.hasSameUserKey(cursor.getKey(), rowKey)) {
-        if (isSelected) {
-          addCurrentRow(key);
-        }
-        isValid = cursor.next();
-        if (isValid && RowFormat.hasSameUserKey(cursor.getKey(), rowKey)) {
-          isValid = cursor.seek(RowFormat.encodeRowKey(userKey, 0), range.endKey());
-        }
+      boolean isPositionKept = !isSelected || addRowOfCurrentKey(key, rowKey);
+      isValid = isPositionKept && cursor.next();
+      if (!isPositionKept || (isValid && RowFormat.hasSameUserKey(cursor.getKey(), rowKey))) {
+        isValid = cursor.seek(RowFormat.encodeRowKey(userKey, 0), range.endKey());
       }
       if (isSelected && finishKey(key) && isValid) {
         return new RowPage(rows, key, maxVersion);
@@ -72,10 +71,7 @@ final class RangeReader {
     while (isValid) {
       byte[] userKey = RowFormat.getUserKey(cursor.getKey());
       Key key = RowFormat.decodeUserKey(userKey);
-      if (cursor.seek(
-          RowFormat.encodeRowKey(userKey, version), RowFormat.encodeRowKey(userKey, 0))) {
-        addCurrentRow(key);
-      }
+      addRow(key, RowLookup.seekVersion(cursor, userKey, version));
       isValid = cursor.seekLast(range.startKey(), userKey);
       if (finishKey(key) && isValid) {
         return new RowPage(rows, key, maxVersion);
@@ -84,13 +80,25 @@ final class RangeReader {
     return new RowPage(rows, null, maxVersion);
   }
 
-  private void addCurrentRow(Key key) {
-    long rowVersion = RowFormat.getVersion(cursor.getKey());
-    maxVersion = Math.max(maxVersion, rowVersion);
-    byte[] rowValue = cursor.getValue();
-    visitedBytes += rowValue.length;
-    if (!RowFormat.isTombstone(rowValue)) {
-      rows.add(new ScannedRow(key, rowVersion, RowFormat.decodeValue(rowValue)));
+  /** Starts at the newest entry of {@code key}, and returns whether the cursor is still there. */
+  private boolean addRowOfCurrentKey(Key key, byte[] rowKey) {
+    VersionChain chain = new VersionChain(rowKey, cursor.getValue());
+    boolean isFound = chain.moveToVersion(version);
+    addRow(
+        key,
+        isFound ? chain : RowLookup.seekVersion(cursor, RowFormat.getUserKey(rowKey), version));
+    return isFound;
+  }
+
+  private void addRow(Key key, @Nullable VersionChain chain) {
+    if (chain == null) {
+      return;
+    }
+    maxVersion = Math.max(maxVersion, chain.getVersion());
+    byte[] value = chain.getValue();
+    if (value != null) {
+      visitedBytes += value.length;
+      rows.add(new ScannedRow(key, chain.getVersion(), value));
     }
   }
 

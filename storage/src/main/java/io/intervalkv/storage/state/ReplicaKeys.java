@@ -50,7 +50,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     int fieldCount =
         switch (type) {
           case VOTE -> 3;
-          case GC_QUEUE -> 1;
+          case GC_QUEUE -> 2;
           default -> 0;
         };
     return Integer.BYTES + 1 + fieldCount * Long.BYTES;

@@ -4,21 +4,18 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
-import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
-import io.intervalkv.storage.engine.EngineCursor;
-import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * #runAfterWritten} calls and install steps, whose results would describe discarded data.
  */
 public final class ReplicaState implements ShardState {
-  /** Approximates the heap use of a buffered mutation, apart from a row's key and value. */
-  private static final int MUTATION_OVERHEAD_BYTES = 128;
+  /** Paces the steps of garbage collection that do not accompany a batch. */
+  private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int CHECKSUM_STEP_BYTES = 4 << 20;
 
@@ -48,21 +45,11 @@ public final class ReplicaState implements ShardState {
     DELETED
   }
 
-  /** Keeps the data that a read may return from being deleted before the read executes. */
-  private static final class ReadPin {
-    final RetentionBounds bounds;
-    boolean isReleased;
-
-    ReadPin(RetentionBounds bounds) {
-      this.bounds = bounds;
-    }
-  }
-
   private final StateStore store;
   private final WriteScheduler writeScheduler;
   private final ReplicaKeys keys;
   private final ReplicaStorage storage;
-  private final ArrayDeque<ReadPin> readPins = new ArrayDeque<>();
+  private ReplicaReader reader;
   private Phase phase;
 
   /** Incremented when the data is discarded, to cancel callbacks. */
@@ -71,12 +58,19 @@ public final class ReplicaState implements ShardState {
   /** Those of the entry that is being applied. */
   private final List<Mutation> entryMutations = new ArrayList<>();
 
-  private MutationBuffer buffer = new MutationBuffer();
+  private MutationBuffer buffer;
+
+  /** The buffers that the engine may lack, newest first: {@link #buffer}, then the sealed ones. */
+  private final ArrayDeque<MutationBuffer> buffers = new ArrayDeque<>();
+
+  /** Whether {@link #buffer} covers an entry. */
+  private boolean isDirty;
+
+  private boolean isCollectionScheduled;
 
   /** The votes that the store holds once all sealed batches are written, less the removed ones. */
   private final Set<AttemptId> storedVoteIds = new HashSet<>();
 
-  private long unappliedBytes;
   private RetentionBounds bounds;
   private RetentionBounds appliedBounds;
   private @Nullable AppliedPosition appliedPosition;
@@ -92,6 +86,8 @@ public final class ReplicaState implements ShardState {
     this.writeScheduler = store.getWriteScheduler();
     this.keys = keys;
     this.storage = storage;
+    startBuffer();
+    reader = new ReplicaReader(store, this, buffers);
     restoreState(loaded);
   }
 
@@ -115,7 +111,6 @@ public final class ReplicaState implements ShardState {
               .formatted(keys, key, version, previousVersion));
     }
     addMutation(new Mutation.PutRow(key, version, value, previousVersion));
-    unappliedBytes += key.getSizeBytes() + (value == null ? 0 : value.length);
   }
 
   @Override
@@ -141,7 +136,6 @@ public final class ReplicaState implements ShardState {
   private void addMutation(Mutation mutation) {
     requirePhase(Phase.READY);
     entryMutations.add(mutation);
-    unappliedBytes += MUTATION_OVERHEAD_BYTES;
   }
 
   @Override
@@ -166,13 +160,17 @@ public final class ReplicaState implements ShardState {
               .formatted(keys.shardId(), position.index(), getAppliedIndex()));
     }
     appliedPosition = new AppliedPosition(position, membership);
+    long previousBytes = buffer.sizeBytes;
     for (Mutation mutation : entryMutations) {
       buffer.addMutation(mutation, storedVoteIds);
     }
     entryMutations.clear();
     appliedBounds = bounds;
-    writeScheduler.markDirty(this, unappliedBytes);
-    unappliedBytes = 0;
+    if (!isDirty) {
+      isDirty = true;
+      writeScheduler.markDirty(this);
+    }
+    writeScheduler.addBufferedBytes(this, buffer.sizeBytes - previousBytes, buffer.sizeBytes);
   }
 
   /** Returns the index of the last {@link #markApplied} or install, or 0. */
@@ -182,7 +180,7 @@ public final class ReplicaState implements ShardState {
 
   @Override
   public long getWrittenIndex() {
-    return writtenIndex;
+    return getAppliedIndex();
   }
 
   /** Returns an index that the stored position is at or above after any crash. */
@@ -193,7 +191,7 @@ public final class ReplicaState implements ShardState {
   @Override
   public void runAfterWritten(Runnable callback) {
     requirePhase(Phase.READY);
-    writeScheduler.runAfterWritten(bindToGeneration(callback));
+    store.getLoop().execute(bindToGeneration(callback));
   }
 
   @Override
@@ -202,30 +200,14 @@ public final class ReplicaState implements ShardState {
       int maxValueBytes,
       int maxTotalBytes,
       Consumer<List<StoredRow>> callback) {
-    scheduleRead(cursor -> lookUpRows(cursor, queries, maxValueBytes, maxTotalBytes), callback);
-  }
-
-  private static List<StoredRow> lookUpRows(
-      EngineCursor cursor, List<RowQuery> queries, int maxValueBytes, int maxTotalBytes) {
-    List<StoredRow> rows = new ArrayList<>(queries.size());
-    int remainingBytes = maxTotalBytes;
-    for (RowQuery query : queries) {
-      int valueLimitBytes =
-          Math.max(Math.min(maxValueBytes, remainingBytes), TaggedValues.COUNTER_BYTES);
-      StoredRow row = RowFormat.readRow(cursor, query, valueLimitBytes);
-      if (row.value() != null) {
-        remainingBytes -= row.valueLength();
-      }
-      rows.add(row);
-    }
-    return rows;
+    requirePhase(Phase.READY);
+    reader.readRows(new RowLookup(queries, maxValueBytes, maxTotalBytes), callback);
   }
 
   @Override
   public void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback) {
-    this.<Long>scheduleRead(
-        _ -> OutcomeFormat.findOutcome(store.getEngine(), keys, id, outcomeClasses),
-        callback::accept);
+    requirePhase(Phase.READY);
+    reader.findOutcome(id, outcomeClasses, callback);
   }
 
   @Override
@@ -235,15 +217,8 @@ public final class ReplicaState implements ShardState {
       boolean isReverse,
       PageLimits limits,
       Consumer<RowPage> callback) {
-    scheduleRangeRead(
-        cursor -> {
-          RangeReader reader = new RangeReader(cursor, version, limits);
-          KeyRange rowKeys = RowFormat.createKeyRange(range);
-          return isReverse
-              ? reader.readReverse(rowKeys)
-              : reader.readForward(rowKeys, range.partition().getNamespace());
-        },
-        callback);
+    requirePhase(Phase.READY);
+    reader.scanRows(range, version, isReverse, limits, callback);
   }
 
   @Override
@@ -253,55 +228,14 @@ public final class ReplicaState implements ShardState {
       long version,
       PageLimits limits,
       Consumer<RowPage> callback) {
-    KeyRange allKeys =
-        RowFormat.createKeyRange(RowFormat.computeNamespaceHash(namespace), keys.hashRange());
-    byte[] startKey =
-        afterKey == null
-            ? allKeys.startKey()
-            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
-    KeyRange rowKeys = new KeyRange(KeySpace.ROWS, startKey, allKeys.endKey());
-    scheduleRangeRead(
-        cursor -> new RangeReader(cursor, version, limits).readForward(rowKeys, namespace),
-        callback);
+    requirePhase(Phase.READY);
+    reader.enumerateRows(namespace, afterKey, version, limits, callback);
   }
 
   @Override
   public void findNextVersion(ScanRange range, long version, LongConsumer callback) {
-    this.<Long>scheduleRangeRead(
-        cursor -> RangeReader.findNextVersion(cursor, RowFormat.createKeyRange(range), version),
-        callback::accept);
-  }
-
-  private <T> void scheduleRead(Function<EngineCursor, T> lookup, Consumer<T> callback) {
-    store.getReadScheduler().scheduleRead(createRead(lookup, callback));
-  }
-
-  private <T> void scheduleRangeRead(Function<EngineCursor, T> lookup, Consumer<T> callback) {
-    store.getReadScheduler().scheduleRangeRead(createRead(lookup, callback));
-  }
-
-  private <T> ReadScheduler.Read createRead(
-      Function<EngineCursor, T> lookup, Consumer<T> callback) {
     requirePhase(Phase.READY);
-    int readGeneration = generation;
-    ReadPin pin = new ReadPin(appliedBounds);
-    readPins.addLast(pin);
-    return cursor -> {
-      T result = lookup.apply(cursor);
-      return () -> {
-        releasePin(pin);
-        if (generation == readGeneration) {
-          callback.accept(result);
-        }
-      };
-    };
-  }
-
-  private void releasePin(ReadPin pin) {
-    pin.isReleased = true;
-    while (!readPins.isEmpty() && readPins.getFirst().isReleased) {
-      readPins.removeFirst();
-    }
+    reader.findNextVersion(range, version, callback);
   }
 
   /**
@@ -311,7 +245,7 @@ public final class ReplicaState implements ShardState {
   public void openSnapshot(Consumer<SnapshotReader> callback) {
     requirePhase(Phase.READY);
     AppliedPosition position = requireAppliedPosition();
-    writeScheduler.sealBatch();
+    writeBuffer();
     writeScheduler.<ReplicaScanner>submitTask(
         0,
         () -> new ReplicaScanner(store.getEngine().openSnapshot(), keys),
@@ -374,7 +308,7 @@ public final class ReplicaState implements ShardState {
         0,
         () -> storage.finishInstall(position),
         loaded ->
-            store.flush(
+            store.flushSealedBatches(
                 () -> {
                   if (generation == installGeneration) {
                     restoreState(loaded);
@@ -391,7 +325,8 @@ public final class ReplicaState implements ShardState {
           store.removeReplica(keys.shardId());
           callback.run();
         };
-    writeScheduler.submitTask(0, storage::deleteReplica, () -> store.flush(completion));
+    writeScheduler.submitTask(
+        0, storage::deleteReplica, () -> store.flushSealedBatches(completion));
   }
 
   private void discardData(Phase newPhase) {
@@ -401,30 +336,87 @@ public final class ReplicaState implements ShardState {
     phase = newPhase;
     generation++;
     entryMutations.clear();
-    buffer = new MutationBuffer();
+    writeScheduler.markClean(this, buffer.sizeBytes);
+    buffer.rows.releaseSlabs();
+    buffers.clear();
+    startBuffer();
     storedVoteIds.clear();
-    unappliedBytes = 0;
-    readPins.clear();
-    writeScheduler.excludeReplica(this);
+    isCollectionScheduled = false;
+    reader.cancelReads();
+    reader = new ReplicaReader(store, this, buffers);
   }
 
-  /** Removes the mutations of the applied entries from the buffer. */
-  ReplicaBatch sealBatch() {
-    MutationBuffer sealedMutations = buffer;
-    buffer = new MutationBuffer();
-    storedVoteIds.addAll(sealedMutations.votes.keySet());
-    RetentionBounds deletionBounds =
-        readPins.isEmpty() ? appliedBounds : readPins.getFirst().bounds;
-    return new ReplicaBatch(
-        requireAppliedPosition(), sealedMutations, appliedBounds, deletionBounds);
+  private void startBuffer() {
+    buffer = new MutationBuffer(store.getSlabPool());
+    buffers.addFirst(buffer);
+    isDirty = false;
   }
 
-  void completeBatch(int batchGeneration, long index, boolean hasGarbage) {
-    if (generation == batchGeneration) {
-      writtenIndex = index;
-      if (hasGarbage) {
-        writeScheduler.markDirty(this, 0);
-      }
+  /** Runs {@code callback} once the engine has {@code awaitedBuffer}, one of {@link #buffers}. */
+  void runAfterStored(MutationBuffer awaitedBuffer, Runnable callback) {
+    awaitedBuffer.writeCallbacks.add(callback);
+    writeBufferIfAwaited();
+  }
+
+  /** While an earlier batch is being written, more readers can join the next one. */
+  private void writeBufferIfAwaited() {
+    if (buffers.size() == 1 && !buffer.writeCallbacks.isEmpty()) {
+      writeBuffer();
+    }
+  }
+
+  /** Seals the buffer and queues its write, unless it covers no entry. */
+  void writeBuffer() {
+    if (!isDirty) {
+      return;
+    }
+    ReplicaBatch batch = new ReplicaBatch(requireAppliedPosition(), buffer, appliedBounds);
+    writeScheduler.markClean(this, buffer.sizeBytes);
+    storedVoteIds.addAll(buffer.votes.keySet());
+    startBuffer();
+    Runnable completion = bindToGeneration(() -> completeBatch(batch));
+    writeScheduler.submitTask(
+        batch.mutations().sizeBytes,
+        () -> storage.writeBatch(batch),
+        () -> {
+          completion.run();
+          batch.mutations().rows.releaseSlabs();
+        });
+  }
+
+  private void completeBatch(ReplicaBatch batch) {
+    writtenIndex = batch.position().position().index();
+    buffers.removeLast();
+    batch.mutations().writeCallbacks.forEach(Runnable::run);
+    writeBufferIfAwaited();
+    collectGarbage();
+  }
+
+  private void collectGarbage() {
+    RetentionBounds readBounds = reader.getOldestBounds();
+    Runnable continuation = bindToGeneration(this::scheduleCollection);
+    writeScheduler.<Boolean>submitTask(
+        0,
+        () -> storage.collectGarbage(readBounds),
+        hasGarbage -> {
+          if (hasGarbage) {
+            continuation.run();
+          }
+        });
+  }
+
+  private void scheduleCollection() {
+    if (!isCollectionScheduled) {
+      isCollectionScheduled = true;
+      store
+          .getLoop()
+          .schedule(
+              COLLECTION_DELAY_NANOS,
+              bindToGeneration(
+                  () -> {
+                    isCollectionScheduled = false;
+                    collectGarbage();
+                  }));
     }
   }
 
@@ -459,15 +451,11 @@ public final class ReplicaState implements ShardState {
     }
   }
 
-  int getGeneration() {
-    return generation;
+  RetentionBounds getAppliedBounds() {
+    return appliedBounds;
   }
 
   ReplicaKeys getKeys() {
     return keys;
-  }
-
-  ReplicaStorage getStorage() {
-    return storage;
   }
 }

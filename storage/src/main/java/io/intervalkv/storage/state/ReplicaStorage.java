@@ -8,6 +8,7 @@ import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
@@ -37,10 +38,6 @@ final class ReplicaStorage {
     this.engine = engine;
     this.keys = keys;
     this.garbageCollector = new GarbageCollector(keys);
-  }
-
-  GarbageCollector getGarbageCollector() {
-    return garbageCollector;
   }
 
   LoadedState loadState() {
@@ -74,14 +71,25 @@ final class ReplicaStorage {
     return engine.get(KeySpace.METADATA, keys.createKey(type));
   }
 
-  /** Adds the engine operations of {@code replicaBatch} to {@code batch}. */
-  void encodeBatch(ReplicaBatch replicaBatch, EngineBatch batch) {
+  void writeBatch(ReplicaBatch replicaBatch) {
+    engine.write(batch -> encodeBatch(replicaBatch, batch));
+  }
+
+  /**
+   * Runs a bounded step of garbage collection, and returns whether a further one is needed.
+   *
+   * @param readBounds those of the oldest unfinished read, which limit the deletions
+   */
+  boolean collectGarbage(RetentionBounds readBounds) {
+    RetentionBounds bounds = storedBounds.selectEarlier(readBounds);
+    engine.write(batch -> garbageCollector.collectGarbage(engine, bounds, batch));
+    return garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
+  }
+
+  private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {
     MutationBuffer mutations = replicaBatch.mutations();
-    for (Mutation.PutRow row : mutations.rows) {
-      encodeRow(row, batch);
-    }
     long appliedIndex = replicaBatch.position().position().index();
-    garbageCollector.finishRecord(appliedIndex, batch);
+    encodeRows(mutations.rows, appliedIndex, batch);
     mutations.removedVoteIds.forEach(id -> batch.delete(KeySpace.METADATA, keys.createVoteKey(id)));
     mutations.votes.forEach(
         (id, vote) -> batch.put(KeySpace.METADATA, keys.createVoteKey(id), vote.encodeToBytes()));
@@ -101,14 +109,43 @@ final class ReplicaStorage {
     putMetadata(ReplicaKeys.POSITION, encodePosition(replicaBatch.position()), batch);
   }
 
-  private void encodeRow(Mutation.PutRow row, EngineBatch batch) {
-    byte[] userKey = RowFormat.encodeUserKey(row.key());
-    byte[] rowKey = RowFormat.encodeRowKey(userKey, row.version());
-    batch.put(KeySpace.ROWS, rowKey, RowFormat.encodeValue(row.value()));
-    garbageCollector.addRow(userKey, row);
+  /** Writes in key order, in which the engine inserts fastest, and mostly one entry per key. */
+  private void encodeRows(RowBuffer rows, long appliedIndex, EngineWriter batch) {
+    VersionChain.Builder chain = new VersionChain.Builder();
+    int[] addresses = rows.sortRows();
+    for (int index = 0; index < addresses.length; ) {
+      int newestAddress = addresses[index];
+      byte[] userKey = rows.getUserKey(newestAddress);
+      long newestVersion = rows.getVersion(newestAddress);
+      byte[] rowKey = RowFormat.encodeRowKey(userKey, newestVersion);
+      chain.startChain(newestVersion, rows.getValue(newestAddress));
+      if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
+        garbageCollector.addDeletableEntry(rowKey, newestVersion);
+      }
+      while (++index < addresses.length
+          && rows.compareUserKeys(newestAddress, addresses[index]) == 0) {
+        long version = rows.getVersion(addresses[index]);
+        byte[] value = rows.getValue(addresses[index]);
+        if (!chain.addOlderVersion(version, value)) {
+          batch.put(KeySpace.ROWS, rowKey, chain.toByteArray());
+          rowKey = RowFormat.encodeRowKey(userKey, version);
+          chain.startChain(version, value);
+          garbageCollector.addDeletableEntry(rowKey, newestVersion);
+        }
+      }
+      batch.put(KeySpace.ROWS, rowKey, chain.toByteArray());
+      // The latest version of an earlier batch is the head of its entry.
+      long previousVersion = rows.getPreviousVersion(addresses[index - 1]);
+      if (previousVersion != 0) {
+        garbageCollector.addDeletableEntry(
+            RowFormat.encodeRowKey(userKey, previousVersion), newestVersion);
+      }
+      garbageCollector.finishKey(appliedIndex, batch);
+    }
+    garbageCollector.finishRecord(appliedIndex, batch);
   }
 
-  private void putMetadata(int type, byte[] value, EngineBatch batch) {
+  private void putMetadata(int type, byte[] value, EngineWriter batch) {
     batch.put(KeySpace.METADATA, keys.createKey(type), value);
   }
 

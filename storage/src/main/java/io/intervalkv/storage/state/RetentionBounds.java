@@ -35,6 +35,16 @@ record RetentionBounds(long gcVersion, List<Long> outcomeMicros) implements Enco
     return new RetentionBounds(gcVersion, raisedMicros);
   }
 
+  /** Returns the earlier of two bounds of one replica. */
+  RetentionBounds selectEarlier(RetentionBounds other) {
+    for (int index = 0; index < outcomeMicros.size(); index++) {
+      if (other.outcomeMicros.get(index) < outcomeMicros.get(index)) {
+        return other;
+      }
+    }
+    return other.gcVersion < gcVersion ? other : this;
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(gcVersion);

@@ -1,24 +1,22 @@
 package io.intervalkv.storage.state;
 
-import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the entries of {@link KeySpace#ROWS}, as described in docs/state-format.md. A row key is
- * an encoded user key followed by a descending version. No encoded user key is a prefix of another.
+ * Encodes the keys of {@link KeySpace#ROWS}, as described in docs/state-format.md. A row key is an
+ * encoded user key followed by the descending version of the head of its {@link VersionChain}. No
+ * encoded user key is a prefix of another.
  */
 final class RowFormat {
   /** Is greater than every row key: a namespace length never starts with two 0xFF bytes. */
@@ -33,8 +31,6 @@ final class RowFormat {
   private static final byte[] END_SORT =
       "\u00ff".repeat(Limits.MAX_KEY_BYTES).getBytes(StandardCharsets.ISO_8859_1);
 
-  private static final byte KIND_TOMBSTONE = 0;
-  private static final byte KIND_BYTES = 1;
   private static final int DEFAULT_NAMESPACE_HASH = computeNamespaceHash(Key.DEFAULT_NAMESPACE);
 
   private RowFormat() {}
@@ -45,11 +41,22 @@ final class RowFormat {
 
   private static byte[] encodeUserKey(Key partition, byte[] sort, int terminator) {
     BinaryWriter writer = new BinaryWriter(partition.getSizeBytes() + MIN_KEY_BYTES);
+    writeUserKey(writer, partition, sort, terminator);
+    return writer.toByteArray();
+  }
+
+  /** Appends the encoding of {@code key}, whose sort key is {@code sort}. */
+  static void writeUserKey(BinaryWriter writer, Key key, byte[] sort) {
+    writeUserKey(writer, key, sort, SORT_TERMINATOR);
+  }
+
+  private static void writeUserKey(
+      BinaryWriter writer, Key partition, byte[] sort, int terminator) {
     boolean isDefault = partition.getNamespace().equals(Key.DEFAULT_NAMESPACE);
-    writer.writeInt(
-        isDefault ? DEFAULT_NAMESPACE_HASH : computeNamespaceHash(partition.getNamespace()));
+    byte[] namespace = (isDefault ? "" : partition.getNamespace()).getBytes(StandardCharsets.UTF_8);
+    writer.writeInt(isDefault ? DEFAULT_NAMESPACE_HASH : computeHash(namespace));
     writer.writeInt(partition.getHashPosition());
-    writer.writeString(isDefault ? "" : partition.getNamespace());
+    writer.writeBytes(namespace);
     writer.writeBytes(partition.getPartition());
     for (byte sortByte : sort) {
       writer.writeByte(sortByte);
@@ -59,7 +66,6 @@ final class RowFormat {
     }
     writer.writeByte(0);
     writer.writeByte(terminator);
-    return writer.toByteArray();
   }
 
   static Key decodeUserKey(byte[] userKey) {
@@ -99,8 +105,12 @@ final class RowFormat {
   }
 
   static int computeNamespaceHash(String namespace) {
+    return computeHash(namespace.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static int computeHash(byte[] bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(namespace.getBytes(StandardCharsets.UTF_8));
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 
@@ -141,42 +151,5 @@ final class RowFormat {
     int length = firstRowKey.length - Long.BYTES;
     return firstRowKey.length == secondRowKey.length
         && Arrays.equals(firstRowKey, 0, length, secondRowKey, 0, length);
-  }
-
-  static byte[] encodeValue(byte @Nullable [] value) {
-    if (value == null) {
-      return new byte[] {KIND_TOMBSTONE};
-    }
-    return ByteBuffer.allocate(1 + value.length).put(KIND_BYTES).put(value).array();
-  }
-
-  static byte[] decodeValue(byte[] rowValue) {
-    return Arrays.copyOfRange(rowValue, 1, rowValue.length);
-  }
-
-  static boolean isTombstone(byte[] rowValue) {
-    return switch (rowValue[0]) {
-      case KIND_TOMBSTONE -> true;
-      case KIND_BYTES -> false;
-      default -> throw new InvariantViolationError("unknown row kind " + rowValue[0]);
-    };
-  }
-
-  /** Looks up one row, and includes its value if that has at most {@code maxValueBytes}. */
-  static StoredRow readRow(EngineCursor cursor, RowQuery query, int maxValueBytes) {
-    byte[] userKey = encodeUserKey(query.key());
-    if (query.maxVersion() <= 0
-        || !cursor.seek(encodeRowKey(userKey, query.maxVersion()), encodeRowKey(userKey, 0))) {
-      return StoredRow.NONE;
-    }
-    long version = getVersion(cursor.getKey());
-    byte[] rowValue = cursor.getValue();
-    if (isTombstone(rowValue)) {
-      return StoredRow.create(version, null);
-    }
-    int valueLength = rowValue.length - 1;
-    return valueLength <= maxValueBytes
-        ? StoredRow.create(version, decodeValue(rowValue))
-        : new StoredRow(version, valueLength, null);
   }
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Mutations accumulate in memory and are written in the background, in atomic batches that end
  * at log entry boundaries. The stored state is therefore always the exact state at one applied
- * position. Reads see only <em>written</em> batches. Callbacks run on the event loop, never during
- * a call to this interface.
+ * position. A read sees at least the entries that were applied before the call. Callbacks run on
+ * the event loop, never during a call to this interface.
  */
 public interface ShardState {
   /** The value that {@link #putOutcome} stores for an abort. */
@@ -63,13 +63,10 @@ public interface ShardState {
   /** Permits the deletion of the records of ids that were created before {@code creationMicros}. */
   void dropOutcomesBefore(OutcomeClass outcomeClass, long creationMicros);
 
-  /** Returns the index of the last log entry whose mutations reads can see. */
+  /** Returns the index of the last log entry whose mutations reads see: the last applied one. */
   long getWrittenIndex();
 
-  /**
-   * Writes the mutations of all applied entries without the usual delay, then runs {@code
-   * callback}.
-   */
+  /** Runs {@code callback} once reads see the entry that is being applied. */
   void runAfterWritten(Runnable callback);
 
   /**

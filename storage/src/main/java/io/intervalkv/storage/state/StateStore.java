@@ -20,11 +20,13 @@ import java.util.Map;
  * engine after it has stopped the loop and the executors.
  */
 public final class StateStore {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** Is shorter than, and therefore distinct from, the keys of every replica. */
   static final byte[] FORMAT_VERSION_KEY = {0};
 
+  private final EventLoop loop;
+  private final SlabPool slabPool;
   private final StorageEngine engine;
   private final BlockingExecutor backgroundExecutor;
   private final StateStoreSettings settings;
@@ -34,10 +36,12 @@ public final class StateStore {
 
   private StateStore(
       EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
+    this.loop = loop;
+    this.slabPool = new SlabPool(settings.maxPendingBytes());
     this.engine = engine;
     this.backgroundExecutor = executors.backgroundExecutor();
     this.settings = settings;
-    this.writeScheduler = new WriteScheduler(loop, engine, executors.writeExecutor(), settings);
+    this.writeScheduler = new WriteScheduler(loop, executors.writeExecutor(), settings);
     this.readScheduler = new ReadScheduler(loop, engine, executors.readExecutor());
   }
 
@@ -95,17 +99,20 @@ public final class StateStore {
     return getPendingBytes() > settings.maxPendingBytes();
   }
 
-  /** Writes the applied entries of all replicas without the usual delay, then runs the callback. */
-  public void runAfterWritten(Runnable callback) {
-    writeScheduler.runAfterWritten(callback);
-  }
-
   /**
    * Makes all applied entries durable, advances {@link ReplicaState#getFlushedIndex}, and then runs
    * {@code callback}.
    */
   public void flush(Runnable callback) {
-    runAfterWritten(
+    writeScheduler.writeAllReplicas();
+    flushSealedBatches(callback);
+  }
+
+  /** Is like {@link #flush}, but leaves the mutations that are still accumulating in memory. */
+  public void flushSealedBatches(Runnable callback) {
+    writeScheduler.submitTask(
+        0,
+        () -> {},
         () -> {
           List<Runnable> completions =
               replicas.values().stream().map(ReplicaState::prepareFlush).toList();
@@ -119,6 +126,14 @@ public final class StateStore {
                 callback.run();
               });
         });
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  SlabPool getSlabPool() {
+    return slabPool;
   }
 
   void removeReplica(int shardId) {

@@ -5,13 +5,14 @@ import java.util.concurrent.TimeUnit;
 /**
  * Controls when a {@link StateStore} writes its buffered mutations.
  *
- * @param writeDelayNanos how long mutations accumulate before they are written
- * @param batchBytes the buffered size at which they are written without further delay
- * @param maxPendingBytes the unwritten size above which the store reports backpressure
+ * @param writeDelayNanos the time in which all replicas write their buffers once, in turns
+ * @param batchBytes the size at which one replica's buffer is written without further delay
+ * @param maxPendingBytes the unwritten size of all replicas above which the store reports
+ *     backpressure
  */
 public record StateStoreSettings(long writeDelayNanos, long batchBytes, long maxPendingBytes) {
   public static final StateStoreSettings DEFAULT =
-      new StateStoreSettings(TimeUnit.MILLISECONDS.toNanos(50), 4L << 20, 64L << 20);
+      new StateStoreSettings(TimeUnit.SECONDS.toNanos(10), 32L << 20, 192L << 20);
 
   public StateStoreSettings {
     if (writeDelayNanos < 0 || batchBytes <= 0 || maxPendingBytes < batchBytes) {
@@ -20,5 +21,19 @@ public record StateStoreSettings(long writeDelayNanos, long batchBytes, long max
                   + " writeDelayNanos=%d, batchBytes=%d, maxPendingBytes=%d")
               .formatted(writeDelayNanos, batchBytes, maxPendingBytes));
     }
+  }
+
+  /** Returns settings that keep at most about {@code memoryBytes} unwritten. */
+  public StateStoreSettings limitMemory(long memoryBytes) {
+    return memoryBytes >= maxPendingBytes
+        ? this
+        : new StateStoreSettings(
+            writeDelayNanos, Math.clamp(memoryBytes / 6, 1, batchBytes), memoryBytes);
+  }
+
+  /** Returns the size of all unsealed buffers above which the oldest one is written. */
+  long getMaxBufferedBytes() {
+    // The rest is for the batches that are being written.
+    return maxPendingBytes - maxPendingBytes / 3;
   }
 }

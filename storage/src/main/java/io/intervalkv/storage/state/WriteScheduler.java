@@ -2,46 +2,42 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.storage.engine.EngineBatch;
-import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines the buffered mutations of a loop's replicas into batches, and runs those and all other
- * writer tasks one at a time, in order. Confined to the event loop.
+ * Decides when each replica of a loop writes its buffered mutations, and runs those writes and all
+ * other writer tasks one at a time, in order. Replicas take turns, so that each batch covers a long
+ * time, while the writer's work is spread evenly. Confined to the event loop.
  */
 final class WriteScheduler {
-  private record SealedReplica(ReplicaState replica, int generation, ReplicaBatch batch) {}
-
   private final EventLoop loop;
-  private final StorageEngine engine;
   private final BlockingExecutor executor;
   private final StateStoreSettings settings;
-  private final Set<ReplicaState> dirtyReplicas = new LinkedHashSet<>();
+
+  /** The replicas with unsealed entries, in the order of their first such entry. */
+  private final SequencedSet<ReplicaState> dirtyReplicas = new LinkedHashSet<>();
 
   /** The first element is running. Each one submits a task to the executor. */
   private final ArrayDeque<Runnable> taskQueue = new ArrayDeque<>();
 
-  private List<Runnable> writeCallbacks = new ArrayList<>();
-  private EventLoop.@Nullable Timer writeTimer;
-  private boolean isWriteRequested;
+  private boolean isTimerActive;
+
+  /** The replica that the timer writes; null if its buffer was written earlier. */
+  private @Nullable ReplicaState timedReplica;
+
+  /** The highest size of {@link #dirtyReplicas} since it was last empty. */
+  private int maxDirtyCount;
+
   private long bufferedBytes;
   private long queuedBytes;
 
-  WriteScheduler(
-      EventLoop loop,
-      StorageEngine engine,
-      BlockingExecutor executor,
-      StateStoreSettings settings) {
+  WriteScheduler(EventLoop loop, BlockingExecutor executor, StateStoreSettings settings) {
     this.loop = loop;
-    this.engine = engine;
     this.executor = executor;
     this.settings = settings;
   }
@@ -50,91 +46,56 @@ final class WriteScheduler {
     return bufferedBytes + queuedBytes;
   }
 
-  /** Includes {@code replica}, which has buffered {@code addedBytes} more, in the next batch. */
-  void markDirty(ReplicaState replica, long addedBytes) {
+  /** Registers the first applied entry of the buffer of {@code replica}. */
+  void markDirty(ReplicaState replica) {
     dirtyReplicas.add(replica);
+    maxDirtyCount = Math.max(maxDirtyCount, dirtyReplicas.size());
+    startTimer();
+  }
+
+  /** Reports that the buffer of the dirty {@code replica} has grown to {@code bufferBytes}. */
+  void addBufferedBytes(ReplicaState replica, long addedBytes, long bufferBytes) {
     bufferedBytes += addedBytes;
-    if (bufferedBytes >= settings.batchBytes()) {
-      requestWrite();
-    } else if (writeTimer == null) {
-      writeTimer = loop.schedule(settings.writeDelayNanos(), this::requestWrite);
+    if (bufferBytes >= settings.batchBytes()) {
+      replica.writeBuffer();
+    }
+    while (bufferedBytes > settings.getMaxBufferedBytes()) {
+      dirtyReplicas.getFirst().writeBuffer();
     }
   }
 
-  void excludeReplica(ReplicaState replica) {
+  /** Reports that a buffer of {@code bufferBytes} was sealed or discarded. */
+  void markClean(ReplicaState replica, long bufferBytes) {
     dirtyReplicas.remove(replica);
+    if (replica.equals(timedReplica)) {
+      timedReplica = null;
+    }
+    bufferedBytes -= bufferBytes;
   }
 
-  void runAfterWritten(Runnable callback) {
-    writeCallbacks.add(callback);
-    requestWrite();
-  }
-
-  private void requestWrite() {
-    if (!isWriteRequested) {
-      isWriteRequested = true;
-      loop.execute(this::sealBatchIfIdle);
+  void writeAllReplicas() {
+    while (!dirtyReplicas.isEmpty()) {
+      dirtyReplicas.getFirst().writeBuffer();
     }
   }
 
-  /** While the writer is busy, mutations accumulate into a larger batch. */
-  private void sealBatchIfIdle() {
-    if (isWriteRequested && taskQueue.isEmpty()) {
-      sealBatch();
+  private void startTimer() {
+    if (!isTimerActive) {
+      isTimerActive = true;
+      timedReplica = dirtyReplicas.getFirst();
+      loop.schedule(settings.writeDelayNanos() / maxDirtyCount, this::writeOldestReplica);
     }
   }
 
-  /** Queues the write of all applied entries. */
-  void sealBatch() {
-    if (writeTimer != null) {
-      writeTimer.cancel();
-      writeTimer = null;
+  private void writeOldestReplica() {
+    isTimerActive = false;
+    if (timedReplica != null) {
+      timedReplica.writeBuffer();
     }
-    List<SealedReplica> sealedReplicas = new ArrayList<>(dirtyReplicas.size());
-    for (ReplicaState replica : dirtyReplicas) {
-      sealedReplicas.add(new SealedReplica(replica, replica.getGeneration(), replica.sealBatch()));
-    }
-    List<Runnable> callbacks = writeCallbacks;
-    long batchBytes = bufferedBytes;
-    dirtyReplicas.clear();
-    writeCallbacks = new ArrayList<>();
-    bufferedBytes = 0;
-    isWriteRequested = false;
-    submitTask(
-        batchBytes,
-        () -> writeBatch(sealedReplicas),
-        completions -> {
-          completions.forEach(Runnable::run);
-          callbacks.forEach(Runnable::run);
-        });
-  }
-
-  /** Runs on the writer thread, and returns the actions that report the result on the loop. */
-  private List<Runnable> writeBatch(List<SealedReplica> sealedReplicas) {
-    EngineBatch mutations = new EngineBatch();
-    for (SealedReplica sealed : sealedReplicas) {
-      sealed.replica().getStorage().encodeBatch(sealed.batch(), mutations);
-    }
-    writeUnlessEmpty(mutations);
-    EngineBatch deletions = new EngineBatch();
-    List<Runnable> completions = new ArrayList<>(sealedReplicas.size());
-    for (SealedReplica sealed : sealedReplicas) {
-      ReplicaBatch batch = sealed.batch();
-      GarbageCollector collector = sealed.replica().getStorage().getGarbageCollector();
-      collector.collectGarbage(engine, batch.deletionBounds(), deletions);
-      boolean hasGarbage =
-          collector.hasDeletableRows(batch.bounds())
-              || !batch.deletionBounds().equals(batch.bounds());
-      long index = batch.position().position().index();
-      completions.add(() -> sealed.replica().completeBatch(sealed.generation(), index, hasGarbage));
-    }
-    writeUnlessEmpty(deletions);
-    return completions;
-  }
-
-  private void writeUnlessEmpty(EngineBatch batch) {
-    if (!batch.getOperations().isEmpty()) {
-      engine.write(batch);
+    if (dirtyReplicas.isEmpty()) {
+      maxDirtyCount = 0;
+    } else {
+      startTimer();
     }
   }
 
@@ -147,9 +108,7 @@ final class WriteScheduler {
           // The task stays queued during its callback, so that no task overtakes the next one.
           callback.accept(result);
           taskQueue.removeFirst();
-          if (taskQueue.isEmpty()) {
-            sealBatchIfIdle();
-          } else {
+          if (!taskQueue.isEmpty()) {
             taskQueue.getFirst().run();
           }
         };

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A store that applies the logs of {@link ShardModel}s and checks every result against them. */
 final class ModelNode {
@@ -58,7 +59,7 @@ final class ModelNode {
       state.markApplied(ShardModel.getPosition(appliedIndex).position(), ShardModel.MEMBERSHIP);
     }
 
-    /** All results of one call must be correct between the written and the applied index. */
+    /** Each result must be correct at an index that was applied between call and callback. */
     void startRowCheck() {
       long gcVersion = model.getEntry(appliedIndex).bounds().gcVersion();
       List<RowQuery> queries = new ArrayList<>();
@@ -66,30 +67,21 @@ final class ModelNode {
         queries.add(new RowQuery(key, Long.MAX_VALUE));
         queries.add(new RowQuery(key, gcVersion + random.nextInt(100)));
       }
-      int minIndex = (int) state.getWrittenIndex();
+      int minIndex = appliedIndex;
       state.readRows(
           queries,
           Integer.MAX_VALUE,
           Integer.MAX_VALUE,
           rows -> {
-            boolean isCorrect = false;
-            for (int index = minIndex; index <= appliedIndex && !isCorrect; index++) {
-              isCorrect = areCorrectRows(queries, rows, index);
+            for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+              RowQuery query = queries.get(queryIndex);
+              StoredRow row = rows.get(queryIndex);
+              assertThat(IntStream.rangeClosed(minIndex, appliedIndex))
+                  .as("indexes at which %s yields %s", query, row)
+                  .anyMatch(index -> model.isCorrectRow(query, row, index));
             }
-            assertThat(isCorrect)
-                .as("rows at an index in [%d, %d]", minIndex, appliedIndex)
-                .isTrue();
             checkedReadCount++;
           });
-    }
-
-    private boolean areCorrectRows(List<RowQuery> queries, List<StoredRow> rows, int index) {
-      for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
-        if (!model.isCorrectRow(queries.get(queryIndex), rows.get(queryIndex), index)) {
-          return false;
-        }
-      }
-      return true;
     }
 
     void startOutcomeCheck() {
@@ -97,7 +89,7 @@ final class ModelNode {
       List<OutcomeClass> allClasses = List.of(OutcomeClass.values());
       for (ShardModel.Outcome outcome : model.outcomes) {
         AttemptId id = outcome.id();
-        if (outcome.index() <= state.getWrittenIndex()
+        if (outcome.index() <= appliedIndex
             && id.creationMicros() >= bounds.getOutcomeMicros(outcome.outcomeClass())) {
           state.findOutcome(
               id, allClasses, version -> assertThat(version).isEqualTo(outcome.version()));
@@ -132,8 +124,14 @@ final class ModelNode {
 
   private void openStore() {
     runtime = new SeededRuntime(random);
+    runtime.setTimerPeriod(1 + random.nextInt(100));
     StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
-    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 10_000, 100_000));
+    store =
+        StateStore.open(
+            runtime,
+            engine,
+            executors,
+            new StateStoreSettings(1, 1 + random.nextInt(100_000), 100_000));
   }
 
   void crashAndRestart() {

@@ -90,6 +90,7 @@ class RangeReadModelTest {
   private void runScenario(StorageEngine engine, int seed) {
     random = new SplittableRandom(seed);
     runtime = new SeededRuntime(random);
+    runtime.setTimerPeriod(20);
     StateStore store =
         StateStore.open(
             runtime,
@@ -103,6 +104,8 @@ class RangeReadModelTest {
     for (int entryIndex = 1; entryIndex <= 16; entryIndex++) {
       applyEntry(entryIndex);
       if (random.nextBoolean()) {
+        verifyEnumeration(chooseElement(NAMESPACES), chooseVersion());
+      } else if (random.nextBoolean()) {
         runtime.awaitCompletion(store::flush);
       }
       for (int checkIndex = 0; checkIndex < 25; checkIndex++) {
@@ -157,7 +160,10 @@ class RangeReadModelTest {
       shard.setGcVersion(gcVersion);
       shard.markApplied(ShardModel.getPosition(entryIndex).position(), ShardModel.MEMBERSHIP);
     }
-    runtime.runUntilIdle();
+    // Reads must also see the rows that are still in a buffer, or being written.
+    for (int stepCount = random.nextInt(4); stepCount > 0; stepCount--) {
+      runtime.runStep();
+    }
   }
 
   private ScanRange createRange() {

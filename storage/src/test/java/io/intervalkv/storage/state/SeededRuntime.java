@@ -15,26 +15,35 @@ final class SeededRuntime implements EventLoop, BlockingExecutor {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> unorderedTasks = new ArrayList<>();
+  private final List<Runnable> timerTasks = new ArrayList<>();
+  private int timerPeriod = 2;
   private int submittedTaskCount;
 
   SeededRuntime(RandomGenerator random) {
     this.random = random;
   }
 
-  /** Runs one task, and returns false if there was none. */
+  /** Makes a timer fire in one of {@code stepCount} steps, on average. */
+  void setTimerPeriod(int stepCount) {
+    timerPeriod = stepCount;
+  }
+
+  /** Runs at most one task, and returns false if none is pending. */
   boolean runStep() {
-    if (!loopTasks.isEmpty() && (unorderedTasks.isEmpty() || random.nextBoolean())) {
+    if (!timerTasks.isEmpty() && random.nextInt(timerPeriod) == 0) {
+      timerTasks.remove(random.nextInt(timerTasks.size())).run();
+    } else if (!loopTasks.isEmpty() && (unorderedTasks.isEmpty() || random.nextBoolean())) {
       loopTasks.removeFirst().run();
     } else if (!unorderedTasks.isEmpty()) {
       unorderedTasks.remove(random.nextInt(unorderedTasks.size())).run();
     } else {
-      return false;
+      return !timerTasks.isEmpty();
     }
     return true;
   }
 
   void runUntilIdle() {
-    runUntil(() -> loopTasks.isEmpty() && unorderedTasks.isEmpty());
+    runUntil(() -> loopTasks.isEmpty() && unorderedTasks.isEmpty() && timerTasks.isEmpty());
   }
 
   void runUntil(BooleanSupplier condition) {
@@ -78,8 +87,8 @@ final class SeededRuntime implements EventLoop, BlockingExecutor {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    unorderedTasks.add(task);
-    return () -> unorderedTasks.remove(task);
+    timerTasks.add(task);
+    return () -> timerTasks.remove(task);
   }
 
   @Override

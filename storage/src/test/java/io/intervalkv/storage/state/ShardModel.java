@@ -7,6 +7,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -133,12 +134,32 @@ final class ShardModel {
   }
 
   /** Versions increase per key, but not across keys. */
-  private Consumer<ShardState> addRow(int index, RetentionBounds bounds, byte @Nullable [] value) {
-    Key key = keys.get(random.nextInt(keys.size()));
-    long latestVersion = findRow(key, Long.MAX_VALUE, index).version();
+  private Consumer<ShardState> addRow(
+      int index, RetentionBounds bounds, byte @Nullable [] newValue) {
+    // Few keys get most writes, so that batches hold several versions of a key.
+    Key key = keys.get(random.nextInt(random.nextBoolean() ? 3 : keys.size()));
+    Row latestRow = findRow(key, Long.MAX_VALUE, index);
+    long latestVersion = latestRow.version();
+    byte[] value =
+        newValue != null && latestRow.value() != null && random.nextBoolean()
+            ? replaceRandomPart(latestRow.value(), newValue)
+            : newValue;
+    // A leader whose replica has already deleted the tombstone knows no previous version.
+    boolean isForgotten =
+        latestRow.value() == null && latestVersion <= bounds.gcVersion() && random.nextBoolean();
     long version = Math.max(latestVersion, bounds.gcVersion()) + 1 + random.nextInt(100);
     rowsByKey.get(key).add(new Row(index, version, value));
-    return state -> state.putRow(key, version, value, latestVersion);
+    return state -> state.putRow(key, version, value, isForgotten ? 0 : latestVersion);
+  }
+
+  private byte[] replaceRandomPart(byte[] value, byte[] part) {
+    int start = random.nextInt(value.length + 1);
+    int end = Math.min(value.length, start + random.nextInt(4));
+    return ByteBuffer.allocate(value.length - (end - start) + part.length)
+        .put(value, 0, start)
+        .put(part)
+        .put(value, end, value.length - end)
+        .array();
   }
 
   Row findRow(Key key, long maxVersion, int index) {

@@ -77,7 +77,7 @@ class StateStoreTest {
 
   @Test
   void deletesSupersededRowsAndTombstonesAcrossRestart() {
-    int keyCount = 5000;
+    int keyCount = 10_000;
     for (int version = 1; version <= 3; version++) {
       for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
         byte[] value = version == 3 && keyIndex % 2 == 0 ? null : new byte[1];
@@ -95,11 +95,67 @@ class StateStoreTest {
     openReplica(null);
     state.setGcVersion(3);
     markApplied();
-    runtime.awaitCompletion(state::runAfterWritten);
-    assertThat(countEntries(KeySpace.ROWS)).as("after one bounded step").isGreaterThan(keyCount);
+    runtime.runUntil(() -> countEntries(KeySpace.ROWS) < 2 * keyCount);
+    assertThat(countEntries(KeySpace.ROWS))
+        .as("after one bounded step")
+        .isGreaterThan(keyCount / 2);
     runtime.runUntilIdle();
     assertThat(countEntries(KeySpace.ROWS)).isEqualTo(keyCount / 2);
     assertThat(countEntries(KeySpace.METADATA)).as("format, position and bounds").isEqualTo(3);
+  }
+
+  @Test
+  void storesSimilarVersionsOfOneBatchInOneEntry() {
+    byte[][] values = new byte[10][];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = new byte[256];
+      values[index][100] = (byte) index;
+      state.putRow(KEY, index + 1, values[index], index);
+    }
+    writeEntry();
+    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(1);
+    for (int index = 0; index < values.length; index++) {
+      assertThat(readRow(index + 1).value()).isEqualTo(values[index]);
+    }
+  }
+
+  @Test
+  void readsOldVersionBehindManyBufferedOnes() {
+    store =
+        StateStore.open(
+            runtime,
+            engine,
+            new StateExecutors(runtime, runtime, runtime),
+            StateStoreSettings.DEFAULT);
+    state = store.openReplica(1, ALL_POSITIONS).state();
+    runtime.setTimerPeriod(Integer.MAX_VALUE);
+    for (int version = 1; version <= 3000; version++) {
+      state.putRow(KEY, version, new byte[] {(byte) version}, version - 1);
+    }
+    markApplied();
+    assertThat(readRow(2990).version()).isEqualTo(2990);
+    assertThat(countEntries(KeySpace.ROWS)).as("entries after a read of the buffer").isZero();
+    assertThat(readRow(7).value()).containsExactly(7);
+  }
+
+  @Test
+  void appliesTotalLimitInQueryOrderToBufferedAndStoredRows() {
+    Key bufferedKey = Key.of("buffered");
+    state.putRow(KEY, 1, new byte[100], 0);
+    writeEntry();
+    state.putRow(bufferedKey, 1, new byte[100], 0);
+    markApplied();
+    List<RowQuery> queries = List.of(new RowQuery(KEY, 1), new RowQuery(bufferedKey, 1));
+    List<StoredRow> rows =
+        runtime.awaitResult(callback -> state.readRows(queries, 100, 150, callback));
+    assertThat(rows).extracting(row -> row.value() != null).containsExactly(true, false);
+  }
+
+  private StoredRow readRow(long maxVersion) {
+    List<RowQuery> queries = List.of(new RowQuery(KEY, maxVersion));
+    return runtime
+        .<List<StoredRow>>awaitResult(callback -> state.readRows(queries, 1000, 1000, callback))
+        .getFirst();
   }
 
   @Test
@@ -118,7 +174,7 @@ class StateStoreTest {
     state.setGcVersion(9);
     state.dropOutcomesBefore(OutcomeClass.HOME, 60_000_000);
     markApplied();
-    runtime.awaitCompletion(state::runAfterWritten);
+    runtime.awaitCompletion(store::flush);
     readExecutor.runUntilIdle();
     runtime.runUntilIdle();
 
@@ -183,7 +239,6 @@ class StateStoreTest {
     assertThat(store.isBackpressureActive()).isTrue();
     runtime.runUntilIdle();
     assertThat(store.isBackpressureActive()).isFalse();
-    assertThat(state.getWrittenIndex()).isEqualTo(1);
     assertThat(state.getFlushedIndex()).isZero();
     runtime.awaitCompletion(store::flush);
     assertThat(state.getFlushedIndex()).isEqualTo(1);

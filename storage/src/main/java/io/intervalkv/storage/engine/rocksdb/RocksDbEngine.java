@@ -1,8 +1,8 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -67,20 +68,12 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   @Override
-  public void write(EngineBatch batch) {
+  public void write(Consumer<EngineWriter> batch) {
     try (WriteBatch writeBatch = new WriteBatch()) {
-      for (EngineBatch.Operation operation : batch.getOperations()) {
-        switch (operation) {
-          case EngineBatch.Put put ->
-              writeBatch.put(getColumnFamily(put.keySpace()), put.key(), put.value());
-          case EngineBatch.Delete delete ->
-              writeBatch.delete(getColumnFamily(delete.keySpace()), delete.key());
-          case EngineBatch.DeleteRange range ->
-              writeBatch.deleteRange(
-                  getColumnFamily(range.keySpace()), range.startKey(), range.endKey());
-        }
+      batch.accept(new RocksDbWriter(this, writeBatch));
+      if (writeBatch.count() > 0) {
+        database.write(writeOptions, writeBatch);
       }
-      database.write(writeOptions, writeBatch);
     } catch (RocksDBException exception) {
       throw translateException("write", exception);
     }
@@ -147,7 +140,7 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private ColumnFamilyHandle getColumnFamily(KeySpace keySpace) {
+  ColumnFamilyHandle getColumnFamily(KeySpace keySpace) {
     return columnFamilies.get(keySpace.ordinal());
   }
 

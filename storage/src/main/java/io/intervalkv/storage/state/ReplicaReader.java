@@ -1,0 +1,185 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of {@link ShardState}, until the replica's data is discarded. A point read searches the
+ * buffers, then the engine. A range read uses only the engine, and first has the buffers written
+ * that may hold its rows. Confined to the event loop.
+ */
+final class ReplicaReader {
+  /** Keeps the data that a read may return from being deleted before the read executes. */
+  private static final class ReadPin {
+    final RetentionBounds bounds;
+    boolean isReleased;
+
+    ReadPin(RetentionBounds bounds) {
+      this.bounds = bounds;
+    }
+  }
+
+  private final StateStore store;
+  private final ReplicaState replica;
+  private final Iterable<MutationBuffer> buffers;
+  private final ArrayDeque<ReadPin> readPins = new ArrayDeque<>();
+  private boolean isCancelled;
+
+  /**
+   * @param buffers a view of the buffers that the engine may lack, newest first
+   */
+  ReplicaReader(StateStore store, ReplicaState replica, Iterable<MutationBuffer> buffers) {
+    this.store = store;
+    this.replica = replica;
+    this.buffers = buffers;
+  }
+
+  /** Suppresses the callbacks of all unfinished reads. */
+  void cancelReads() {
+    isCancelled = true;
+  }
+
+  /** Returns the bounds that no current or later read is below. */
+  RetentionBounds getOldestBounds() {
+    return readPins.isEmpty() ? replica.getAppliedBounds() : readPins.getFirst().bounds;
+  }
+
+  void readRows(RowLookup lookup, Consumer<List<StoredRow>> callback) {
+    boolean areBuffersSearched = lookup.searchBuffers(buffers);
+    if (lookup.isComplete()) {
+      deliverLater(lookup.getRows(), callback);
+      return;
+    }
+    ReadScheduler.Read read =
+        createRead(
+            cursor -> {
+              lookup.searchEngine(store.getEngine(), cursor);
+              return lookup.getRows();
+            },
+            callback);
+    if (areBuffersSearched) {
+      store.getReadScheduler().scheduleRead(read);
+    } else {
+      runAfterStored(RowBuffer::hasRows, () -> store.getReadScheduler().scheduleRead(read));
+    }
+  }
+
+  void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback) {
+    for (MutationBuffer buffer : buffers) {
+      long version = buffer.findOutcome(id, outcomeClasses);
+      if (version != ShardState.NO_OUTCOME) {
+        deliverLater(version, callback::accept);
+        return;
+      }
+    }
+    ReplicaKeys keys = replica.getKeys();
+    store
+        .getReadScheduler()
+        .scheduleRead(
+            this.<Long>createRead(
+                _ -> OutcomeFormat.findOutcome(store.getEngine(), keys, id, outcomeClasses),
+                callback::accept));
+  }
+
+  void scanRows(
+      ScanRange range,
+      long version,
+      boolean isReverse,
+      PageLimits limits,
+      Consumer<RowPage> callback) {
+    scheduleRangeRead(
+        rows -> rows.mayContainPartition(range.partition()),
+        cursor -> {
+          RangeReader reader = new RangeReader(cursor, version, limits);
+          KeyRange rowKeys = RowFormat.createKeyRange(range);
+          return isReverse
+              ? reader.readReverse(rowKeys)
+              : reader.readForward(rowKeys, range.partition().getNamespace());
+        },
+        callback);
+  }
+
+  void enumerateRows(
+      String namespace,
+      @Nullable Key afterKey,
+      long version,
+      PageLimits limits,
+      Consumer<RowPage> callback) {
+    KeyRange allKeys =
+        RowFormat.createKeyRange(
+            RowFormat.computeNamespaceHash(namespace), replica.getKeys().hashRange());
+    byte[] startKey =
+        afterKey == null
+            ? allKeys.startKey()
+            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
+    KeyRange rowKeys = new KeyRange(KeySpace.ROWS, startKey, allKeys.endKey());
+    scheduleRangeRead(
+        rows -> rows.mayContainNamespace(namespace, version),
+        cursor -> new RangeReader(cursor, version, limits).readForward(rowKeys, namespace),
+        callback);
+  }
+
+  void findNextVersion(ScanRange range, long version, LongConsumer callback) {
+    this.<Long>scheduleRangeRead(
+        rows -> rows.mayContainPartition(range.partition()),
+        cursor -> RangeReader.findNextVersion(cursor, RowFormat.createKeyRange(range), version),
+        callback::accept);
+  }
+
+  private <T> void scheduleRangeRead(
+      Predicate<RowBuffer> isRequired, Function<EngineCursor, T> lookup, Consumer<T> callback) {
+    ReadScheduler.Read read = createRead(lookup, callback);
+    runAfterStored(isRequired, () -> store.getReadScheduler().scheduleRangeRead(read));
+  }
+
+  /** Runs {@code action} once the engine has the required buffers, which may be at once. */
+  private void runAfterStored(Predicate<RowBuffer> isRequired, Runnable action) {
+    for (MutationBuffer buffer : buffers) {
+      if (isRequired.test(buffer.rows)) {
+        replica.runAfterStored(buffer, action);
+        return;
+      }
+    }
+    action.run();
+  }
+
+  private <T> void deliverLater(T result, Consumer<T> callback) {
+    store.getLoop().execute(() -> deliverResult(result, callback));
+  }
+
+  private <T> void deliverResult(T result, Consumer<T> callback) {
+    if (!isCancelled) {
+      callback.accept(result);
+    }
+  }
+
+  private <T> ReadScheduler.Read createRead(
+      Function<EngineCursor, T> lookup, Consumer<T> callback) {
+    ReadPin pin = new ReadPin(replica.getAppliedBounds());
+    readPins.addLast(pin);
+    return cursor -> {
+      T result = lookup.apply(cursor);
+      return () -> {
+        releasePin(pin);
+        deliverResult(result, callback);
+      };
+    };
+  }
+
+  private void releasePin(ReadPin pin) {
+    pin.isReleased = true;
+    while (!readPins.isEmpty() && readPins.getFirst().isReleased) {
+      readPins.removeFirst();
+    }
+  }
+}

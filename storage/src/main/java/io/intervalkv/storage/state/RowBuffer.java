@@ -1,0 +1,316 @@
+package io.intervalkv.storage.state;
+
+import static io.intervalkv.storage.state.SlabPool.SLAB_BITS;
+import static io.intervalkv.storage.state.SlabPool.SLAB_BYTES;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row versions of one batch, appended to pooled arrays, with a hash index. No object exists per
+ * row. The event loop fills it. Once it is sealed, the loop and the writer thread both read it.
+ *
+ * <p>A record is addressed by its offset in the concatenated slabs. It holds the header fields
+ * below, the encoded user key and the value. Only the value may continue in the next slab.
+ */
+final class RowBuffer {
+  /** A result of {@link #findRow}: the buffer has no matching row. */
+  static final int NO_ROW = -1;
+
+  /** A result of {@link #findRow}: the search was abandoned, because it would stall the loop. */
+  static final int TOO_MANY_ROWS = -2;
+
+  /** Covers the padding, the index and the sort entry of a row, and its header. */
+  static final int ROW_OVERHEAD_BYTES = 64;
+
+  private static final int MAX_SEARCHED_ROW_COUNT = 1024;
+
+  private static final int VERSION_OFFSET = 0;
+  private static final int PREVIOUS_VERSION_OFFSET = 8;
+
+  /** The address of the previous record with the same hash, or {@link #NO_ROW}. */
+  private static final int LINK_OFFSET = 16;
+
+  private static final int KEY_LENGTH_OFFSET = 20;
+  private static final int VALUE_LENGTH_OFFSET = 24;
+  private static final int HEADER_BYTES = 28;
+
+  /** A slot holds a hash above an address plus this bias, so that only an empty slot is 0. */
+  private static final int ADDRESS_BIAS = 2;
+
+  private static final int MIN_SLOT_COUNT = 16;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final SlabPool pool;
+  private final List<byte[]> slabs = new ArrayList<>();
+  private final Set<String> namespaces = new HashSet<>();
+  private final BinaryWriter userKey = new BinaryWriter();
+  private String lastNamespace = "";
+  private long minVersion = Long.MAX_VALUE;
+  private int endAddress;
+
+  /** Uses linear probing, and is at most half full. */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
+  private int usedSlotCount;
+
+  /** For each row, its hash position with the sign bit inverted, above its address. */
+  private long[] sortEntries = new long[MIN_SLOT_COUNT];
+
+  private int rowCount;
+
+  RowBuffer(SlabPool pool) {
+    this.pool = pool;
+  }
+
+  void addRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
+    if (!key.getNamespace().equals(lastNamespace)) {
+      lastNamespace = key.getNamespace();
+      namespaces.add(lastNamespace);
+    }
+    minVersion = Math.min(minVersion, version);
+    int hash = prepareKey(key);
+    if (hash != key.getHashPosition()) {
+      claimSlot(key.getHashPosition());
+    }
+    int slot = claimSlot(hash);
+    int address = allocateRecord(HEADER_BYTES + userKey.getSize());
+    byte[] slab = getSlab(address);
+    int offset = getOffset(address);
+    LONG_VIEW.set(slab, offset + VERSION_OFFSET, version);
+    LONG_VIEW.set(slab, offset + PREVIOUS_VERSION_OFFSET, previousVersion);
+    INT_VIEW.set(slab, offset + LINK_OFFSET, getAddress(slot));
+    INT_VIEW.set(slab, offset + KEY_LENGTH_OFFSET, userKey.getSize());
+    INT_VIEW.set(
+        slab, offset + VALUE_LENGTH_OFFSET, value == null ? StoredRow.ABSENT : value.length);
+    System.arraycopy(userKey.getBuffer(), 0, slab, offset + HEADER_BYTES, userKey.getSize());
+    if (value != null) {
+      appendValue(value);
+    }
+    setSlot(slot, hash, address);
+    if (rowCount == sortEntries.length) {
+      sortEntries = Arrays.copyOf(sortEntries, 2 * rowCount);
+    }
+    sortEntries[rowCount++] =
+        ((long) (key.getHashPosition() ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
+  }
+
+  /**
+   * Encodes {@code key} into {@link #userKey}, and returns its hash. Without a sort key, that is
+   * the hash position, whose slot also marks the partition as present.
+   */
+  private int prepareKey(Key key) {
+    byte[] sort = key.getSort();
+    userKey.clear();
+    RowFormat.writeUserKey(userKey, key, sort);
+    return sort.length == 0 ? key.getHashPosition() : key.hashCode();
+  }
+
+  private int allocateRecord(int contiguousBytes) {
+    if (getCapacityBytes() - endAddress < contiguousBytes) {
+      endAddress = getCapacityBytes();
+      slabs.add(pool.acquireSlab());
+    }
+    int address = endAddress;
+    endAddress += contiguousBytes;
+    return address;
+  }
+
+  private void appendValue(byte[] value) {
+    for (int copiedBytes = 0; copiedBytes < value.length; ) {
+      if (endAddress == getCapacityBytes()) {
+        slabs.add(pool.acquireSlab());
+      }
+      int length = Math.min(value.length - copiedBytes, getCapacityBytes() - endAddress);
+      System.arraycopy(value, copiedBytes, getSlab(endAddress), getOffset(endAddress), length);
+      copiedBytes += length;
+      endAddress += length;
+    }
+  }
+
+  private int getCapacityBytes() {
+    return Math.multiplyExact(slabs.size(), SLAB_BYTES);
+  }
+
+  /** Returns the slot of {@code hash}, or the empty one where it belongs. */
+  private int findSlot(int hash) {
+    int mask = slots.length - 1;
+    int slot = (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
+    while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private int claimSlot(int hash) {
+    if (2 * usedSlotCount >= slots.length) {
+      long[] oldSlots = slots;
+      slots = new long[2 * oldSlots.length];
+      for (long content : oldSlots) {
+        if (content != 0) {
+          slots[findSlot((int) (content >>> Integer.SIZE))] = content;
+        }
+      }
+    }
+    int slot = findSlot(hash);
+    if (slots[slot] == 0) {
+      usedSlotCount++;
+      setSlot(slot, hash, NO_ROW);
+    }
+    return slot;
+  }
+
+  private void setSlot(int slot, int hash, int address) {
+    slots[slot] = ((long) hash << Integer.SIZE) | (address + ADDRESS_BIAS);
+  }
+
+  private int getAddress(int slot) {
+    return slots[slot] == 0 ? NO_ROW : (int) slots[slot] - ADDRESS_BIAS;
+  }
+
+  /** Returns the address of the selected row, {@link #NO_ROW} or {@link #TOO_MANY_ROWS}. */
+  int findRow(RowQuery query) {
+    int address = getAddress(findSlot(prepareKey(query.key())));
+    for (int searchedCount = 0; address != NO_ROW; searchedCount++) {
+      if (searchedCount == MAX_SEARCHED_ROW_COUNT) {
+        return TOO_MANY_ROWS;
+      }
+      if (getVersion(address) <= query.maxVersion()
+          && compareUserKey(address, userKey.getBuffer(), 0, userKey.getSize()) == 0) {
+        return address;
+      }
+      address = getInt(address, LINK_OFFSET);
+    }
+    return NO_ROW;
+  }
+
+  boolean hasRows() {
+    return rowCount > 0;
+  }
+
+  /** Returns false only if no row has the partition key of {@code key}. */
+  boolean mayContainPartition(Key key) {
+    return slots[findSlot(key.getHashPosition())] != 0;
+  }
+
+  /** Returns false only if no row of {@code namespace} is at or below {@code maxVersion}. */
+  boolean mayContainNamespace(String namespace, long maxVersion) {
+    return minVersion <= maxVersion && namespaces.contains(namespace);
+  }
+
+  /**
+   * Returns the addresses of all rows, ordered by hash position, then by user key, newest first.
+   * Within a namespace, that is the engine's order. Runs on the writer thread.
+   */
+  int[] sortRows() {
+    Arrays.sort(sortEntries, 0, rowCount);
+    int[] addresses = new int[rowCount];
+    for (int start = 0, end = 0; start < rowCount; start = end) {
+      long hashBits = sortEntries[start] >>> Integer.SIZE;
+      boolean isOneKey = true;
+      for (end = start + 1;
+          end < rowCount && sortEntries[end] >>> Integer.SIZE == hashBits;
+          end++) {
+        isOneKey &= compareUserKeys((int) sortEntries[start], (int) sortEntries[end]) == 0;
+      }
+      for (int index = start; index < end; index++) {
+        addresses[index] = (int) sortEntries[start + end - 1 - index];
+      }
+      if (!isOneKey) {
+        // The sort is stable, so the versions of a key keep their order.
+        int[] sorted =
+            Arrays.stream(addresses, start, end)
+                .boxed()
+                .sorted(this::compareUserKeys)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        System.arraycopy(sorted, 0, addresses, start, sorted.length);
+      }
+    }
+    return addresses;
+  }
+
+  int compareUserKeys(int firstAddress, int secondAddress) {
+    return compareUserKey(
+        firstAddress,
+        getSlab(secondAddress),
+        getOffset(secondAddress) + HEADER_BYTES,
+        getInt(secondAddress, KEY_LENGTH_OFFSET));
+  }
+
+  private int compareUserKey(int address, byte[] other, int otherOffset, int otherLength) {
+    int offset = getOffset(address) + HEADER_BYTES;
+    return Arrays.compareUnsigned(
+        getSlab(address),
+        offset,
+        offset + getInt(address, KEY_LENGTH_OFFSET),
+        other,
+        otherOffset,
+        otherOffset + otherLength);
+  }
+
+  byte[] getUserKey(int address) {
+    int offset = getOffset(address) + HEADER_BYTES;
+    return Arrays.copyOfRange(
+        getSlab(address), offset, offset + getInt(address, KEY_LENGTH_OFFSET));
+  }
+
+  long getVersion(int address) {
+    return (long) LONG_VIEW.get(getSlab(address), getOffset(address) + VERSION_OFFSET);
+  }
+
+  long getPreviousVersion(int address) {
+    return (long) LONG_VIEW.get(getSlab(address), getOffset(address) + PREVIOUS_VERSION_OFFSET);
+  }
+
+  /** Returns {@link StoredRow#ABSENT} for a tombstone. */
+  int getValueLength(int address) {
+    return getInt(address, VALUE_LENGTH_OFFSET);
+  }
+
+  /** Returns a copy of the value, or null for a tombstone. */
+  byte @Nullable [] getValue(int address) {
+    if (getValueLength(address) == StoredRow.ABSENT) {
+      return null;
+    }
+    byte[] value = new byte[getValueLength(address)];
+    int valueAddress = address + HEADER_BYTES + getInt(address, KEY_LENGTH_OFFSET);
+    for (int copiedBytes = 0; copiedBytes < value.length; ) {
+      int offset = getOffset(valueAddress + copiedBytes);
+      int length = Math.min(value.length - copiedBytes, SLAB_BYTES - offset);
+      System.arraycopy(getSlab(valueAddress + copiedBytes), offset, value, copiedBytes, length);
+      copiedBytes += length;
+    }
+    return value;
+  }
+
+  /** Ends the use of this buffer on all threads. */
+  void releaseSlabs() {
+    pool.releaseSlabs(slabs);
+    slabs.clear();
+  }
+
+  private int getInt(int address, int fieldOffset) {
+    return (int) INT_VIEW.get(getSlab(address), getOffset(address) + fieldOffset);
+  }
+
+  private byte[] getSlab(int address) {
+    return slabs.get(address >>> SLAB_BITS);
+  }
+
+  private static int getOffset(int address) {
+    return address & (SLAB_BYTES - 1);
+  }
+}

@@ -1,0 +1,137 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@link ShardState#readRows}. Buffers answer first, and the engine the rest. */
+final class RowLookup {
+  private final List<RowQuery> queries;
+  private final int maxValueBytes;
+  private final int maxTotalBytes;
+
+  /** Null where a query has no result yet. */
+  private final @Nullable StoredRow[] rows;
+
+  private int remainingBytes;
+  private int missingCount;
+
+  RowLookup(List<RowQuery> queries, int maxValueBytes, int maxTotalBytes) {
+    this.queries = queries;
+    this.maxValueBytes = maxValueBytes;
+    this.maxTotalBytes = maxTotalBytes;
+    this.rows = new StoredRow[queries.size()];
+    this.remainingBytes = maxTotalBytes;
+    this.missingCount = rows.length;
+  }
+
+  /**
+   * Searches {@code buffers}, which are ordered newest first. Returns false if the search was
+   * abandoned: the engine must then have all their rows before {@link #searchEngine}.
+   */
+  boolean searchBuffers(Iterable<MutationBuffer> buffers) {
+    for (int index = 0; index < rows.length; index++) {
+      for (MutationBuffer buffer : buffers) {
+        int address = buffer.rows.findRow(queries.get(index));
+        if (address == RowBuffer.TOO_MANY_ROWS) {
+          return false;
+        }
+        if (address != RowBuffer.NO_ROW) {
+          int valueLength = buffer.rows.getValueLength(address);
+          byte[] value = reserveValue(valueLength) ? buffer.rows.getValue(address) : null;
+          setRow(index, new StoredRow(buffer.rows.getVersion(address), valueLength, value));
+          break;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Answers the remaining queries. {@code lookupCursor} is a row lookup cursor of the engine. */
+  void searchEngine(EngineReader engine, EngineCursor lookupCursor) {
+    // The size limit applies in the order of the queries, whatever their source.
+    remainingBytes = maxTotalBytes;
+    for (int index = 0; index < rows.length; index++) {
+      StoredRow row = rows[index];
+      if (row != null) {
+        if (row.value() != null && !reserveValue(row.valueLength())) {
+          rows[index] = new StoredRow(row.version(), row.valueLength(), null);
+        }
+      } else {
+        RowQuery query = queries.get(index);
+        byte[] userKey = RowFormat.encodeUserKey(query.key());
+        VersionChain chain = seekHead(lookupCursor, userKey, Long.MAX_VALUE);
+        if (chain != null && !chain.moveToVersion(query.maxVersion())) {
+          try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+            chain = seekVersion(cursor, userKey, query.maxVersion());
+          }
+        }
+        setRow(index, createRow(chain));
+      }
+    }
+  }
+
+  private static @Nullable VersionChain seekHead(
+      EngineCursor cursor, byte[] userKey, long maxVersion) {
+    return cursor.seek(
+            RowFormat.encodeRowKey(userKey, maxVersion), RowFormat.encodeRowKey(userKey, 0))
+        ? new VersionChain(cursor.getKey(), cursor.getValue())
+        : null;
+  }
+
+  /**
+   * Returns a chain at the newest version of {@code userKey} at or below {@code maxVersion}, or
+   * null. That version is in the entry with the lowest head above {@code maxVersion}, or is the
+   * next head.
+   */
+  static @Nullable VersionChain seekVersion(EngineCursor cursor, byte[] userKey, long maxVersion) {
+    if (maxVersion <= 0) {
+      return null;
+    }
+    if (cursor.seekLast(userKey, RowFormat.encodeRowKey(userKey, maxVersion))) {
+      VersionChain chain = new VersionChain(cursor.getKey(), cursor.getValue());
+      if (chain.moveToVersion(maxVersion)) {
+        return chain;
+      }
+    }
+    return seekHead(cursor, userKey, maxVersion);
+  }
+
+  private StoredRow createRow(@Nullable VersionChain chain) {
+    if (chain == null) {
+      return StoredRow.NONE;
+    }
+    byte[] value = chain.getValue();
+    return value == null || reserveValue(value.length)
+        ? StoredRow.create(chain.getVersion(), value)
+        : new StoredRow(chain.getVersion(), value.length, null);
+  }
+
+  /** Returns whether the result includes a value of {@code valueLength}, and accounts for it. */
+  private boolean reserveValue(int valueLength) {
+    int limitBytes = Math.max(Math.min(maxValueBytes, remainingBytes), TaggedValues.COUNTER_BYTES);
+    if (valueLength > limitBytes) {
+      return false;
+    }
+    remainingBytes -= Math.max(valueLength, 0);
+    return true;
+  }
+
+  private void setRow(int index, StoredRow row) {
+    rows[index] = row;
+    missingCount--;
+  }
+
+  boolean isComplete() {
+    return missingCount == 0;
+  }
+
+  @SuppressWarnings("NullAway") // A complete lookup has no null element.
+  List<StoredRow> getRows() {
+    return Arrays.asList(rows);
+  }
+}

@@ -1,0 +1,31 @@
+package io.intervalkv.storage.state;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Recycles the arrays of one loop's {@link RowBuffer}s. They are promoted once, and young
+ * collections no longer copy them. Confined to the event loop.
+ */
+final class SlabPool {
+  static final int SLAB_BITS = 15;
+  static final int SLAB_BYTES = 1 << SLAB_BITS;
+
+  private final ArrayDeque<byte[]> freeSlabs = new ArrayDeque<>();
+  private final long maxFreeCount;
+
+  SlabPool(long maxFreeBytes) {
+    maxFreeCount = maxFreeBytes / SLAB_BYTES + 1;
+  }
+
+  /** Returns an array of {@link #SLAB_BYTES} with undefined content. */
+  byte[] acquireSlab() {
+    return freeSlabs.isEmpty() ? new byte[SLAB_BYTES] : freeSlabs.removeLast();
+  }
+
+  void releaseSlabs(List<byte[]> slabs) {
+    for (int index = 0; index < slabs.size() && freeSlabs.size() < maxFreeCount; index++) {
+      freeSlabs.addLast(slabs.get(index));
+    }
+  }
+}
