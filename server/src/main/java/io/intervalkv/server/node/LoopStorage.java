@@ -21,7 +21,10 @@ import java.util.function.IntToLongFunction;
 /** The log and the state store of one loop, and the flushes that let the log be truncated. */
 final class LoopStorage {
   /** Limits the flushes while entries that cannot be applied yet block the truncation. */
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Above this size of entries per check interval, {@code maxReplayBytes} is reached soon. */
+  private static final long LOW_LOAD_BYTES = 512 << 10;
 
   /** Approximates the replay cost of an entry, apart from its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -34,24 +37,23 @@ final class LoopStorage {
   private final StateStore stateStore;
   private final Timers timers;
   private final long maxReplayBytes;
-  private final long writeDelayNanos;
   private final Map<Integer, RecoveredReplica> recoveredReplicas;
   private final Map<Integer, ReplicaState> states = new LinkedHashMap<>();
   private long unflushedBytes;
-  private long nextFlushNanos;
+  private long lastCheckBytes;
+  private long nextCheckNanos;
   private boolean isFlushing;
 
   private LoopStorage(
       WriteAheadLog log,
       StateStore stateStore,
       Timers timers,
-      NodeTuning tuning,
+      long maxReplayBytes,
       Map<Integer, RecoveredReplica> recoveredReplicas) {
     this.log = log;
     this.stateStore = stateStore;
     this.timers = timers;
-    this.maxReplayBytes = tuning.maxReplayBytes();
-    this.writeDelayNanos = tuning.stateStore().writeDelayNanos();
+    this.maxReplayBytes = maxReplayBytes;
     this.recoveredReplicas = recoveredReplicas;
   }
 
@@ -93,7 +95,7 @@ final class LoopStorage {
             resources.eventLoop(),
             timers.logWrites,
             executors.backgroundExecutor());
-    return new LoopStorage(log, stateStore, timers, tuning, replicas);
+    return new LoopStorage(log, stateStore, timers, tuning.maxReplayBytes(), replicas);
   }
 
   /** Returns the delay that the disk causes for a leader, since the previous call. */
@@ -131,22 +133,24 @@ final class LoopStorage {
    * @param retainedIndexes gives {@link ReplicaDriver#findRetainedIndex} by shard id
    */
   void flushIfRequired(long nowNanos, IntToLongFunction retainedIndexes) {
-    if (isFlushing || nowNanos < nextFlushNanos || unflushedBytes == 0) {
+    if (isFlushing || nowNanos < nextCheckNanos || unflushedBytes == 0) {
       return;
     }
+    boolean isLoadLow = unflushedBytes - lastCheckBytes < LOW_LOAD_BYTES;
+    lastCheckBytes = unflushedBytes;
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
     Consumer<Runnable> flush;
     if (unflushedBytes >= maxReplayBytes) {
       // Under load, buffers are written by size. Sealing them here would shrink their batches.
       flush = stateStore::flushSealedBatches;
-    } else if (nowNanos >= nextFlushNanos + writeDelayNanos
-        && isTruncationWaitingForFlush(retainedIndexes)) {
+    } else if (isLoadLow && isTruncationWaitingForFlush(retainedIndexes)) {
       flush = stateStore::flush;
     } else {
       return;
     }
     isFlushing = true;
     unflushedBytes = 0;
-    nextFlushNanos = nowNanos + MIN_FLUSH_INTERVAL_NANOS;
+    lastCheckBytes = 0;
     flush.accept(
         () -> {
           isFlushing = false;

@@ -48,7 +48,10 @@ final class AttemptTable {
    */
   private final Map<AttemptId, List<LookupHandler>> pendingLookups = new HashMap<>();
 
-  /** For each slot, the highest creation time of an id that is only in the store. */
+  /**
+   * For each slot, the two highest creation times of the ids that are only in the store. A new id
+   * is often older than one decided id of its slot, but seldom older than two.
+   */
   private final long[] storedCreationMicros;
 
   /**
@@ -58,12 +61,12 @@ final class AttemptTable {
 
   AttemptTable(LeaderContext context) {
     this.context = context;
-    this.storedCreationMicros = new long[Math.max(1, context.settings.outcomeSlotCount())];
+    this.storedCreationMicros = new long[2 * Math.max(1, context.settings.outcomeSlotCount())];
     this.otherCreationTimes = context.applied.getOutcomeCreationTimes();
   }
 
   private int getSlot(AttemptId id) {
-    return Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length);
+    return 2 * Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length / 2);
   }
 
   /** Returns the attempts that are validating or voted. */
@@ -101,12 +104,17 @@ final class AttemptTable {
       otherCreationTimes = otherCreationTimes.addTime(id.creationMicros());
     } else {
       int slot = getSlot(id);
-      storedCreationMicros[slot] = Math.max(storedCreationMicros[slot], id.creationMicros());
+      long highestMicros = storedCreationMicros[slot];
+      storedCreationMicros[slot] = Math.max(highestMicros, id.creationMicros());
+      storedCreationMicros[slot + 1] =
+          Math.max(storedCreationMicros[slot + 1], Math.min(highestMicros, id.creationMicros()));
     }
   }
 
   private boolean isPossiblyStored(AttemptId id) {
-    return id.creationMicros() <= storedCreationMicros[getSlot(id)]
+    int slot = getSlot(id);
+    return id.creationMicros() == storedCreationMicros[slot]
+        || id.creationMicros() <= storedCreationMicros[slot + 1]
         || otherCreationTimes.containsTime(id.creationMicros());
   }
 
