@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A deterministic engine for simulation. One instance models one disk across restarts. */
 public final class MemoryEngine implements StorageEngine {
+  private static final int CACHE_MISS_PERIOD = 3;
+
   private final List<EngineBatch> unflushedBatches = new ArrayList<>();
   private Content flushedContent = new Content();
   private Content currentContent = new Content();
+  private long cachedSeekCount;
 
   /** Keeps a random prefix of the unflushed batches. The engine remains usable. */
   public synchronized void crash(RandomGenerator random) {
@@ -56,6 +59,19 @@ public final class MemoryEngine implements StorageEngine {
   @Override
   public EngineCursor openRowLookupCursor() {
     return openCursor(KeySpace.ROWS);
+  }
+
+  @Override
+  public synchronized EngineCursor refreshCachedCursor() {
+    return new Cursor(currentContent.getEntries(KeySpace.ROWS)) {
+      @Override
+      public boolean seek(byte[] startKey, byte[] endKey) {
+        if (++cachedSeekCount % CACHE_MISS_PERIOD == 0) {
+          throw new CacheMissException();
+        }
+        return super.seek(startKey, endKey);
+      }
+    };
   }
 
   @Override
@@ -117,7 +133,7 @@ public final class MemoryEngine implements StorageEngine {
     public void close() {}
   }
 
-  private final class Cursor implements EngineCursor {
+  private class Cursor implements EngineCursor {
     private final NavigableMap<byte[], byte[]> entries;
     private byte[] endKey = new byte[0];
     private Map.@Nullable Entry<byte[], byte[]> currentEntry;

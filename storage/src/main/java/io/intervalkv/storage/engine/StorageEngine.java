@@ -28,6 +28,14 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
    */
   EngineCursor openRowLookupCursor();
 
+  /**
+   * Returns the engine's one row lookup cursor that never waits for the disk: its seeks throw
+   * {@link CacheMissException} instead. It sees the batches written before this call, and retains
+   * their memory and files until the next call. Only one thread at a time may use it, and none
+   * closes it.
+   */
+  EngineCursor refreshCachedCursor();
+
   EngineSnapshot openSnapshot();
 
   /** Makes all batches durable that were written before the call. */

@@ -18,12 +18,23 @@ final class ReadScheduler {
   private final EventLoop loop;
   private final StorageEngine engine;
   private final BlockingExecutor executor;
+  private EngineCursor cachedCursor;
   private List<Read> queuedReads = new ArrayList<>();
 
   ReadScheduler(EventLoop loop, StorageEngine engine, BlockingExecutor executor) {
     this.loop = loop;
     this.engine = engine;
     this.executor = executor;
+    this.cachedCursor = engine.refreshCachedCursor();
+  }
+
+  /** Must precede, on the loop, every read that relies on a completed write. */
+  void refreshCachedCursor() {
+    cachedCursor = engine.refreshCachedCursor();
+  }
+
+  EngineCursor getCachedCursor() {
+    return cachedCursor;
   }
 
   void scheduleRead(Read read) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of {@link ShardState}, until the replica's data is discarded. A point read searches the
- * buffers, then the engine. A range read uses only the engine, and first has the buffers written
- * that may hold its rows. Confined to the event loop.
+ * buffers, then the engine's memory, and only then changes threads. A range read uses only the
+ * engine, and first has the buffers written that may hold its rows. Confined to the event loop.
  */
 final class ReplicaReader {
   /** Keeps the data that a read may return from being deleted before the read executes. */
@@ -56,6 +56,9 @@ final class ReplicaReader {
 
   void readRows(RowLookup lookup, Consumer<List<StoredRow>> callback) {
     boolean areBuffersSearched = lookup.searchBuffers(buffers);
+    if (areBuffersSearched) {
+      lookup.searchCache(store.getReadScheduler().getCachedCursor());
+    }
     if (lookup.isComplete()) {
       deliverLater(lookup.getRows(), callback);
       return;

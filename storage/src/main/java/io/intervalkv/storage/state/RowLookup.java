@@ -1,6 +1,7 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.storage.engine.CacheMissException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ShardState#readRows}. Buffers answer first, and the engine the rest. */
 final class RowLookup {
+  /** Bounds the time that one lookup takes on the event loop. */
+  private static final int MAX_CACHED_QUERY_COUNT = 8;
+
   private final List<RowQuery> queries;
   private final int maxValueBytes;
   private final int maxTotalBytes;
@@ -51,8 +55,24 @@ final class RowLookup {
     return true;
   }
 
+  /** Answers the remaining queries, if they are few and {@code cachedCursor} has their rows. */
+  void searchCache(EngineCursor cachedCursor) {
+    if (missingCount > 0 && missingCount <= MAX_CACHED_QUERY_COUNT) {
+      try {
+        searchCursor(cachedCursor, null);
+      } catch (CacheMissException _) {
+        // The lookup stays incomplete, and continues with searchEngine.
+      }
+    }
+  }
+
   /** Answers the remaining queries. {@code lookupCursor} is a row lookup cursor of the engine. */
   void searchEngine(EngineReader engine, EngineCursor lookupCursor) {
+    searchCursor(lookupCursor, engine);
+  }
+
+  /** Without {@code engine}, stops at the first row that is not in its key's newest entry. */
+  private void searchCursor(EngineCursor lookupCursor, @Nullable EngineReader engine) {
     // The size limit applies in the order of the queries, whatever their source.
     remainingBytes = maxTotalBytes;
     for (int index = 0; index < rows.length; index++) {
@@ -61,17 +81,20 @@ final class RowLookup {
         if (row.value() != null && !reserveValue(row.valueLength())) {
           rows[index] = new StoredRow(row.version(), row.valueLength(), null);
         }
-      } else {
-        RowQuery query = queries.get(index);
-        byte[] userKey = RowFormat.encodeUserKey(query.key());
-        VersionChain chain = seekHead(lookupCursor, userKey, Long.MAX_VALUE);
-        if (chain != null && !chain.moveToVersion(query.maxVersion())) {
-          try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
-            chain = seekVersion(cursor, userKey, query.maxVersion());
-          }
-        }
-        setRow(index, createRow(chain));
+        continue;
       }
+      RowQuery query = queries.get(index);
+      byte[] userKey = RowFormat.encodeUserKey(query.key());
+      VersionChain chain = seekHead(lookupCursor, userKey, Long.MAX_VALUE);
+      if (chain != null && !chain.moveToVersion(query.maxVersion())) {
+        if (engine == null) {
+          return;
+        }
+        try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+          chain = seekVersion(cursor, userKey, query.maxVersion());
+        }
+      }
+      setRow(index, createRow(chain));
     }
   }
 

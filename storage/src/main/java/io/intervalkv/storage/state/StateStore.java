@@ -41,8 +41,9 @@ public final class StateStore {
     this.engine = engine;
     this.backgroundExecutor = executors.backgroundExecutor();
     this.settings = settings;
-    this.writeScheduler = new WriteScheduler(loop, executors.writeExecutor(), settings);
     this.readScheduler = new ReadScheduler(loop, engine, executors.readExecutor());
+    this.writeScheduler =
+        new WriteScheduler(loop, executors.writeExecutor(), readScheduler, settings);
   }
 
   /** Checks the format version of a newly opened engine, or stores it in an empty one. Blocks. */
@@ -122,6 +123,7 @@ public final class StateStore {
                 return true;
               },
               _ -> {
+                readScheduler.refreshCachedCursor();
                 completions.forEach(Runnable::run);
                 callback.run();
               });

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteScheduler {
   private final EventLoop loop;
   private final BlockingExecutor executor;
+  private final ReadScheduler readScheduler;
   private final StateStoreSettings settings;
 
   /** The replicas with unsealed entries, in the order of their first such entry. */
@@ -36,7 +37,12 @@ final class WriteScheduler {
   private long bufferedBytes;
   private long queuedBytes;
 
-  WriteScheduler(EventLoop loop, BlockingExecutor executor, StateStoreSettings settings) {
+  WriteScheduler(
+      EventLoop loop,
+      BlockingExecutor executor,
+      ReadScheduler readScheduler,
+      StateStoreSettings settings) {
+    this.readScheduler = readScheduler;
     this.loop = loop;
     this.executor = executor;
     this.settings = settings;
@@ -105,6 +111,7 @@ final class WriteScheduler {
     Consumer<T> completion =
         result -> {
           queuedBytes -= sizeBytes;
+          readScheduler.refreshCachedCursor();
           // The task stays queued during its callback, so that no task overtakes the next one.
           callback.accept(result);
           taskQueue.removeFirst();

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.CacheMissException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
@@ -7,8 +8,10 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /**
  * An iterator whose bounds change with each seek. Without a bound, a seek would skip deleted
@@ -18,18 +21,27 @@ import org.rocksdb.RocksIterator;
  */
 final class RocksDbCursor implements EngineCursor {
   private final RocksDbEngine engine;
-  private final Arena arena = Arena.ofConfined();
-  private final ByteBuffer boundBuffer = arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
-  private final DirectSlice upperBound = new DirectSlice(boundBuffer, 0);
-  private final ByteBuffer lowerBoundBuffer =
-      arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
-  private final DirectSlice lowerBound = new DirectSlice(lowerBoundBuffer, 0);
+  private final Arena arena;
+  private final ByteBuffer boundBuffer;
+  private final DirectSlice upperBound;
+  private final ByteBuffer lowerBoundBuffer;
+  private final DirectSlice lowerBound;
   private final ReadOptions options;
   private final RocksIterator iterator;
 
   /** Takes ownership of {@code options}. */
   RocksDbCursor(RocksDbEngine engine, KeySpace keySpace, ReadOptions options) {
+    this(engine, keySpace, options, Arena.ofConfined());
+  }
+
+  /** Takes ownership of {@code options} and {@code arena}. */
+  RocksDbCursor(RocksDbEngine engine, KeySpace keySpace, ReadOptions options, Arena arena) {
     this.engine = engine;
+    this.arena = arena;
+    this.boundBuffer = arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
+    this.upperBound = new DirectSlice(boundBuffer, 0);
+    this.lowerBoundBuffer = arena.allocate(StorageEngine.MAX_KEY_BYTES).asByteBuffer();
+    this.lowerBound = new DirectSlice(lowerBoundBuffer, 0);
     this.options = options.setIterateUpperBound(upperBound).setIterateLowerBound(lowerBound);
     this.iterator = engine.createIterator(keySpace, options);
   }
@@ -52,6 +64,15 @@ final class RocksDbCursor implements EngineCursor {
     return checkPosition();
   }
 
+  /** Makes the next seek see all batches that were written so far. */
+  void refreshView() {
+    try {
+      iterator.refresh();
+    } catch (RocksDBException exception) {
+      throw engine.translateException("read", exception);
+    }
+  }
+
   private void setUpperBound(byte[] endKey) {
     boundBuffer.put(0, endKey);
     upperBound.setLength(endKey.length);
@@ -72,6 +93,12 @@ final class RocksDbCursor implements EngineCursor {
       iterator.status();
       return false;
     } catch (RocksDBException exception) {
+      Status status = exception.getStatus();
+      if (status != null
+          && status.getCode() == Status.Code.Incomplete
+          && options.readTier() == ReadTier.BLOCK_CACHE_TIER) {
+        throw new CacheMissException();
+      }
       throw engine.translateException("read", exception);
     }
   }

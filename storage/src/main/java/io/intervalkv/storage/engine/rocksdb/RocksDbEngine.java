@@ -7,6 +7,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -35,6 +37,9 @@ import org.rocksdb.WriteOptions;
  * are reported as {@link CorruptStorageException} or {@link StorageIoException}.
  */
 public final class RocksDbEngine implements StorageEngine {
+  /** A cached seek that meets more deleted entries fails like one that needs the disk. */
+  private static final int MAX_CACHED_SKIP_COUNT = 64;
+
   private final Path directory;
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
@@ -42,6 +47,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final RocksDB database;
+  private final RocksDbCursor cachedCursor;
 
   private RocksDbEngine(Path directory, RocksDbResources resources) {
     this.directory = directory;
@@ -60,6 +66,12 @@ public final class RocksDbEngine implements StorageEngine {
       closeOptions();
       throw translateException("open", exception);
     }
+    ReadOptions cachedOptions =
+        new ReadOptions()
+            .setPrefixSameAsStart(true)
+            .setReadTier(ReadTier.BLOCK_CACHE_TIER)
+            .setMaxSkippableInternalKeys(MAX_CACHED_SKIP_COUNT);
+    cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
   }
 
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
@@ -99,6 +111,12 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   @Override
+  public EngineCursor refreshCachedCursor() {
+    cachedCursor.refreshView();
+    return cachedCursor;
+  }
+
+  @Override
   public EngineSnapshot openSnapshot() {
     RocksDbSnapshot snapshot = new RocksDbSnapshot(database.getSnapshot());
     openSnapshots.add(snapshot);
@@ -118,6 +136,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public void close() {
+    cachedCursor.close();
     openSnapshots.forEach(RocksDbSnapshot::close);
     columnFamilies.forEach(ColumnFamilyHandle::close);
     try {
