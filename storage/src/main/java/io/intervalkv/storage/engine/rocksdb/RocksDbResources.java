@@ -9,7 +9,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
-import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.WriteBufferManager;
 
@@ -25,6 +24,25 @@ public final class RocksDbResources implements AutoCloseable {
   private static final long MAX_INFO_LOG_BYTES = 4L << 20;
   private static final int INFO_LOG_COUNT = 3;
   private static final int BLOOM_BITS_PER_PREFIX = 10;
+
+  /** Few threads share the cache, and each shard must hold several filters of whole tables. */
+  private static final int CACHE_SHARD_BITS = 2;
+
+  /** Flushes and compactions have a cost per block. See journal/storage-layout.md. */
+  private static final long BLOCK_BYTES = 16 << 10;
+
+  /** With the table counts below, this lets a compaction absorb many flushes at once. */
+  private static final long BASE_LEVEL_BYTES = 1L << 30;
+
+  private static final int ROW_COMPACTION_TABLE_COUNT = 8;
+
+  /** For the key spaces that are seldom read. */
+  private static final int OTHER_COMPACTION_TABLE_COUNT = 16;
+
+  /** Slow lookups are better than a write stall, which would soon stop the loop's replicas. */
+  private static final int SLOWDOWN_TABLE_COUNT = 64;
+
+  private static final int STOP_TABLE_COUNT = 96;
 
   private final Cache blockCache;
   private final WriteBufferManager writeBufferManager;
@@ -47,7 +65,7 @@ public final class RocksDbResources implements AutoCloseable {
     blockCache =
         new LRUCache(
             memoryBudgetBytes,
-            /* numShardBits= */ -1,
+            CACHE_SHARD_BITS,
             /* strictCapacityLimit= */ false,
             /* highPriPoolRatio= */ 0.25);
     // A stall could last indefinitely: the memory may be held by a database that has no writes,
@@ -77,29 +95,32 @@ public final class RocksDbResources implements AutoCloseable {
   }
 
   ColumnFamilyOptions createColumnFamilyOptions(KeySpace keySpace) {
-    // Partitioned indexes and filters stay within the budget without multi-megabyte cache misses.
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true)
-            .setIndexType(IndexType.kTwoLevelIndexSearch);
+            .setBlockSize(BLOCK_BYTES);
     ColumnFamilyOptions options =
         new ColumnFamilyOptions()
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(4)
-            // Metadata is short-lived, and outcome records are mostly random bits.
+            .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+            .setLevel0FileNumCompactionTrigger(
+                keySpace == KeySpace.ROWS
+                    ? ROW_COMPACTION_TABLE_COUNT
+                    : OTHER_COMPACTION_TABLE_COUNT)
+            .setLevel0SlowdownWritesTrigger(SLOWDOWN_TABLE_COUNT)
+            .setLevel0StopWritesTrigger(STOP_TABLE_COUNT)
+            // Tables hold only small values, and compressing them was a sixth of a compaction's
+            // cost.
             .setCompressionType(CompressionType.NO_COMPRESSION);
     if (keySpace == KeySpace.ROWS) {
-      tableConfig
-          .setFilterPolicy(bloomFilter)
-          .setWholeKeyFiltering(false)
-          .setPartitionFilters(true);
+      tableConfig.setFilterPolicy(bloomFilter).setWholeKeyFiltering(false);
       options
           .useFixedLengthPrefixExtractor(StorageEngine.ROW_PREFIX_BYTES)
           .setMemtablePrefixBloomSizeRatio(0.02)
-          .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
           .setEnableBlobFiles(true)
           .setMinBlobSize(MIN_BLOB_BYTES)
           .setEnableBlobGarbageCollection(true)
