@@ -30,6 +30,7 @@ final class RocksDbCursor implements EngineCursor {
   private final RocksIterator iterator;
 
   /** Takes ownership of {@code options}. */
+  @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   RocksDbCursor(RocksDbEngine engine, KeySpace keySpace, ReadOptions options) {
     this(engine, keySpace, options, Arena.ofConfined());
   }

@@ -46,9 +46,11 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final BlobRelocation blobRelocation = new BlobRelocation();
   private final RocksDB database;
   private final RocksDbCursor cachedCursor;
 
+  @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
     this.directory = directory;
     databaseOptions = resources.createDatabaseOptions();
@@ -129,6 +131,7 @@ public final class RocksDbEngine implements StorageEngine {
     // truncation when the log grows fastest.
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(options, columnFamilies);
+      blobRelocation.updateCutoff(database, getColumnFamily(KeySpace.ROWS));
     } catch (RocksDBException exception) {
       throw translateException("flush", exception);
     }

@@ -124,6 +124,8 @@ public final class RocksDbResources implements AutoCloseable {
           .setEnableBlobFiles(true)
           .setMinBlobSize(MIN_BLOB_BYTES)
           .setEnableBlobGarbageCollection(true)
+          // BlobRelocation raises it.
+          .setBlobGarbageCollectionAgeCutoff(0)
           // Row entries of blobs are so small that they seldom trigger a compaction by size.
           .setBlobGarbageCollectionForceThreshold(0.5);
     }

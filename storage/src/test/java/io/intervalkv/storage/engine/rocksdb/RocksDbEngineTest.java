@@ -3,6 +3,7 @@ package io.intervalkv.storage.engine.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.storage.engine.CacheMissException;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbEngineTest {
@@ -97,6 +99,34 @@ class RocksDbEngineTest {
         }
       }
     }
+  }
+
+  @Test
+  void reportsCacheMissInsteadOfAbsentKeyUntilBlockIsCached() {
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      writeBatch(engine, 1, 1000);
+      writeBatch(engine, 2, 100_000);
+      assertThat(engine.refreshCachedCursor().seek(createKey(1, 0), createKey(1, 1))).isTrue();
+      engine.flush();
+      EngineCursor cachedCursor = engine.refreshCachedCursor();
+      assertThatThrownBy(() -> cachedCursor.seek(createKey(1, 0), createKey(1, 1)))
+          .isInstanceOf(CacheMissException.class);
+      assertThat(cachedCursor.seek(createKey(3, 0), createKey(3, 1))).isFalse();
+
+      assertThat(countEntries(engine, KeySpace.ROWS)).isEqualTo(2);
+      assertThat(cachedCursor.seek(createKey(1, 0), createKey(1, 1))).isTrue();
+      assertThat(cachedCursor.getValue()).hasSize(1000);
+      assertThatThrownBy(() -> cachedCursor.seek(createKey(2, 0), createKey(2, 1)))
+          .as("a value in a blob file")
+          .isInstanceOf(CacheMissException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "20, 100, 0", "305, 1000, 11", "90, 100, 25"})
+  void relocatesMoreBlobsAsGarbageGrows(long garbageBytes, long totalBytes, int expectedPercent) {
+    assertThat(BlobRelocation.computeCutoffPercent(garbageBytes, totalBytes))
+        .isEqualTo(expectedPercent);
   }
 
   @Test
