@@ -50,6 +50,7 @@ public final class RowCache {
 
   private long minValidPosition;
   private long lastOwnerId;
+  private long nextPreloadNanos = Long.MIN_VALUE;
 
   // Set by findSlot for the current identity.
   private int bucketStart;
@@ -75,6 +76,23 @@ public final class RowCache {
    */
   long createOwnerId() {
     return ++lastOwnerId;
+  }
+
+  long getAppendPosition() {
+    return appendPosition;
+  }
+
+  long getCapacityBytes() {
+    return ringBytes;
+  }
+
+  /**
+   * Returns the delay until the caller's turn, and makes the next turn {@code intervalNanos} later.
+   */
+  long reservePreloadDelay(long nowNanos, long intervalNanos) {
+    long turnNanos = Math.max(nowNanos, nextPreloadNanos);
+    nextPreloadNanos = turnNanos + intervalNanos;
+    return turnNanos - nowNanos;
   }
 
   /** Loads {@code state} if the cache has its key. */
@@ -199,7 +217,7 @@ public final class RowCache {
     minValidPosition = ringBytes;
   }
 
-  private boolean isAboutToExpire(long position) {
+  boolean isAboutToExpire(long position) {
     return appendPosition - position > ringBytes / 2;
   }
 

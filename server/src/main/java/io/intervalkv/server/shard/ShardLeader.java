@@ -52,6 +52,7 @@ final class ShardLeader implements LeaderService {
         .forEach(attempt -> context.recovery.resolveWithin(attempt, 0));
     retention.logBounds();
     new IdempotencyExpiry(context, this).start();
+    RowPreloader.startPreload(context);
     List<Runnable> requests = Objects.requireNonNull(deferredRequests);
     deferredRequests = null;
     requests.forEach(Runnable::run);

@@ -16,6 +16,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardReadTest {
@@ -24,6 +25,24 @@ class ShardReadTest {
 
   private final ShardHarness shard = new ShardHarness();
   private final Key key = shard.createKey();
+
+  @Test
+  void preloadsRowsOfEarlierTermWithoutReplacingNewerOnes() {
+    List<Key> keys = Stream.generate(shard::createKey).limit(600).toList();
+    keys.forEach(storedKey -> shard.commitWrite(storedKey, FIRST));
+    shard.changeLeader();
+    shard.commitWrite(keys.getFirst(), SECOND);
+    shard.advanceMillis(3000);
+
+    // The first leader had the first id.
+    long ownerId = 2;
+    for (Key storedKey : keys.subList(1, keys.size())) {
+      KeyState state = new KeyState(storedKey, 0);
+      shard.rowCache.loadState(ownerId, state);
+      assertThat(state.getLatestRow().value()).isEqualTo(FIRST);
+    }
+    assertThat(shard.readLatest(keys.getFirst()).getResult().value()).isEqualTo(SECOND);
+  }
 
   @Test
   void answersOnlyAfterTheBarrierCommits() {

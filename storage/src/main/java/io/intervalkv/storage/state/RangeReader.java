@@ -44,15 +44,18 @@ final class RangeReader {
     return nextVersion;
   }
 
-  /** Reads the rows of {@code namespace} in {@code range}, in ascending order. */
-  RowPage readForward(KeyRange range, String namespace) {
+  /**
+   * Reads the rows of {@code namespace}, or of any if it is null, in {@code range}, in ascending
+   * order.
+   */
+  RowPage readForward(KeyRange range, @Nullable String namespace) {
     boolean isValid = cursor.seek(range.startKey(), range.endKey());
     while (isValid) {
       byte[] rowKey = cursor.getKey();
       byte[] userKey = RowFormat.getUserKey(rowKey);
       Key key = RowFormat.decodeUserKey(userKey);
       // Namespaces whose hashes collide share a range.
-      boolean isSelected = key.getNamespace().equals(namespace);
+      boolean isSelected = namespace == null || key.getNamespace().equals(namespace);
       boolean isPositionKept = !isSelected || addRowOfCurrentKey(key, rowKey);
       isValid = isPositionKept && cursor.next();
       if (!isPositionKept || (isValid && RowFormat.hasSameUserKey(cursor.getKey(), rowKey))) {

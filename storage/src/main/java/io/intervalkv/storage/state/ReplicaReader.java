@@ -3,9 +3,12 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -137,6 +140,43 @@ final class ReplicaReader {
         rows -> rows.mayContainPartition(range.partition()),
         cursor -> RangeReader.findNextVersion(cursor, RowFormat.createKeyRange(range), version),
         callback::accept);
+  }
+
+  void preloadRows(byte[] position, PageLimits limits, Consumer<PreloadPage> callback) {
+    long storedIndex = replica.getStoredIndex();
+    HashRange hashRange = replica.getKeys().hashRange();
+    store
+        .getBackgroundExecutor()
+        .submit(
+            () -> PreloadReader.readPage(store.getEngine(), hashRange, position, limits),
+            page ->
+                deliverResult(
+                    // A buffer that was written meanwhile may have replaced any of the rows.
+                    replica.getStoredIndex() == storedIndex
+                        ? new PreloadPage(applyBuffers(page.rows()), page.nextPosition())
+                        : new PreloadPage(List.of(), position),
+                    callback));
+  }
+
+  private List<ScannedRow> applyBuffers(List<ScannedRow> storedRows) {
+    List<ScannedRow> rows = new ArrayList<>(storedRows.size());
+    for (ScannedRow row : storedRows) {
+      RowLookup lookup =
+          new RowLookup(
+              List.of(new RowQuery(row.key(), Long.MAX_VALUE)),
+              PreloadReader.MAX_MEAN_VALUE_BYTES,
+              Integer.MAX_VALUE);
+      boolean areBuffersSearched = lookup.searchBuffers(buffers);
+      if (lookup.isComplete()) {
+        StoredRow bufferedRow = lookup.getRows().getFirst();
+        if (bufferedRow.value() != null) {
+          rows.add(new ScannedRow(row.key(), bufferedRow.version(), bufferedRow.value()));
+        }
+      } else if (areBuffersSearched) {
+        rows.add(row);
+      }
+    }
+    return rows;
   }
 
   private <T> void scheduleRangeRead(

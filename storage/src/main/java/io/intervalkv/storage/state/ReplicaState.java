@@ -74,7 +74,7 @@ public final class ReplicaState implements ShardState {
   private RetentionBounds bounds;
   private RetentionBounds appliedBounds;
   private @Nullable AppliedPosition appliedPosition;
-  private long writtenIndex;
+  private long storedIndex;
   private long flushedIndex;
 
   ReplicaState(
@@ -97,8 +97,8 @@ public final class ReplicaState implements ShardState {
     bounds = loaded.bounds();
     appliedBounds = bounds;
     appliedPosition = loaded.position();
-    writtenIndex = getAppliedIndex();
-    flushedIndex = writtenIndex;
+    storedIndex = getAppliedIndex();
+    flushedIndex = storedIndex;
   }
 
   @Override
@@ -236,6 +236,12 @@ public final class ReplicaState implements ShardState {
   public void findNextVersion(ScanRange range, long version, LongConsumer callback) {
     requirePhase(Phase.READY);
     reader.findNextVersion(range, version, callback);
+  }
+
+  @Override
+  public void preloadRows(byte[] position, PageLimits limits, Consumer<PreloadPage> callback) {
+    requirePhase(Phase.READY);
+    reader.preloadRows(position, limits, callback);
   }
 
   /**
@@ -385,7 +391,7 @@ public final class ReplicaState implements ShardState {
   }
 
   private void completeBatch(ReplicaBatch batch) {
-    writtenIndex = batch.position().position().index();
+    storedIndex = batch.position().position().index();
     buffers.removeLast();
     batch.mutations().writeCallbacks.forEach(Runnable::run);
     writeBufferIfAwaited();
@@ -422,7 +428,7 @@ public final class ReplicaState implements ShardState {
 
   /** Returns the action that records the completion of an engine flush that starts now. */
   Runnable prepareFlush() {
-    long index = writtenIndex;
+    long index = storedIndex;
     return phase == Phase.READY
         ? bindToGeneration(() -> flushedIndex = Math.max(flushedIndex, index))
         : () -> {};
@@ -449,6 +455,11 @@ public final class ReplicaState implements ShardState {
       throw new InvariantViolationError(
           "shardId=%d is in phase %s, expected %s".formatted(keys.shardId(), phase, expectedPhase));
     }
+  }
+
+  /** Returns the index of the last batch that has left {@link #buffers}. */
+  long getStoredIndex() {
+    return storedIndex;
   }
 
   RetentionBounds getAppliedBounds() {

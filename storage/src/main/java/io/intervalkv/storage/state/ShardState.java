@@ -107,6 +107,14 @@ public interface ShardState {
    */
   void findNextVersion(ScanRange range, long version, LongConsumer callback);
 
+  /**
+   * Reads a page of rows for a cache, in the background. Each row is the latest of its key when
+   * {@code callback} runs. The pages may omit any row.
+   *
+   * @param position empty for the first page
+   */
+  void preloadRows(byte[] position, PageLimits limits, Consumer<PreloadPage> callback);
+
   /** Finds the record of {@code id}: a commit version, {@link #ABORTED} or {@link #NO_OUTCOME}. */
   void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback);
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
@@ -84,6 +85,23 @@ final class ModelNode {
           });
     }
 
+    void startPreloadCheck(byte[] position) {
+      state.preloadRows(
+          position,
+          new PageLimits(1 + random.nextInt(8), 100_000),
+          page -> {
+            for (ScannedRow row : page.rows()) {
+              ShardModel.Row expected = model.findRow(row.key(), Long.MAX_VALUE, appliedIndex);
+              assertThat(row.writeVersion()).isEqualTo(expected.version());
+              assertThat(row.value()).isEqualTo(expected.value());
+              preloadedRowCount++;
+            }
+            if (page.nextPosition() != null) {
+              startPreloadCheck(page.nextPosition());
+            }
+          });
+    }
+
     void startOutcomeCheck() {
       RetentionBounds bounds = model.getEntry(appliedIndex).bounds();
       List<OutcomeClass> allClasses = List.of(OutcomeClass.values());
@@ -107,6 +125,7 @@ final class ModelNode {
   SeededRuntime runtime;
   StateStore store;
   int checkedReadCount;
+  int preloadedRowCount;
   private final RandomGenerator random;
   private final UnaryOperator<StorageEngine> crashFunction;
 

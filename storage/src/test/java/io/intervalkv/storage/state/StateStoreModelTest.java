@@ -94,6 +94,7 @@ class StateStoreModelTest {
           .isEqualTo(catchUpAndVerify(secondNode, shardIndex, finalIndex));
     }
     assertThat(firstNode.checkedReadCount).isGreaterThan(5);
+    assertThat(firstNode.preloadedRowCount).isGreaterThan(20);
     assertThat(firstNode.store.getPendingBytes()).isZero();
   }
 
@@ -113,6 +114,8 @@ class StateStoreModelTest {
       replica.startRowCheck();
     } else if (choice < 24) {
       replica.startOutcomeCheck();
+    } else if (choice < 26) {
+      replica.startPreloadCheck(new byte[0]);
     } else if (choice < 34 && replica.appliedIndex > 0) {
       startChecksumCheck(replica);
     } else {
@@ -190,6 +193,7 @@ class StateStoreModelTest {
     assertThat(replica.state.getWrittenIndex()).isEqualTo(finalIndex);
     replica.startRowCheck();
     replica.startOutcomeCheck();
+    replica.startPreloadCheck(new byte[0]);
     node.runtime.runUntilIdle();
     return node.runtime.awaitResult(replica.state::computeChecksum);
   }
