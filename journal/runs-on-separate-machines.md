@@ -26,12 +26,26 @@ cores. Latencies are in ms. No benchmark run had a violation.
 | `ae7fa3d`, 4 | 1,000/s | 5 leader faults | **Missed:** the pause took 283, and its 10 s window had an end-to-end p99 of 114. The other four took at most 122. |
 | `ae7fa3d`, 4 | 1,000/s, 3 to 12 keys | 1,000 client deaths a minute | Every 1 s window held; resolved within 620 |
 | `aafea20`, 4 | 1,000/s | The same 5 leader faults | Every 10 s window held; failover at most 164 |
+| `8ee7d3b`, 4 | 2,000/s | None | Commit 13.6 / 32, 3.8% aborts, no election; 5 of 25 windows of 1 s missed |
+| `8ee7d3b`, 4 | 1,000/s | 3 follower faults | **Missed** in 4 of 60 windows of 1 s, all during the pause; the worst had 52, 252 and 9.8% |
+| `8ee7d3b`, 4 | 1,000/s | 5 leader faults | Every 10 s window held; failover at most 173 |
+| `8ee7d3b`, 4 | 1,000/s, 3 to 12 keys | 1,000 client deaths a minute | Held over the run; resolved within 625; 6 of 60 windows of 1 s missed |
+| `8ee7d3b`, 4 | 1,000/s | 3 pauses of the follower, for diagnosis | Every 1 s window held |
 
-**The miss.** The first guess was a second election, because 15 shards changed leaders instead of 10. The logs showed one election
+**The miss of `ae7fa3d`.** The first guess was a second election, because 15 shards changed leaders instead of 10. The logs showed one election
 each: the paused node shared its shards with the node that avoids leadership, so it led 15. That node won 7 of them, about 16 ms
 after the other survivor. It had never led, so it probably ran the leader's code for the first time, unloaded and uncompiled;
 that was not profiled. It now campaigns last, which is what its flag promises. The same faults at the same times then passed.
 The weakness remains for a node that has just restarted and has to take over.
+
+**The miss of `8ee7d3b`** stands, and has no proven cause. The median doubled for a second, which began when the leaders timed out
+their connections to the paused node. So the first guess was the cost of that disconnect. The diagnostic run had three such
+disconnects and no rise, and neither did the one after the cut-off in the leaders' run, on nodes that had never seen one. The
+diagnostic run also sampled `/proc/stat`: the hosts stole 3 to 7 cores from the 31 machines in every second, and up to 1.7 from
+one. With one follower paused, the shard has no replica that hides such a stall. That fits, but steal was not sampled in the run
+that missed. Sample it in every run. These machines were also 3 ms apart instead of 2.
+
+About 70% of the aborts in these runs were `DISJOINT_INTERVALS`, except with dying clients (51%).
 
 Even at 400/s the commit median was 9.5 ms, against 5.6 ms on three servers. A commit waits for the slowest of 10 shards. Each commit cost 13 ms of server
 CPU, 70 packets and 28 syncs at 1,000/s, because almost nothing shares a batch at this rate per node.
@@ -42,12 +56,14 @@ CPU, 70 packets and 28 syncs at 1,000/s, because almost nothing shares a batch a
 |---|---|---|---|
 | `d93dfa8` | 330 s | Power loss of one node and twice of all, partitions, a replaced machine, clock jumps, packet loss | Passed; 123,201 commits |
 | `4c16bd2` | 1,830 s | About 100, mostly drawn at random: the same kinds with two replaced machines, pauses and slow disks | **Failed** with two findings; 765,103 commits, 22,586 unknown outcomes, 771 client deaths, no finding about data |
+| `8ee7d3b` | 1,830 s | About 130: the same kinds, clock jumps of all nodes, and 17 power losses of all nodes, four of them in the last 45 s | Passed; 739,498 commits, 28,855 unknown outcomes, 1,012 client deaths |
 
-Both findings came in the last 15 s, during three power losses of all nodes in a row.
+Both findings of `4c16bd2` came in the last 15 s, during three power losses of all nodes in a row.
 
 - **`pinSnapshot` returned after 6 s, with a timeout of 3 s.** After a failure it waited for the removal of its pins, with a new
   timeout. It now fails at its own deadline (`PinnedSnapshotTest.failsAtItsDeadlineAlthoughTheRemovalGetsNoReply`).
 - **A fault of the checker:** it parsed the half-written last line of a client that it had killed. It now drops an unterminated line.
 
-The fixed code (`3a19c22`) passed 150 s with five power losses of all nodes, but the 30 minutes have to be repeated on it.
+The fixed code (`3a19c22`) passed 150 s with five power losses of all nodes, and then the 30 minutes as `8ee7d3b`.
+With 8 s between two power losses only about 100 commits succeeded each time, so a restart of all nodes takes most of that on 2 cores.
 Seeds 1 to 100,000 of the simulator pass on `05eab08`.
