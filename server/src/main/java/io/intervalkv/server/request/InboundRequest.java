@@ -12,6 +12,10 @@ public final class InboundRequest implements Responder {
 
   private final RequestFrame frame;
   private final int frameBytes;
+
+  // Copies, which spare the reply two cache misses on the frame and its request.
+  private final long requestId;
+  private final boolean hasReply;
   private final @Nullable ClientConnection connection;
   private boolean isAnswered;
   @Nullable RequestList list;
@@ -21,6 +25,8 @@ public final class InboundRequest implements Responder {
   InboundRequest(RequestFrame frame, int frameBytes, @Nullable ClientConnection connection) {
     this.frame = frame;
     this.frameBytes = frameBytes;
+    this.requestId = frame.requestId();
+    this.hasReply = frame.request().hasReply();
     this.connection = connection;
   }
 
@@ -44,7 +50,7 @@ public final class InboundRequest implements Responder {
   }
 
   public boolean hasReply() {
-    return frame.request().hasReply();
+    return hasReply;
   }
 
   /** Sends the first reply and ignores later ones, such as those of a stopped leader. */
@@ -58,7 +64,7 @@ public final class InboundRequest implements Responder {
       list.remove(this);
     }
     if (connection != null && hasReply()) {
-      connection.completeRequest(frame.requestId(), frameBytes, reply);
+      connection.completeRequest(requestId, frameBytes, reply);
     }
   }
 

@@ -6,19 +6,16 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the record of an id. An attempt is in memory until the store has its outcome. A new id is
- * usually younger than the stored ids that share its slot, so it needs no lookup.
+ * Finds the record of an id. An attempt is in memory until it is decided. A new id is usually
+ * younger than the stored ids that share its slot, so it needs no lookup.
  */
 final class AttemptTable {
   private static final List<OutcomeClass> HOME_CLASSES =
@@ -37,11 +34,12 @@ final class AttemptTable {
   }
 
   private final LeaderContext context;
-  private final Map<AttemptId, Attempt> undecidedAttempts = new LinkedHashMap<>();
-  private final Map<AttemptId, Attempt> unwrittenAttempts = new HashMap<>();
+  private final Map<AttemptId, Attempt> undecidedAttempts = new HashMap<>();
 
-  /** The values of {@code unwrittenAttempts}, in log order. */
-  private final Deque<Attempt> unwrittenQueue = new ArrayDeque<>();
+  /** Once this entry is written, the store has the outcome of every decided attempt. */
+  private CommandLog.Batch lastDecisionBatch;
+
+  private long decisionCount;
 
   /**
    * All requests for an id wait for its lookup, so no record can appear and be evicted during it.
@@ -63,6 +61,7 @@ final class AttemptTable {
     this.context = context;
     this.storedCreationMicros = new long[2 * Math.max(1, context.settings.outcomeSlotCount())];
     this.otherCreationTimes = context.applied.getOutcomeCreationTimes();
+    this.lastDecisionBatch = context.inheritedBatch;
   }
 
   private int getSlot(AttemptId id) {
@@ -88,13 +87,9 @@ final class AttemptTable {
   void markDecided(Attempt attempt, Decision decision, CommandLog.Batch batch) {
     attempt.setDecided(decision, batch);
     undecidedAttempts.remove(attempt.id);
-    while (!unwrittenQueue.isEmpty() && unwrittenQueue.getFirst().getBatch().isWritten()) {
-      AttemptId writtenId = unwrittenQueue.removeFirst().id;
-      unwrittenAttempts.remove(writtenId);
-      recordStoredId(writtenId);
-    }
-    unwrittenAttempts.put(attempt.id, attempt);
-    unwrittenQueue.add(attempt);
+    recordStoredId(attempt.id);
+    lastDecisionBatch = batch;
+    decisionCount++;
   }
 
   private void recordStoredId(AttemptId id) {
@@ -120,7 +115,7 @@ final class AttemptTable {
 
   /** Calls {@code handler}, at once unless the store has to be read. */
   void findAttempt(AttemptId id, LookupHandler handler) {
-    if (!isPossiblyStored(id) || getFromMemory(id) != null) {
+    if (!isPossiblyStored(id) || undecidedAttempts.containsKey(id)) {
       reportResult(id, ShardState.NO_OUTCOME, handler);
       return;
     }
@@ -128,25 +123,33 @@ final class AttemptTable {
     handlers.add(handler);
     if (handlers.size() == 1) {
       context.loop.countEvent("outcome_lookups");
-      context.inheritedBatch.runAfterWritten(
+      lastDecisionBatch.runAfterWritten(
           () ->
               context.state.findOutcome(
                   id,
                   context.isHome(id) ? HOME_CLASSES : PARTICIPANT_CLASSES,
                   outcome -> {
                     pendingLookups.remove(id);
-                    handlers.forEach(waiting -> reportResult(id, outcome, waiting));
+                    reportLookup(id, outcome, handlers);
                   }));
     }
   }
 
-  private @Nullable Attempt getFromMemory(AttemptId id) {
-    Attempt attempt = undecidedAttempts.get(id);
-    return attempt != null ? attempt : unwrittenAttempts.get(id);
+  private void reportLookup(AttemptId id, long storedOutcome, List<LookupHandler> handlers) {
+
+    long earlierCount = decisionCount;
+    for (LookupHandler handler : handlers) {
+      if (storedOutcome == ShardState.NO_OUTCOME && decisionCount != earlierCount) {
+        // An earlier handler may have rejected the id since the lookup.
+        findAttempt(id, handler);
+      } else {
+        reportResult(id, storedOutcome, handler);
+      }
+    }
   }
 
   private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {
-    Attempt attempt = getFromMemory(id);
+    Attempt attempt = undecidedAttempts.get(id);
     if (attempt == null && storedOutcome != ShardState.NO_OUTCOME) {
       attempt = new Attempt(id, id.creationMicros());
       attempt.setDecided(

@@ -8,7 +8,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.IntentQueue.Acquisition;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +39,7 @@ final class IntentTable {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
-  private final Map<Long, IntentOwner> owners = new LinkedHashMap<>();
+  private final Map<Long, IntentOwner> owners = new HashMap<>();
   private boolean isSweepScheduled;
 
   IntentTable(LeaderContext context) {

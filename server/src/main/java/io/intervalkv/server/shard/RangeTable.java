@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeTable {
   private static final int SLOT_COUNT = 1024;
+  private static final int READ_VERSION = 0;
+  private static final int WRITE_VERSION = 1;
+  private static final int WRITER_COUNT = 2;
+  private static final int FIELD_COUNT = 3;
 
   /** The activity on the ranges of the partitions at one hash position. */
   static final class Partition {
@@ -36,10 +40,12 @@ final class RangeTable {
 
   private final LeaderContext context;
   private final AttemptTable attemptTable;
-  private final long[] readVersions = new long[SLOT_COUNT];
-  private final long[] writeVersions = new long[SLOT_COUNT];
+
+  /** The fields of a slot are adjacent, because every write uses all of them. */
+  private final long[] slotFields = new long[SLOT_COUNT * FIELD_COUNT];
+
   private final CommandLog.Batch[] writeBatches = new CommandLog.Batch[SLOT_COUNT];
-  private final int[] writerCounts = new int[SLOT_COUNT];
+
   private final Map<Integer, Partition> partitions = new HashMap<>();
 
   RangeTable(LeaderContext context, AttemptTable attemptTable) {
@@ -47,7 +53,9 @@ final class RangeTable {
     this.attemptTable = attemptTable;
     // The promises of earlier leaders need no entry here: the read version of every key covers
     // them.
-    Arrays.fill(writeVersions, context.applied.getMaxVersion());
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      slotFields[slot * FIELD_COUNT + WRITE_VERSION] = context.applied.getMaxVersion();
+    }
     Arrays.fill(writeBatches, context.inheritedBatch);
   }
 
@@ -55,19 +63,27 @@ final class RangeTable {
     return key.getHashPosition() & (SLOT_COUNT - 1);
   }
 
+  private static int getFieldIndex(Key key, int field) {
+    return getSlot(key) * FIELD_COUNT + field;
+  }
+
+  private void raiseField(Key key, int field, long version) {
+    int index = getFieldIndex(key, field);
+    slotFields[index] = Math.max(slotFields[index], version);
+  }
+
   /** Returns a version at or above each one at which a scan has covered {@code key}. */
   long getReadVersion(Key key) {
-    return readVersions[getSlot(key)];
+    return slotFields[getFieldIndex(key, READ_VERSION)];
   }
 
   void raiseReadVersion(ScanRange range, long version) {
-    int slot = getSlot(range.partition());
-    readVersions[slot] = Math.max(readVersions[slot], version);
+    raiseField(range.partition(), READ_VERSION, version);
   }
 
   /** Returns a version at or above that of each row in {@code range}. */
   long getWriteVersion(ScanRange range) {
-    return writeVersions[getSlot(range.partition())];
+    return slotFields[getFieldIndex(range.partition(), WRITE_VERSION)];
   }
 
   /** Runs {@code callback} once the store has all rows that are installed in {@code range} now. */
@@ -77,9 +93,8 @@ final class RangeTable {
 
   /** Records a new row of {@code key}, which the store gets from {@code batch}. */
   void recordWrite(Key key, long version, CommandLog.Batch batch) {
-    int slot = getSlot(key);
-    writeVersions[slot] = Math.max(writeVersions[slot], version);
-    writeBatches[slot] = batch;
+    raiseField(key, WRITE_VERSION, version);
+    writeBatches[getSlot(key)] = batch;
     Partition partition = findPartition(key);
     if (partition != null) {
       partition.checks.findOwners(key).forEach(writes -> writes.recordWrite(version));
@@ -88,17 +103,17 @@ final class RangeTable {
 
   /** Records that an undecided attempt writes {@code key} or adds to it. */
   void addWriter(Key key) {
-    writerCounts[getSlot(key)]++;
+    slotFields[getFieldIndex(key, WRITER_COUNT)]++;
   }
 
   void removeWriter(Key key) {
-    writerCounts[getSlot(key)]--;
+    slotFields[getFieldIndex(key, WRITER_COUNT)]--;
     handleChange(key);
   }
 
   /** Returns the undecided attempts that write or add in {@code range}, inserts included. */
   List<Attempt> findWriters(ScanRange range) {
-    if (writerCounts[getSlot(range.partition())] == 0) {
+    if (slotFields[getFieldIndex(range.partition(), WRITER_COUNT)] == 0) {
       return List.of();
     }
     List<Attempt> writers = new ArrayList<>();

@@ -17,9 +17,7 @@ import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +29,14 @@ public final class ShardStateMachine implements StateMachine {
   private final ShardSettings settings;
   private final ShardInfo shard;
   private final ShardState state;
-  private final Map<AttemptId, Accept> undecidedVotes = new LinkedHashMap<>();
+
   private final CounterLedger counters;
   private List<SnapshotPin> pins;
   private long maxVersion;
   private CreationTimeSet outcomeCreationTimes;
   private RetentionBounds bounds;
   private long lastCommandIndex;
+  private int undecidedCount;
   private @Nullable ShardLeader leader;
 
   public ShardStateMachine(
@@ -63,7 +62,10 @@ public final class ShardStateMachine implements StateMachine {
     counters = new CounterLedger(state);
     for (byte[] voteBytes : image.votes()) {
       switch (ShardCommand.decode(new BinaryReader(voteBytes))) {
-        case Accept accept -> undecidedVotes.put(accept.id(), accept);
+        case Accept accept -> {
+          state.putVote(accept.id(), accept);
+          undecidedCount++;
+        }
         case ShardCommand.CommittedAdds adds -> counters.restoreAdds(adds);
         default -> throw createViolation("a stored vote has type " + voteBytes[0]);
       }
@@ -94,28 +96,28 @@ public final class ShardStateMachine implements StateMachine {
   }
 
   private void applyAccept(Accept accept) {
-    if (undecidedVotes.put(accept.id(), accept) != null) {
+    if (state.putVote(accept.id(), accept) != null) {
       throw createViolation("second vote for id=" + accept.id());
     }
     if (accept.vote().lower() <= bounds.gcVersion()
         || accept.id().creationMicros() < bounds.prepareHorizonMicros()) {
       throw createViolation(accept.vote() + " for id=" + accept.id() + " is below " + bounds);
     }
-    state.putVote(accept.id(), accept);
+    undecidedCount++;
   }
 
   private void applyReject(Reject reject) {
-    if (undecidedVotes.containsKey(reject.id())) {
+    if (state.removeVote(reject.id()) != null) {
       throw createViolation("rejection after a vote for id=" + reject.id());
     }
     recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
   }
 
   private void applyFinish(Finish finish) {
-    Accept accept = undecidedVotes.remove(finish.id());
-    if (accept == null) {
+    if (!(state.removeVote(finish.id()) instanceof Accept accept)) {
       throw createViolation("no undecided vote for " + finish);
     }
+    undecidedCount--;
     long version = finish.version();
     if (version != ShardState.ABORTED) {
       if (!accept.vote().contains(version) || version <= bounds.gcVersion()) {
@@ -126,9 +128,7 @@ public final class ShardStateMachine implements StateMachine {
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    if (version == ShardState.ABORTED || accept.adds().isEmpty()) {
-      state.removeVote(finish.id());
-    } else {
+    if (version != ShardState.ABORTED && !accept.adds().isEmpty()) {
       counters.commitAdds(new ShardCommand.CommittedAdds(finish.id(), version, accept.adds()));
     }
     recordOutcome(finish.id(), version, finish.isFromResolver());
@@ -170,11 +170,14 @@ public final class ShardStateMachine implements StateMachine {
 
   @Override
   public int getUndecidedCount() {
-    return undecidedVotes.size();
+    return undecidedCount;
   }
 
   Collection<Accept> getUndecidedVotes() {
-    return undecidedVotes.values();
+    return state.getVotes().stream()
+        .filter(Accept.class::isInstance)
+        .map(Accept.class::cast)
+        .toList();
   }
 
   Collection<ShardCommand.CommittedAdds> getUnsettledAdds() {

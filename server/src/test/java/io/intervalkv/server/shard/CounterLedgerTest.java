@@ -12,7 +12,9 @@ import io.intervalkv.server.shard.ShardCommand.PendingAdd;
 import io.intervalkv.storage.state.ShardState;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -61,16 +63,23 @@ class CounterLedgerTest {
   }
 
   private ShardState createRecordingState() {
+    Map<Object, Object> votes = new HashMap<>();
     return (ShardState)
         Proxy.newProxyInstance(
             ShardState.class.getClassLoader(),
             new Class<?>[] {ShardState.class},
             (_, method, arguments) -> {
               if (method.getName().equals("removeVote")) {
-                storedAddCounts.add(0);
-              } else if (method.getName().equals("putVote")
-                  && arguments[1] instanceof CommittedAdds record) {
-                storedAddCounts.add(record.adds().size());
+                Object vote = votes.remove(arguments[0]);
+                if (vote instanceof CommittedAdds) {
+                  storedAddCounts.add(0);
+                }
+                return vote;
+              } else if (method.getName().equals("putVote")) {
+                if (arguments[1] instanceof CommittedAdds record) {
+                  storedAddCounts.add(record.adds().size());
+                }
+                return votes.put(arguments[0], arguments[1]);
               }
               return null;
             });

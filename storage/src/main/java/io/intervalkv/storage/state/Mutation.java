@@ -10,10 +10,6 @@ sealed interface Mutation {
   record PutRow(Key key, long version, byte @Nullable [] value, long previousVersion)
       implements Mutation {}
 
-  record PutVote(AttemptId id, Encodable vote) implements Mutation {}
-
-  record RemoveVote(AttemptId id) implements Mutation {}
-
   record PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) implements Mutation {}
 
   record PutHeader(Encodable header) implements Mutation {}

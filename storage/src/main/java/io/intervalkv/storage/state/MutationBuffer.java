@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +24,8 @@ final class MutationBuffer {
 
   final RowBuffer rows;
 
-  /** A vote that is removed again is dropped at once: its size does not count as backpressure. */
-  final Map<AttemptId, Encodable> votes = new LinkedHashMap<>();
-
-  /** The votes of earlier batches to delete, before {@link #votes} are written. */
-  final List<AttemptId> removedVoteIds = new ArrayList<>();
+  /** Set when the buffer is sealed. */
+  VoteTable.Changes voteChanges = VoteTable.Changes.NONE;
 
   final Map<OutcomeGroup, BinaryWriter> outcomes = new LinkedHashMap<>();
   @Nullable Encodable header;
@@ -60,22 +56,12 @@ final class MutationBuffer {
     return ShardState.NO_OUTCOME;
   }
 
-  /**
-   * @param storedVoteIds the votes of earlier batches; an id is removed from it with its vote
-   */
-  void addMutation(Mutation mutation, Set<AttemptId> storedVoteIds) {
+  void addMutation(Mutation mutation) {
     switch (mutation) {
       case Mutation.PutRow(Key key, long version, byte[] value, long previousVersion) -> {
         rows.addRow(key, version, value, previousVersion);
         sizeBytes +=
             RowBuffer.ROW_OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
-      }
-      case Mutation.PutVote(AttemptId id, Encodable vote) -> votes.put(id, vote);
-      case Mutation.RemoveVote(AttemptId id) -> {
-        votes.remove(id);
-        if (storedVoteIds.remove(id)) {
-          removedVoteIds.add(id);
-        }
       }
       case Mutation.PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) -> {
         OutcomeGroup group =

@@ -11,9 +11,8 @@ import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -68,8 +67,7 @@ public final class ReplicaState implements ShardState {
 
   private boolean isCollectionScheduled;
 
-  /** The votes that the store holds once all sealed batches are written, less the removed ones. */
-  private final Set<AttemptId> storedVoteIds = new HashSet<>();
+  private VoteTable votes = new VoteTable();
 
   private RetentionBounds bounds;
   private RetentionBounds appliedBounds;
@@ -93,7 +91,7 @@ public final class ReplicaState implements ShardState {
 
   private void restoreState(ReplicaStorage.LoadedState loaded) {
     phase = loaded.isInstallInterrupted() ? Phase.INTERRUPTED : Phase.READY;
-    storedVoteIds.addAll(loaded.voteIds());
+    votes.restoreVotes(loaded.voteIds(), loaded.memoryImage().votes());
     bounds = loaded.bounds();
     appliedBounds = bounds;
     appliedPosition = loaded.position();
@@ -114,13 +112,20 @@ public final class ReplicaState implements ShardState {
   }
 
   @Override
-  public void putVote(AttemptId id, Encodable vote) {
-    addMutation(new Mutation.PutVote(id, vote));
+  public @Nullable Encodable putVote(AttemptId id, Encodable vote) {
+    requirePhase(Phase.READY);
+    return votes.putVote(id, vote);
   }
 
   @Override
-  public void removeVote(AttemptId id) {
-    addMutation(new Mutation.RemoveVote(id));
+  public @Nullable Encodable removeVote(AttemptId id) {
+    requirePhase(Phase.READY);
+    return votes.removeVote(id);
+  }
+
+  @Override
+  public Collection<Encodable> getVotes() {
+    return votes.getVotes();
   }
 
   @Override
@@ -162,8 +167,9 @@ public final class ReplicaState implements ShardState {
     appliedPosition = new AppliedPosition(position, membership);
     long previousBytes = buffer.sizeBytes;
     for (Mutation mutation : entryMutations) {
-      buffer.addMutation(mutation, storedVoteIds);
+      buffer.addMutation(mutation);
     }
+    votes.finishEntry();
     entryMutations.clear();
     appliedBounds = bounds;
     if (!isDirty) {
@@ -346,7 +352,7 @@ public final class ReplicaState implements ShardState {
     buffer.rows.releaseSlabs();
     buffers.clear();
     startBuffer();
-    storedVoteIds.clear();
+    votes = new VoteTable();
     isCollectionScheduled = false;
     reader.cancelReads();
     reader = new ReplicaReader(store, this, buffers);
@@ -378,7 +384,7 @@ public final class ReplicaState implements ShardState {
     }
     ReplicaBatch batch = new ReplicaBatch(requireAppliedPosition(), buffer, appliedBounds);
     writeScheduler.markClean(this, buffer.sizeBytes);
-    storedVoteIds.addAll(buffer.votes.keySet());
+    buffer.voteChanges = votes.sealChanges();
     startBuffer();
     Runnable completion = bindToGeneration(() -> completeBatch(batch));
     writeScheduler.submitTask(

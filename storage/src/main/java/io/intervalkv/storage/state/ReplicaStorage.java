@@ -90,9 +90,16 @@ final class ReplicaStorage {
     MutationBuffer mutations = replicaBatch.mutations();
     long appliedIndex = replicaBatch.position().position().index();
     encodeRows(mutations.rows, appliedIndex, batch);
-    mutations.removedVoteIds.forEach(id -> batch.delete(KeySpace.METADATA, keys.createVoteKey(id)));
-    mutations.votes.forEach(
-        (id, vote) -> batch.put(KeySpace.METADATA, keys.createVoteKey(id), vote.encodeToBytes()));
+    mutations
+        .voteChanges
+        .removedIds()
+        .forEach(id -> batch.delete(KeySpace.METADATA, keys.createVoteKey(id)));
+    mutations
+        .voteChanges
+        .addedVotes()
+        .forEach(
+            (id, vote) ->
+                batch.put(KeySpace.METADATA, keys.createVoteKey(id), vote.encodeToBytes()));
     mutations.outcomes.forEach(
         (group, writer) ->
             batch.put(

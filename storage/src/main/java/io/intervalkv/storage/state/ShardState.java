@@ -4,6 +4,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.Encodable;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -44,12 +45,16 @@ public interface ShardState {
   void putRow(Key key, long version, byte @Nullable [] value, long previousVersion);
 
   /**
-   * Stores an undecided vote. It is immutable, and is encoded on another thread unless it is
-   * removed within the same batch.
+   * Stores an undecided vote, and returns the one that it replaces. A vote is immutable, and is
+   * encoded on another thread unless it is removed within the same batch.
    */
-  void putVote(AttemptId id, Encodable vote);
+  @Nullable Encodable putVote(AttemptId id, Encodable vote);
 
-  void removeVote(AttemptId id);
+  /** Removes and returns the vote of {@code id}. */
+  @Nullable Encodable removeVote(AttemptId id);
+
+  /** Returns the votes in a deterministic order. Those of the memory image are opaque bytes. */
+  Collection<Encodable> getVotes();
 
   /** Records a commit version or {@link #ABORTED}. Called at most once per id. */
   void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version);
