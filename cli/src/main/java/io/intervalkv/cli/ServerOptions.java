@@ -3,6 +3,7 @@ package io.intervalkv.cli;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.node.MemoryLimit;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.restart.RestartQuorum;
@@ -74,7 +75,8 @@ final class ServerOptions {
   @Option(
       names = "--memory-mib",
       paramLabel = "MIB",
-      description = "Cache memory, half of it on the heap. Default: half of the maximum heap size.")
+      description =
+          "Bound on the resident memory of the process, at least 1024. Default: half of the machine or the container.")
   @Nullable Integer memoryMebibytes;
 
   @Option(
@@ -106,17 +108,17 @@ final class ServerOptions {
             zone,
             new ClusterSettings(nodes, shardCount, replicationFactor),
             loopCount,
-            memoryMebibytes == null
-                ? NodeServer.getDefaultMemoryBudgetBytes()
-                : memoryMebibytes.longValue() << 20,
+            NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT);
-    long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
-    if (config.getRowCacheBytes() >> 20 > heapMebibytes / 2) {
-      throw new IllegalArgumentException(
-          "--memory-mib is %d, but the maximum heap size is %d MiB; set -Xmx in INTERVALKV_JAVA_OPTIONS"
-              .formatted(memoryMebibytes, heapMebibytes));
-    }
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return config
+        .withMemoryLimit(
+            memoryMebibytes == null
+                ? MemoryLimit.createForHeap(heapBytes)
+                : new MemoryLimit(memoryMebibytes.longValue() << 20, heapBytes),
+            loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
+                ? NodeServer.getDefaultLoopCount()
+                : loopCount)
         .withAvoidsLeadership(avoidsLeadership)
         .withRestartQuorum(
             switch (restartQuorum) {

@@ -75,8 +75,10 @@ class ServerCommandTest {
         .assertError(ExitCode.USAGE_ERROR, "node.properties", "many");
     runCommand("server", directoryFlag, listenFlag, "--advertise=0.0.0.0:" + port)
         .assertError(ExitCode.USAGE_ERROR, "wildcard");
+    runCommand("server", directoryFlag, listenFlag, "--memory-mib=512")
+        .assertError(ExitCode.USAGE_ERROR, "--memory-mib is 512");
     runCommand("server", directoryFlag, listenFlag, "--memory-mib=2000000000")
-        .assertError(ExitCode.USAGE_ERROR, "maximum heap size");
+        .assertError(ExitCode.USAGE_ERROR, "--memory-mib is 2000000000");
     assertThat(dataDirectory).doesNotExist();
   }
 

@@ -36,4 +36,14 @@ public record RaftSettings(
       throw new IllegalArgumentException(name + "=" + value + " must be positive");
     }
   }
+
+  public RaftSettings withMemoryBounds(int newMaxRetainedBytes, int newMaxBacklogBytes) {
+    return new RaftSettings(
+        heartbeatIntervalNanos,
+        snapshotRetryDelayNanos,
+        maxAppendBytes,
+        maxInFlightBytes,
+        newMaxRetainedBytes,
+        newMaxBacklogBytes);
+  }
 }

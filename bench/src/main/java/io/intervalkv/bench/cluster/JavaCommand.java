@@ -32,6 +32,8 @@ public final class JavaCommand {
     ProcessBuilder builder = new ProcessBuilder(command);
     // ProcessHandle.Info truncates long command lines, and NodeProcess needs the last arguments.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    // Each arena keeps its own free memory. bin/intervalkv sets the same value.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     return builder;
   }
 

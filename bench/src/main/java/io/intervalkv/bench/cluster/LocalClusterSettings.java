@@ -118,8 +118,7 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
         "--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1),
         "--initial-nodes=" + getConnectString(),
         "--shards=" + shardCount,
-        "--loops=" + loopCount,
-        "--memory-mib=" + getHeapMebibytes() / 2);
+        "--loops=" + loopCount);
   }
 
   /** Divides a third of this machine's memory among the heaps of the nodes. */

@@ -242,6 +242,11 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   }
 
   @Override
+  public boolean isStorageCongested() {
+    return storage.isCongested();
+  }
+
+  @Override
   public boolean isForming() {
     // A term needs a pre-vote from a majority, whose members have all stored the cluster.
     return !replicas.isEmpty()

@@ -29,6 +29,8 @@ final class LoopStorage {
   /** Approximates the replay cost of an entry, apart from its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  private static final long MAX_UNCONGESTED_LOG_BYTES = 2 << 20;
+
   /** The executors whose delays slow down a leader. */
   private record Timers(
       TimedExecutor logWrites, TimedExecutor stateWrites, TimedExecutor stateReads) {}
@@ -118,6 +120,11 @@ final class LoopStorage {
     states.put(shardId, replica.state());
     return new ReplicaDriver.Storage(
         replica, log.takeRecoveredLog(shardId), log.getLogStore(shardId));
+  }
+
+  /** Returns whether more large values would soon delay all entries of this loop. */
+  boolean isCongested() {
+    return log.getPendingBytes() > MAX_UNCONGESTED_LOG_BYTES || stateStore.isCongested();
   }
 
   /** See {@link ReplicaEnvironment#admitEntry}. */

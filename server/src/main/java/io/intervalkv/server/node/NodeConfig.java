@@ -14,7 +14,7 @@ import io.intervalkv.server.restart.RestartQuorum;
  * @param loopCount the count of event loops, or {@link #AUTOMATIC_LOOP_COUNT}
  * @param memoryBudgetBytes for caches: the leaders' rows, on the heap, and the storage engine,
  *     outside it
- * @param rowCacheBytes the share of the budget for the leaders' rows; at most half
+ * @param rowCacheBytes the share of the budget for the leaders' rows
  * @param avoidsLeadership see {@link NodeInfo#avoidsLeadership}
  */
 public record NodeConfig(
@@ -49,9 +49,9 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "memory budget of " + memoryBudgetBytes + " bytes is below " + MIN_MEMORY_BUDGET_BYTES);
     }
-    if (rowCacheBytes < 0 || rowCacheBytes > memoryBudgetBytes / 2) {
+    if (rowCacheBytes < 0 || rowCacheBytes > memoryBudgetBytes) {
       throw new IllegalArgumentException(
-          "rowCacheBytes=" + rowCacheBytes + " is outside 0 to half of the memory budget");
+          "rowCacheBytes=" + rowCacheBytes + " is outside 0 to the memory budget");
     }
   }
 
@@ -117,5 +117,24 @@ public record NodeConfig(
 
   public long getEngineCacheBytes() {
     return memoryBudgetBytes - getRowCacheBytes();
+  }
+
+  /** Sizes the caches and the buffers for {@code limit} and {@code actualLoopCount} loops. */
+  public NodeConfig withMemoryLimit(MemoryLimit limit, int actualLoopCount) {
+    int nodeCount = cluster.initialNodes().size();
+    int replicaCount =
+        1
+            + Math.ceilDiv(
+                cluster.shardCount() * Math.min(cluster.replicationFactor(), nodeCount), nodeCount);
+    return new NodeConfig(
+        advertisedAddress,
+        zone,
+        cluster,
+        loopCount,
+        limit.getRowCacheBytes() + limit.getEngineBytes(),
+        limit.getRowCacheBytes(),
+        restartQuorum,
+        limit.limitBuffers(tuning, actualLoopCount, replicaCount),
+        avoidsLeadership);
   }
 }

@@ -41,4 +41,16 @@ public record NodeTuning(
               .formatted(failureDetection.tickInterval(), raft.heartbeatIntervalNanos()));
     }
   }
+
+  public NodeTuning withBuffers(RaftSettings newRaft, RequestLimits newRequestLimits) {
+    return new NodeTuning(
+        newRaft,
+        log,
+        stateStore,
+        failureDetection,
+        shard,
+        snapshot,
+        newRequestLimits,
+        maxReplayBytes);
+  }
 }

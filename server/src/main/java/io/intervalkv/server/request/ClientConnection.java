@@ -44,16 +44,31 @@ final class ClientConnection implements ConnectionListener {
     dispatcher.dispatchRequest(RequestFrame.decode(frame), frameBytes, this);
   }
 
-  void completeRequest(long requestId, int requestBytes, Reply reply) {
-    dispatcher.releaseRequest(requestBytes);
+  long getQueuedBytes() {
+    return isClosed ? 0 : connection.getQueuedBytes();
+  }
+
+  LargeTransfers getTransfers() {
+    return dispatcher.transfers;
+  }
+
+  void completeRequest(RequestFrame request, int requestBytes, Reply reply) {
+    dispatcher.releaseRequest(request.request(), requestBytes);
     if (isClosed) {
       return;
     }
-    if (connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
-      connection.send(new ReplyFrame(requestId, dispatcher.getServerMicros(), reply));
+    long previousBytes = connection.getQueuedBytes();
+    if (previousBytes > MAX_QUEUED_BYTES) {
+      closeUnreadConnection();
       return;
     }
-    LOGGER.warn("Closing a client connection with more than {} unsent bytes", MAX_QUEUED_BYTES);
+    connection.send(new ReplyFrame(request.requestId(), dispatcher.getServerMicros(), reply));
+    dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
+  }
+
+  void closeUnreadConnection() {
+    LOGGER.warn(
+        "Closing a client connection that does not read its {} bytes of replies", getQueuedBytes());
     connection.close();
     handleClose("unsent replies", false);
   }

@@ -3,6 +3,7 @@ package io.intervalkv.server.request;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.server.statemachine.Responder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A received request. While it is unanswered, it is a node of at most one {@link RequestList}. */
@@ -18,6 +19,7 @@ public final class InboundRequest implements Responder {
   private final boolean hasReply;
   private final @Nullable ClientConnection connection;
   private boolean isAnswered;
+  TransferQueue.@Nullable Transfer transfer;
   @Nullable RequestList list;
   @Nullable InboundRequest previous;
   @Nullable InboundRequest next;
@@ -38,6 +40,7 @@ public final class InboundRequest implements Responder {
   /** Moves the duty to reply to a new object, so that a stopped leader's reply is ignored. */
   public InboundRequest detachResponder() {
     isAnswered = true;
+    releaseTransfer();
     return new InboundRequest(frame, frameBytes, connection);
   }
 
@@ -60,11 +63,12 @@ public final class InboundRequest implements Responder {
       return;
     }
     isAnswered = true;
+    releaseTransfer();
     if (list != null) {
       list.remove(this);
     }
     if (connection != null && hasReply()) {
-      connection.completeRequest(requestId, frameBytes, reply);
+      connection.completeRequest(frame, frameBytes, reply);
     }
   }
 
@@ -76,5 +80,37 @@ public final class InboundRequest implements Responder {
   @Override
   public long getMapEpoch() {
     return frame.mapEpoch();
+  }
+
+  @Override
+  public void reserveValueBytes(int valueBytes, Runnable lookup) {
+    if (valueBytes < LargeTransfers.MIN_LARGE_BYTES) {
+      lookup.run();
+    } else if (!isAnswered) {
+      getConnection().getTransfers().reads.addTransfer(this, valueBytes, lookup);
+    }
+  }
+
+  @Override
+  public void reservePage(Runnable lookup) {
+    if (!isAnswered) {
+      getConnection().getTransfers().pages.addTransfer(this, 1, lookup);
+    }
+  }
+
+  int getFrameBytes() {
+    return frameBytes;
+  }
+
+  /** Must not be called for a forwarded decision. */
+  ClientConnection getConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  void releaseTransfer() {
+    if (transfer != null) {
+      transfer.releaseBytes();
+      transfer = null;
+    }
   }
 }

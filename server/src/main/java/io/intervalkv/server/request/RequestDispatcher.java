@@ -1,5 +1,6 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -23,6 +24,9 @@ public final class RequestDispatcher {
       new Reply.Failure(
           ErrorCode.OVERLOADED, "the node is starting, or waits for the other initial nodes");
 
+  /** A quarter of the largest value that a read copies without a reservation. */
+  private static final int ESTIMATED_BYTES_PER_READ_KEY = 1024;
+
   /** The running loop. */
   public interface Host {
     ClusterMap getClusterMap();
@@ -44,11 +48,15 @@ public final class RequestDispatcher {
     void collectNodeStatus(Consumer<NodeStatus> callback);
 
     void countEvent(String counterName);
+
+    /** Returns whether the log or the state store is so far behind that large writes must wait. */
+    boolean isStorageCongested();
   }
 
   private final EventLoop loop;
   private final RequestLimits limits;
   private final RequestScheduler scheduler;
+  final LargeTransfers transfers;
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;
@@ -58,6 +66,12 @@ public final class RequestDispatcher {
     this.loop = loop;
     this.limits = limits;
     this.scheduler = new RequestScheduler(loop, this::serveRequest);
+    this.transfers =
+        new LargeTransfers(
+            loop,
+            limits.maxUnansweredBytes(),
+            () -> !Objects.requireNonNull(host).isStorageCongested(),
+            this::refuseRequest);
   }
 
   /** Until this call, every request gets a failure that tells the sender to repeat it. */
@@ -82,7 +96,7 @@ public final class RequestDispatcher {
             || connection.isCongested();
     if (request.hasReply()) {
       unansweredCount++;
-      unansweredBytes += frameBytes;
+      unansweredBytes += estimateBytes(frame.request(), frameBytes);
     }
     if (host == null) {
       request.sendReply(NOT_STARTED);
@@ -94,10 +108,8 @@ public final class RequestDispatcher {
           Request.Enumerate _,
           Request.Prepare _,
           Request.GetStatus _
-          when isOverloaded -> {
-        host.countEvent(OVERLOADED_COUNTER);
-        request.sendReply(OVERLOADED);
-      }
+          when isOverloaded ->
+          refuseRequest(request);
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
       case Request.GetStatus _ ->
@@ -110,7 +122,7 @@ public final class RequestDispatcher {
     int shardId = request.getFrame().shardId();
     RequestTarget replica = Objects.requireNonNull(host).findReplica(shardId);
     if (replica != null) {
-      replica.handleRequest(request);
+      passToReplica(request, replica);
     } else {
       request.sendReply(
           new Reply.Failure(
@@ -118,9 +130,40 @@ public final class RequestDispatcher {
     }
   }
 
-  void releaseRequest(int frameBytes) {
+  private void passToReplica(InboundRequest request, RequestTarget replica) {
+    RequestFrame frame = request.getFrame();
+    if (isLargePrepare(frame.request(), request.getFrameBytes())) {
+      transfers.prepares.addTransfer(
+          request, request.getFrameBytes(), () -> replica.handleRequest(request));
+      return;
+    }
+    if (frame.request() instanceof Request.Decide decide
+        && decide.decision() instanceof ParticipantState.Aborted) {
+      transfers.discardPrepare(decide.id(), frame.shardId());
+    }
+    replica.handleRequest(request);
+  }
+
+  private void refuseRequest(InboundRequest request) {
+    Objects.requireNonNull(host).countEvent(OVERLOADED_COUNTER);
+    request.sendReply(OVERLOADED);
+  }
+
+  void releaseRequest(Request request, int frameBytes) {
     unansweredCount--;
-    unansweredBytes -= frameBytes;
+    unansweredBytes -= estimateBytes(request, frameBytes);
+  }
+
+  /** Large prepares have their own bound, so that they cannot get small requests refused. */
+  private static long estimateBytes(Request request, int frameBytes) {
+    if (request instanceof Request.Read read) {
+      return frameBytes + (long) ESTIMATED_BYTES_PER_READ_KEY * read.keys().size();
+    }
+    return isLargePrepare(request, frameBytes) ? 0 : frameBytes;
+  }
+
+  private static boolean isLargePrepare(Request request, int frameBytes) {
+    return frameBytes >= LargeTransfers.MIN_LARGE_BYTES && request instanceof Request.Prepare;
   }
 
   long getServerMicros() {
@@ -131,6 +174,7 @@ public final class RequestDispatcher {
     // Deferred, because a leader's own reply can close the connection.
     loop.execute(
         () -> {
+          transfers.discardRequests(connectionId);
           if (host != null) {
             host.getReplicas().forEach(replica -> replica.handleConnectionClosed(connectionId));
           }

@@ -94,11 +94,6 @@ public final class NodeServer implements AutoCloseable {
     return Math.clamp(Math.round((double) coreCount / CORES_PER_LOOP), 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
-  /** Returns a {@link NodeConfig#memoryBudgetBytes} whose row caches fit into this JVM's heap. */
-  public static long getDefaultMemoryBudgetBytes() {
-    return Math.max(NodeConfig.MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 2);
-  }
-
   /**
    * Waits until the node has stopped and released its port and directory.
    *

@@ -63,8 +63,14 @@ abstract class PageRead extends ReadOperation {
       context.ranges.runAfterWritten(
           request.range(),
           () ->
-              context.state.scanRows(
-                  request.range(), getVersion(), request.isReverse(), limits, this::sendPage));
+              responder.reservePage(
+                  () ->
+                      context.state.scanRows(
+                          request.range(),
+                          getVersion(),
+                          request.isReverse(),
+                          limits,
+                          this::sendPage)));
     }
   }
 
@@ -101,12 +107,14 @@ abstract class PageRead extends ReadOperation {
           .getLastBatch()
           .runAfterWritten(
               () ->
-                  context.state.enumerateRows(
-                      request.position().getNamespace(),
-                      afterKey,
-                      getVersion(),
-                      limits,
-                      this::sendPage));
+                  responder.reservePage(
+                      () ->
+                          context.state.enumerateRows(
+                              request.position().getNamespace(),
+                              afterKey,
+                              getVersion(),
+                              limits,
+                              this::sendPage)));
     }
   }
 }

@@ -18,6 +18,9 @@ final class PointRead extends ReadOperation {
   /** Applies to the values from memory and to those from the store separately. */
   private static final int MAX_REPLY_VALUE_BYTES = TaggedValues.MAX_TAGGED_BYTES;
 
+  /** Saves a second lookup if an older row is somewhat larger than the latest one. */
+  private static final int MIN_RESERVED_BYTES = 16 * 1024;
+
   private final KeyState[] states;
   private final @Nullable IntentOwner intentOwner;
 
@@ -88,7 +91,7 @@ final class PointRead extends ReadOperation {
         if (lookup == null) {
           lookup = new StoreLookup(rows);
         }
-        lookup.addQuery(state, isSelected ? Math.max(row.version(), version) : version);
+        lookup.addQuery(state, isSelected ? Math.max(row.version(), version) : version, row);
       }
       rows.add(row);
     }
@@ -148,13 +151,16 @@ final class PointRead extends ReadOperation {
     private final List<RowQuery> queries = new ArrayList<>();
     private final List<Integer> rowIndexes = new ArrayList<>();
     private int pendingWriteCount = 1;
+    private long expectedBytes;
 
     StoreLookup(List<StoredRow> rows) {
       this.rows = rows;
     }
 
     /** Adds a query for the row that is appended to {@code rows} next. */
-    void addQuery(KeyState state, long maxVersion) {
+    void addQuery(KeyState state, long maxVersion, StoredRow latestRow) {
+      // Only an estimate if an older row is selected.
+      expectedBytes += Math.max(latestRow.valueLength(), 0);
       queries.add(new RowQuery(state.key, maxVersion));
       rowIndexes.add(rows.size());
       pendingWriteCount++;
@@ -165,12 +171,25 @@ final class PointRead extends ReadOperation {
     void finishStep() {
       if (--pendingWriteCount == 0) {
         context.loop.countEvent("reads_from_store");
-        context.state.readRows(
-            queries, MAX_REPLY_VALUE_BYTES, MAX_REPLY_VALUE_BYTES, this::mergeRows);
+        readRows(expectedBytes);
       }
     }
 
-    private void mergeRows(List<StoredRow> storedRows) {
+    private void readRows(long valueBytes) {
+      int maxBytes = Math.clamp(valueBytes, MIN_RESERVED_BYTES, MAX_REPLY_VALUE_BYTES);
+      responder.reserveValueBytes(
+          maxBytes,
+          () ->
+              context.state.readRows(
+                  queries, maxBytes, maxBytes, storedRows -> mergeRows(storedRows, maxBytes)));
+    }
+
+    private void mergeRows(List<StoredRow> storedRows, int maxBytes) {
+      long valueBytes = storedRows.stream().mapToLong(row -> Math.max(row.valueLength(), 0)).sum();
+      if (valueBytes > maxBytes && maxBytes < MAX_REPLY_VALUE_BYTES) {
+        readRows(valueBytes);
+        return;
+      }
       for (int index = 0; index < storedRows.size(); index++) {
         StoredRow row = storedRows.get(index);
         if (!row.isAbsent() && row.value() == null) {

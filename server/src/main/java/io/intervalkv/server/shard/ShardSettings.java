@@ -39,5 +39,5 @@ public record ShardSettings(
           Duration.ofSeconds(10),
           Duration.ofMillis(500),
           16_384,
-          16 * 1024);
+          4 * 1024);
 }

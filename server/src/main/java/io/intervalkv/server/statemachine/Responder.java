@@ -7,6 +7,20 @@ public interface Responder {
   /** Sends the reply. Called at most once, and never for a request that has no reply. */
   void sendReply(Reply reply);
 
+  /**
+   * Runs {@code lookup} once the loop has memory for {@code valueBytes} in the reply, which may be
+   * at once. A second call replaces the first reservation. If the request is refused or redirected
+   * instead, {@code lookup} never runs.
+   */
+  default void reserveValueBytes(int valueBytes, Runnable lookup) {
+    lookup.run();
+  }
+
+  /** Like {@link #reserveValueBytes}, for a page of rows. */
+  default void reservePage(Runnable lookup) {
+    lookup.run();
+  }
+
   /** Returns a positive number that identifies the request's connection within the event loop. */
   long getConnectionId();
 

@@ -2,6 +2,7 @@ package io.intervalkv.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
@@ -9,6 +10,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
@@ -40,6 +42,7 @@ class RequestDispatcherTest {
   private final List<Reply> replies = new ArrayList<>();
   private final ConnectionListener listener = dispatcher.acceptConnection(new ReplyRecorder());
   private long queuedBytes;
+  private boolean isStorageCongested;
 
   @Test
   void asksForRetryBeforeStartAndReportsWrongShardAfter() {
@@ -110,6 +113,101 @@ class RequestDispatcherTest {
     assertThat(closedConnectionIds).containsExactly(servedRequests.getFirst().getConnectionId());
   }
 
+  @Test
+  void queuesLargePreparesAndLetsSmallOnesPass() {
+    dispatcher.startServing(new SingleShardHost());
+    for (Request request : List.of(createLargePrepare(1), createLargePrepare(2), PREPARE)) {
+      sendRequest(SHARD_ID, request);
+    }
+    assertThat(servedRequests).hasSize(2);
+    assertThat(servedRequests.getLast().getFrameBytes()).isLessThan(100);
+    // The waiting prepare has exhausted the bound of 1 MiB.
+    sendRequest(SHARD_ID, createLargePrepare(3));
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+
+    servedRequests.getFirst().sendReply(ANSWER);
+    loop.advanceTime(Duration.ZERO);
+    assertThat(servedRequests).hasSize(3);
+  }
+
+  @Test
+  void refusesLargePrepareThatWaitsTooLongForTheStorage() {
+    dispatcher.startServing(new SingleShardHost());
+    isStorageCongested = true;
+    sendRequest(SHARD_ID, createLargePrepare(1));
+    loop.advanceTime(Duration.ofMillis(200));
+    sendRequest(SHARD_ID + 1, READ);
+    loop.advanceTime(Duration.ofMillis(100));
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.WRONG_SHARD, ErrorCode.OVERLOADED);
+
+    sendRequest(SHARD_ID, createLargePrepare(2));
+    assertThat(servedRequests).isEmpty();
+    isStorageCongested = false;
+    loop.advanceTime(Duration.ofMillis(2));
+    assertThat(servedRequests).hasSize(1);
+  }
+
+  @Test
+  void discardsWaitingPrepareOfAbortedAttempt() {
+    dispatcher.startServing(new SingleShardHost());
+    isStorageCongested = true;
+    Request.Prepare prepare = createLargePrepare(1);
+    sendRequest(SHARD_ID, prepare);
+    var abort = new ParticipantState.Aborted(AbortReason.STALE_READ, null);
+    sendRequest(SHARD_ID, new Request.Decide(prepare.id(), abort, false));
+    isStorageCongested = false;
+    loop.advanceTime(Duration.ofMillis(2));
+    assertThat(servedRequests).singleElement().matches(request -> !request.hasReply());
+  }
+
+  @Test
+  void startsLargeLookupOnlyWithRoomInTheWindowAndTheConnection() {
+    dispatcher.startServing(new SingleShardHost());
+    sendRequest(SHARD_ID, READ);
+    sendRequest(SHARD_ID, READ);
+    List<String> lookups = new ArrayList<>();
+    servedRequests.get(0).reserveValueBytes(4 << 20, () -> lookups.add("first"));
+    servedRequests.get(1).reserveValueBytes(100, () -> lookups.add("small"));
+    servedRequests.get(1).reserveValueBytes(4 << 20, () -> lookups.add("second"));
+    queuedBytes = 4 << 20;
+    // As in a leadership transfer, after which no reply releases the window.
+    servedRequests.get(0).detachResponder();
+    loop.advanceTime(Duration.ofMillis(10));
+    assertThat(lookups).containsExactly("first", "small");
+
+    queuedBytes = 0;
+    loop.advanceTime(Duration.ofMillis(2));
+    assertThat(lookups).containsExactly("first", "small", "second");
+  }
+
+  @Test
+  void closesConnectionWhoseRepliesFillTheLoopOnlyOnceItStopsReading() {
+    dispatcher.startServing(new SingleShardHost());
+    sendRequest(SHARD_ID, READ);
+    queuedBytes = 4 << 20;
+    servedRequests.getFirst().sendReply(ANSWER);
+    for (int second = 0; second < 3; second++) {
+      queuedBytes -= 1000;
+      loop.advanceTime(Duration.ofSeconds(1));
+    }
+    assertThat(closedConnectionIds).isEmpty();
+    loop.advanceTime(Duration.ofSeconds(2));
+    assertThat(closedConnectionIds).hasSize(1);
+  }
+
+  private static Request.Prepare createLargePrepare(long nonce) {
+    return new Request.Prepare(
+        new AttemptId(1, nonce, 3),
+        1,
+        new int[] {SHARD_ID},
+        0,
+        1,
+        1,
+        1,
+        List.of(new KeyAccess(Key.of("a"), KeyAccess.NOT_READ, true, new byte[3 << 19])), List.of(),
+        0);
+  }
+
   private void sendRequest(int shardId, Request request) {
     listener.handleFrame(
         new BinaryReader(new RequestFrame(1, shardId, 1, request).encodeToBytes()));
@@ -148,6 +246,11 @@ class RequestDispatcherTest {
     @Override
     public RequestTarget findReplica(int shardId) {
       return shardId == SHARD_ID ? this : null;
+    }
+
+    @Override
+    public boolean isStorageCongested() {
+      return isStorageCongested;
     }
 
     @Override

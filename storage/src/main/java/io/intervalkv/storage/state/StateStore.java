@@ -95,6 +95,11 @@ public final class StateStore {
     return writeScheduler.getPendingBytes();
   }
 
+  /** Returns whether the writer is so far behind that backpressure is near. */
+  public boolean isCongested() {
+    return writeScheduler.getQueuedBytes() > settings.maxPendingBytes() / 6;
+  }
+
   /** Returns whether the host must pause applying entries until the writer has caught up. */
   public boolean isBackpressureActive() {
     return getPendingBytes() > settings.maxPendingBytes();

@@ -1,0 +1,153 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Limits the bytes that large requests of one kind move at a time. Small requests share the loop,
+ * the log and the connections with them, and so wait behind at most one window of large data.
+ */
+final class TransferQueue {
+  private static final int MAX_WAITING_COUNT = 1024;
+
+  /** Below the delay after which recovery aborts a transaction that has voted elsewhere. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** No event reports that a socket or the storage has drained. */
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** The share of the window that one request waits for, or holds until it is answered. */
+  final class Transfer {
+    private final InboundRequest request;
+    private final int sizeBytes;
+    private final Runnable action;
+    private final long deadlineNanos = loop.getMonotonicNanos() + MAX_WAIT_NANOS;
+
+    private Transfer(InboundRequest request, int sizeBytes, Runnable action) {
+      this.request = request;
+      this.sizeBytes = sizeBytes;
+      this.action = action;
+    }
+
+    /** Called once. */
+    void releaseBytes() {
+      if (!removeWaiting(this)) {
+        activeBytes -= sizeBytes;
+      }
+      if (!waitingTransfers.isEmpty() && !isStartScheduled) {
+        // Deferred, because the caller may be a leader in the middle of an update.
+        isStartScheduled = true;
+        loop.execute(TransferQueue.this::startTransfers);
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final long windowBytes;
+  private final long maxWaitingBytes;
+  private final Predicate<InboundRequest> readinessCheck;
+  private final Consumer<InboundRequest> refusal;
+  private final Set<Transfer> waitingTransfers = new LinkedHashSet<>();
+  private long activeBytes;
+  private long waitingBytes;
+  private boolean isStartScheduled;
+  private boolean isPollScheduled;
+
+  /**
+   * @param windowBytes a larger transfer runs alone
+   * @param maxWaitingBytes bounds the frames of the waiting requests
+   * @param readinessCheck a request that fails it waits, and later ones pass it
+   * @param refusal answers a request that cannot wait any longer
+   */
+  TransferQueue(
+      EventLoop loop,
+      long windowBytes,
+      long maxWaitingBytes,
+      Predicate<InboundRequest> readinessCheck,
+      Consumer<InboundRequest> refusal) {
+    this.loop = loop;
+    this.windowBytes = windowBytes;
+    this.maxWaitingBytes = maxWaitingBytes;
+    this.readinessCheck = readinessCheck;
+    this.refusal = refusal;
+  }
+
+  /** Runs {@code action}, now or later, unless {@code request} is answered or refused first. */
+  void addTransfer(InboundRequest request, int sizeBytes, Runnable action) {
+    request.releaseTransfer();
+    if (waitingTransfers.size() >= MAX_WAITING_COUNT || waitingBytes >= maxWaitingBytes) {
+      refusal.accept(request);
+      return;
+    }
+    Transfer transfer = new Transfer(request, sizeBytes, action);
+    request.transfer = transfer;
+    if (waitingTransfers.isEmpty() && hasRoom(transfer) && readinessCheck.test(request)) {
+      activeBytes += sizeBytes;
+      action.run();
+    } else {
+      waitingTransfers.add(transfer);
+      waitingBytes += request.getFrameBytes();
+      schedulePoll();
+    }
+  }
+
+  /** Refuses the waiting requests that {@code filter} selects. */
+  void refuseWaiting(Predicate<InboundRequest> filter) {
+    if (!waitingTransfers.isEmpty()) {
+      waitingTransfers.stream()
+          .map(transfer -> transfer.request)
+          .filter(filter)
+          .toList()
+          .forEach(refusal);
+    }
+  }
+
+  private void startTransfers() {
+    isStartScheduled = false;
+    long nowNanos = loop.getMonotonicNanos();
+    for (Transfer transfer : List.copyOf(waitingTransfers)) {
+      // An earlier action may have answered the request.
+      if (!waitingTransfers.contains(transfer)) {
+        continue;
+      }
+      if (nowNanos - transfer.deadlineNanos >= 0) {
+        refusal.accept(transfer.request);
+      } else if (readinessCheck.test(transfer.request)) {
+        if (!hasRoom(transfer)) {
+          break;
+        }
+        removeWaiting(transfer);
+        activeBytes += transfer.sizeBytes;
+        transfer.action.run();
+      }
+    }
+    schedulePoll();
+  }
+
+  private boolean hasRoom(Transfer transfer) {
+    return activeBytes == 0 || activeBytes + transfer.sizeBytes <= windowBytes;
+  }
+
+  private boolean removeWaiting(Transfer transfer) {
+    boolean isRemoved = waitingTransfers.remove(transfer);
+    waitingBytes -= isRemoved ? transfer.request.getFrameBytes() : 0;
+    return isRemoved;
+  }
+
+  private void schedulePoll() {
+    if (!waitingTransfers.isEmpty() && !isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> {
+            isPollScheduled = false;
+            startTransfers();
+          });
+    }
+  }
+}
