@@ -2,6 +2,7 @@ package io.intervalkv.cli;
 
 import io.intervalkv.cli.bench.BenchCommand;
 import io.intervalkv.cli.bench.DemoCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,24 +12,25 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "intervalkv",
     description = "A sharded, replicated, serializable key-value store.",
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      SimulateCommand.class,
-      ServerCommand.class,
-      GetCommand.class,
-      PutCommand.class,
-      DeleteCommand.class,
-      AddCommand.class,
-      ScanCommand.class,
-      OutcomeCommand.class,
-      StatusCommand.class,
-      BenchCommand.class,
-      VerifyCommand.class,
-      ClassPathCommand.class,
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          SimulateCommand.class,
+          ServerCommand.class,
+          GetCommand.class,
+          PutCommand.class,
+          DeleteCommand.class,
+          AddCommand.class,
+          ScanCommand.class,
+          OutcomeCommand.class,
+          StatusCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class,
+          ClassPathCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -44,7 +46,9 @@ public final class Main {
 
   /** Returns the exit code of {@code intervalkv} with {@code arguments}. */
   public static int runCommand(String[] arguments) {
-    return runCommand(new CommandLine(new Main()), arguments);
+    CommandLine commandLine = new CommandLine(new Main());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return runCommand(commandLine, arguments);
   }
 
   /** Runs another top-level command with the parsing and error reporting of this one. */
@@ -64,5 +68,16 @@ public final class Main {
         .setPosixClusteredShortOptionsAllowed(false)
         .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
         .setExecutionExceptionHandler((exception, _, _) -> ErrorReporter.reportFailure(exception));
+  }
+
+  /** Building the models of all subcommands would take a third of the time of a {@code get}. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
   }
 }

@@ -204,7 +204,8 @@ class RequestDispatcherTest {
         1,
         1,
         1,
-        List.of(new KeyAccess(Key.of("a"), KeyAccess.NOT_READ, true, new byte[3 << 19])), List.of(),
+        List.of(new KeyAccess(Key.of("a"), KeyAccess.NOT_READ, true, new byte[3 << 19])),
+        List.of(),
         0);
   }
 
