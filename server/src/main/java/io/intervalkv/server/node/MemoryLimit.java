@@ -1,7 +1,6 @@
 package io.intervalkv.server.node;
 
 import io.intervalkv.raft.RaftSettings;
-import io.intervalkv.server.request.RequestLimits;
 
 /**
  * Divides the bound on the resident memory of a node's process. The JVM enforces the heap, RocksDB
@@ -52,7 +51,6 @@ public record MemoryLimit(long limitBytes, long heapBytes) {
   /** Lowers the buffer sizes of {@code tuning} where their sum over the node would not fit. */
   public NodeTuning limitBuffers(NodeTuning tuning, int loopCount, int replicaCount) {
     RaftSettings raft = tuning.raft();
-    RequestLimits requests = tuning.requestLimits();
     // An entry that is not durable yet also has a copy in the log's next batch.
     long backlogBytes = Math.max(MIN_ENTRY_BUFFER_BYTES, heapBytes / 8 / replicaCount);
     long retainedBytes = Math.max(1, heapBytes / 16 / replicaCount);
@@ -61,7 +59,6 @@ public record MemoryLimit(long limitBytes, long heapBytes) {
         raft.withMemoryBounds(
             (int) Math.min(raft.maxRetainedBytes(), retainedBytes),
             (int) Math.min(raft.maxBacklogBytes(), backlogBytes)),
-        new RequestLimits(
-            requests.maxUnansweredCount(), Math.min(requests.maxUnansweredBytes(), requestBytes)));
+        tuning.requestLimits().limitUnansweredBytes(requestBytes));
   }
 }

@@ -84,7 +84,7 @@ public final class InboundRequest implements Responder {
 
   @Override
   public void reserveValueBytes(int valueBytes, Runnable lookup) {
-    if (valueBytes < LargeTransfers.MIN_LARGE_BYTES) {
+    if (valueBytes < getConnection().getTransfers().minLargeBytes) {
       lookup.run();
     } else if (!isAnswered) {
       getConnection().getTransfers().reads.addTransfer(this, valueBytes, lookup);

@@ -10,35 +10,32 @@ import java.util.function.Predicate;
 
 /** The queues in which the requests of one loop wait before they move large values. */
 final class LargeTransfers {
-  /** Requests and replies below this size never wait. */
-  static final int MIN_LARGE_BYTES = 32 << 10;
-
-  /** About 10 ms of a disk or a link with 200 MB/s. See journal/large-values.md. */
-  private static final long WINDOW_BYTES = 2 << 20;
-
   /** The size of a page is not known before it is read, so pages are counted. */
   private static final int MAX_PAGE_COUNT = 16;
 
+  final int minLargeBytes;
   final TransferQueue prepares;
   final TransferQueue reads;
   final TransferQueue pages;
   final ReplyBacklog replyBacklog;
 
   /**
-   * @param maxBytes bounds the waiting prepares, and separately the unsent replies
    * @param storageCheck returns whether the log and the state store keep up with their input
    */
   LargeTransfers(
       EventLoop loop,
-      long maxBytes,
+      RequestLimits limits,
       BooleanSupplier storageCheck,
       Consumer<InboundRequest> refusal) {
+    minLargeBytes = limits.minLargeBytes();
+    long maxBytes = limits.maxUnansweredBytes();
     ReplyBacklog backlog = new ReplyBacklog(loop, maxBytes);
     Predicate<InboundRequest> replyCheck = request -> backlog.hasRoom(request.getConnection());
     replyBacklog = backlog;
     prepares =
-        new TransferQueue(loop, WINDOW_BYTES, maxBytes, _ -> storageCheck.getAsBoolean(), refusal);
-    reads = new TransferQueue(loop, WINDOW_BYTES, maxBytes, replyCheck, refusal);
+        new TransferQueue(
+            loop, limits.largeWindowBytes(), maxBytes, _ -> storageCheck.getAsBoolean(), refusal);
+    reads = new TransferQueue(loop, limits.largeWindowBytes(), maxBytes, replyCheck, refusal);
     pages = new TransferQueue(loop, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
   }
 

@@ -69,7 +69,7 @@ public final class RequestDispatcher {
     this.transfers =
         new LargeTransfers(
             loop,
-            limits.maxUnansweredBytes(),
+            limits,
             () -> !Objects.requireNonNull(host).isStorageCongested(),
             this::refuseRequest);
   }
@@ -155,15 +155,15 @@ public final class RequestDispatcher {
   }
 
   /** Large prepares have their own bound, so that they cannot get small requests refused. */
-  private static long estimateBytes(Request request, int frameBytes) {
+  private long estimateBytes(Request request, int frameBytes) {
     if (request instanceof Request.Read read) {
       return frameBytes + (long) ESTIMATED_BYTES_PER_READ_KEY * read.keys().size();
     }
     return isLargePrepare(request, frameBytes) ? 0 : frameBytes;
   }
 
-  private static boolean isLargePrepare(Request request, int frameBytes) {
-    return frameBytes >= LargeTransfers.MIN_LARGE_BYTES && request instanceof Request.Prepare;
+  private boolean isLargePrepare(Request request, int frameBytes) {
+    return frameBytes >= limits.minLargeBytes() && request instanceof Request.Prepare;
   }
 
   long getServerMicros() {

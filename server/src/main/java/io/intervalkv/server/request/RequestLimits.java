@@ -7,7 +7,21 @@ package io.intervalkv.server.request;
  *
  * @param maxUnansweredBytes applies separately to large prepares, to other requests and to unsent
  *     replies
+ * @param minLargeBytes the size of a prepare, or of the values of a reply, from which it is queued
+ * @param largeWindowBytes the size of the large prepares, and of the large reads, that run at a
+ *     time
  */
-public record RequestLimits(int maxUnansweredCount, long maxUnansweredBytes) {
-  public static final RequestLimits DEFAULT = new RequestLimits(16_384, 64L << 20);
+public record RequestLimits(
+    int maxUnansweredCount, long maxUnansweredBytes, int minLargeBytes, int largeWindowBytes) {
+  /** The window is about 10 ms of a disk or a link with 200 MB/s. See journal/large-values.md. */
+  public static final RequestLimits DEFAULT =
+      new RequestLimits(16_384, 64L << 20, 32 << 10, 2 << 20);
+
+  public RequestLimits limitUnansweredBytes(long maxBytes) {
+    return new RequestLimits(
+        maxUnansweredCount,
+        Math.min(maxUnansweredBytes, maxBytes),
+        minLargeBytes,
+        largeWindowBytes);
+  }
 }

@@ -36,7 +36,7 @@ class RequestDispatcherTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final RequestDispatcher dispatcher =
-      new RequestDispatcher(loop, new RequestLimits(4, 1 << 20));
+      new RequestDispatcher(loop, new RequestLimits(4, 1 << 20, 32 << 10, 2 << 20));
   private final List<InboundRequest> servedRequests = new ArrayList<>();
   private final List<Long> closedConnectionIds = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();

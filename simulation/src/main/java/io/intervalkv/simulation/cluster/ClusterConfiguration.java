@@ -152,8 +152,14 @@ public record ClusterConfiguration(
             drawDuration(random, 50, 500),
             drawDuration(random, 600, 3000),
             drawDuration(random, 3000, 10_000)),
-        new RequestLimits(drawInt(random, 8, 4096), drawLogUniform(random, 8 << 10, 1 << 20)),
+        drawRequestLimits(random),
         drawLogUniform(random, 512, 256 << 10));
+  }
+
+  private static RequestLimits drawRequestLimits(RandomGenerator random) {
+    int maxCount = drawInt(random, 8, 4096);
+    int maxBytes = drawInt(random, 8 << 10, 1 << 20);
+    return new RequestLimits(maxCount, maxBytes, maxBytes / 32, maxBytes / 2);
   }
 
   private static ShardSettings drawShardSettings(RandomGenerator random) {

@@ -21,11 +21,26 @@ final class FrameDecoder {
     if (buffer.capacity() - end < inputBytes) {
       int requiredBytes = end - start + inputBytes;
       ByteBuffer target =
-          requiredBytes <= buffer.capacity() ? buffer : ByteBuffer.allocate(requiredBytes * 2);
+          requiredBytes <= buffer.capacity()
+              ? buffer
+              : ByteBuffer.allocate(computeCapacity(requiredBytes));
       moveBytes(target);
     }
     input.readBytes(buffer.array(), end, inputBytes);
     end += inputBytes;
+  }
+
+  /** Doubles, but not far beyond the end of a large frame. */
+  private int computeCapacity(int requiredBytes) {
+    long usefulBytes =
+        (hasHeader() ? Math.max(requiredBytes, getPayloadBytes()) : requiredBytes)
+            + (long) MAX_RETAINED_BYTES;
+    return (int) Math.min(2L * requiredBytes, usefulBytes);
+  }
+
+  /** Returns the size of the next frame, whose header has arrived. */
+  int getPayloadBytes() {
+    return buffer.getInt(start) & ~WireFormat.CONTROL_FLAG;
   }
 
   boolean hasHeader() {
@@ -39,7 +54,7 @@ final class FrameDecoder {
 
   /** Consumes the next frame, whose header has arrived. Returns null if it is incomplete. */
   @Nullable BinaryReader pollFrame() {
-    int payloadBytes = buffer.getInt(start) & ~WireFormat.CONTROL_FLAG;
+    int payloadBytes = getPayloadBytes();
     int maxBytes = isControlFrame() ? WireFormat.MAX_CONTROL_BYTES : Limits.MAX_FRAME_BYTES;
     if (payloadBytes > maxBytes) {
       throw new MalformedDataException(

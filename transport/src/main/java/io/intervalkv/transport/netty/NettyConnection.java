@@ -52,6 +52,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private State state = State.HANDSHAKING;
   private boolean isFlushRequested;
   private boolean hasReadBackpressure;
+  private boolean hasLargeFrame;
+  private boolean isWaitingForMemory;
   private @Nullable SocketChannel channel;
   private @Nullable ConnectionListener listener;
   private EventLoop.@Nullable Timer handshakeTimer;
@@ -176,8 +178,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (hasReadBackpressure && state == State.OPEN) {
-      context.channel().config().setAutoRead(context.channel().isWritable());
+    updateAutoRead();
+  }
+
+  void setWaitingForMemory(boolean isWaiting) {
+    isWaitingForMemory = isWaiting;
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    if (hasReadBackpressure && state == State.OPEN && channel != null) {
+      channel.config().setAutoRead(channel.isWritable() && !isWaitingForMemory);
+    }
+  }
+
+  private void releaseLargeFrame() {
+    if (hasLargeFrame) {
+      hasLargeFrame = false;
+      loop.largeFrameBudget.removeFrame(this);
     }
   }
 
@@ -237,8 +255,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
       BinaryReader frame = decoder.pollFrame();
       if (frame == null) {
+        if (hasReadBackpressure && decoder.getPayloadBytes() >= LargeFrameBudget.MIN_FRAME_BYTES) {
+          hasLargeFrame = true;
+          loop.largeFrameBudget.addPart(this, decoder.getPayloadBytes());
+        }
         break;
       }
+      releaseLargeFrame();
       if (isControlFrame) {
         handleControlFrame(frame);
       } else if (listener != null) {
@@ -277,7 +300,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void fail(String reason) {
+  void fail(String reason) {
     notifyAndTerminate(reason, false, Unpooled.EMPTY_BUFFER);
   }
 
@@ -303,6 +326,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     boolean hasOutput = state == State.OPEN || lastBytes.isReadable();
     state = State.CLOSED;
+    releaseLargeFrame();
     output = new BinaryWriter(0);
     cancelHandshakeTimer();
     if (channel == null) {

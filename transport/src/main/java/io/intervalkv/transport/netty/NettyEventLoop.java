@@ -45,6 +45,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final AtomicLong socketWriteCount = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
+  final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
   private boolean isClosing;

@@ -96,6 +96,35 @@ class NettyTransportTest {
   }
 
   @Test
+  void receivesMoreLargeFramesThanFitTheBudgetAtOnce() throws Exception {
+    byte[] frame = new byte[12 << 20];
+    for (int index = 0; index < 5; index++) {
+      sendFrames(getAddress(), CLUSTER_ID, 0, frame);
+    }
+    for (int index = 0; index < 5; index++) {
+      assertThat(clientFrames.take()).hasSameSizeAs(frame);
+    }
+  }
+
+  @Test
+  void closesSenderThatStopsInALargeFrameOnceAnotherOneWaits() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.write(createHandshakeBytes(1, 9));
+      socket.getInputStream().skipNBytes(9);
+      output.writeInt(Limits.MAX_FRAME_BYTES);
+      // Exceeds the socket buffers, so the server has read the header when this call returns.
+      output.write(new byte[Limits.MAX_FRAME_BYTES - 1]);
+      for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+        sendFrames(getAddress(), CLUSTER_ID, loopIndex, new byte[16 << 20]);
+      }
+      assertThat(serverCloses.take()).contains("other connections wait for memory");
+      assertThat(List.of(clientFrames.take().length, clientFrames.take().length))
+          .containsOnly(16 << 20);
+    }
+  }
+
+  @Test
   void deliversFramesThatWereSentJustBeforeTheLoopClosed() throws Exception {
     Connection connection = sendFrames(getAddress(), CLUSTER_ID, 1, new byte[] {1});
     clientFrames.take();
