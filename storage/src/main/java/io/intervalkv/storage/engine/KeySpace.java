@@ -4,8 +4,10 @@ package io.intervalkv.storage.engine;
 public enum KeySpace {
   /** Small entries that are soon overwritten or deleted. */
   METADATA,
-  /** Entries that are looked up by key prefix. Values may be large. */
+  /** Entries of a few kilobytes at most, which are looked up by key prefix. */
   ROWS,
   /** Entries that are appended, seldom read and deleted by range. */
-  OUTCOMES
+  OUTCOMES,
+  /** Large entries that are looked up by their exact key. */
+  LARGE_ROWS
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.zip.CRC32C;
@@ -34,6 +35,7 @@ final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
       }
       case ROWS -> visitRow(key, value);
       case OUTCOMES -> visitOutcomes(key, value);
+      case LARGE_ROWS -> throw new InvariantViolationError("the scanner resolves large entries");
     }
   }
 

@@ -51,7 +51,13 @@ final class ChunkFormat {
       if (keySpace == KeySpace.METADATA) {
         checkMetadata(key, value);
       }
-      batch.put(keySpace, key, value);
+      if (keySpace != KeySpace.ROWS) {
+        batch.put(keySpace, key, value);
+      } else if (LargeEntries.getStubValueLength(value) == 0) {
+        LargeEntries.putEntry(batch, key, value);
+      } else {
+        throw new MalformedDataException("snapshot chunk has a row entry without its value");
+      }
     }
     return batch;
   }

@@ -8,6 +8,7 @@ import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -106,6 +107,7 @@ final class GarbageCollector {
   private void consumeQueue(
       EngineReader reader, long gcVersion, long maxRowCount, EngineWriter batch) {
     long rowCount = 0;
+    Map<Integer, Boolean> hasLargeEntriesByNamespace = new HashMap<>();
     try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
       byte[] endKey = keys.createKey(ReplicaKeys.GC_QUEUE + 1);
       for (boolean isValid = cursor.seek(nextQueueKey, endKey); isValid; isValid = cursor.next()) {
@@ -117,7 +119,13 @@ final class GarbageCollector {
         }
         BinaryReader rowKeyReader = new BinaryReader(queueRecord, 0, rowKeyBytes);
         while (rowKeyReader.hasRemaining()) {
-          batch.delete(KeySpace.ROWS, rowKeyReader.readBytes());
+          byte[] rowKey = rowKeyReader.readBytes();
+          batch.delete(KeySpace.ROWS, rowKey);
+          // The size of a superseded entry is unknown, but most namespaces have no large one.
+          if (hasLargeEntriesByNamespace.computeIfAbsent(
+              RowFormat.getNamespaceHash(rowKey), hash -> LargeEntries.hasEntries(reader, hash))) {
+            batch.delete(KeySpace.LARGE_ROWS, rowKey);
+          }
           rowCount++;
         }
         byte[] queueKey = cursor.getKey();

@@ -14,5 +14,8 @@ record KeyRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
 
   void addDeletion(EngineWriter batch) {
     batch.deleteRange(keySpace, startKey, endKey);
+    if (keySpace == KeySpace.ROWS) {
+      batch.deleteRange(KeySpace.LARGE_ROWS, startKey, endKey);
+    }
   }
 }

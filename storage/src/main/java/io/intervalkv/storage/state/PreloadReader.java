@@ -20,7 +20,8 @@ final class PreloadReader {
       StorageEngine engine, HashRange hashRange, byte[] position, PageLimits limits) {
     // The cursor of a snapshot does not fill the block cache.
     try (EngineSnapshot snapshot = engine.openSnapshot();
-        EngineCursor cursor = snapshot.openCursor(KeySpace.ROWS)) {
+        EngineCursor cursor =
+            LargeEntries.resolveCursor(snapshot, snapshot.openCursor(KeySpace.ROWS))) {
       if (hashRange.start() == hashRange.end() || !cursor.seek(position, RowFormat.END_KEY)) {
         return new PreloadPage(List.of(), null);
       }

@@ -48,17 +48,27 @@ final class ReadScheduler {
   void scheduleRangeRead(Read read) {
     executor.submit(
         () -> {
-          try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+          try (EngineCursor cursor =
+              LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS))) {
             return read.executeRead(cursor);
           }
         },
         Runnable::run);
   }
 
+  /** Runs a lookup of large values on {@code otherExecutor}, so that it delays no other read. */
+  void scheduleLargeRead(Read read, BlockingExecutor otherExecutor) {
+    submitReads(List.of(read), otherExecutor);
+  }
+
   private void submitReads() {
     List<Read> reads = queuedReads;
     queuedReads = new ArrayList<>();
-    executor.submit(() -> executeReads(reads), completions -> completions.forEach(Runnable::run));
+    submitReads(reads, executor);
+  }
+
+  private void submitReads(List<Read> reads, BlockingExecutor target) {
+    target.submit(() -> executeReads(reads), completions -> completions.forEach(Runnable::run));
   }
 
   private List<Runnable> executeReads(List<Read> reads) {

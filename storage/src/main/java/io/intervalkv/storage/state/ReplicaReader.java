@@ -74,9 +74,17 @@ final class ReplicaReader {
             },
             callback);
     if (areBuffersSearched) {
-      store.getReadScheduler().scheduleRead(read);
+      scheduleLookup(lookup, read);
     } else {
-      runAfterStored(RowBuffer::hasRows, () -> store.getReadScheduler().scheduleRead(read));
+      runAfterStored(RowBuffer::hasRows, () -> scheduleLookup(lookup, read));
+    }
+  }
+
+  private void scheduleLookup(RowLookup lookup, ReadScheduler.Read read) {
+    if (lookup.mayReadLargeValues()) {
+      store.getReadScheduler().scheduleLargeRead(read, store.getBackgroundExecutor());
+    } else {
+      store.getReadScheduler().scheduleRead(read);
     }
   }
 

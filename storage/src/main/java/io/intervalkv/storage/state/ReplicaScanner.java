@@ -35,6 +35,9 @@ final class ReplicaScanner {
         for (; isValid; isValid = cursor.next()) {
           byte[] key = cursor.getKey();
           byte[] value = cursor.getValue();
+          if (range.keySpace() == KeySpace.ROWS) {
+            value = LargeEntries.resolveEntry(snapshot, key, value);
+          }
           visitor.visitEntry(range.keySpace(), key, value);
           visitedBytes += ChunkFormat.MAX_ENTRY_OVERHEAD_BYTES + key.length + value.length;
           if (visitedBytes >= targetBytes) {

@@ -134,13 +134,13 @@ final class ReplicaStorage {
         long version = rows.getVersion(addresses[index]);
         byte[] value = rows.getValue(addresses[index]);
         if (!chain.addOlderVersion(version, value)) {
-          batch.put(KeySpace.ROWS, rowKey, chain.toByteArray());
+          LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
           rowKey = RowFormat.encodeRowKey(userKey, version);
           chain.startChain(version, value);
           garbageCollector.addDeletableEntry(rowKey, newestVersion);
         }
       }
-      batch.put(KeySpace.ROWS, rowKey, chain.toByteArray());
+      LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
       // The latest version of an earlier batch is the head of its entry.
       long previousVersion = rows.getPreviousVersion(addresses[index - 1]);
       if (previousVersion != 0) {

@@ -14,6 +14,8 @@ final class RowLookup {
   /** Bounds the time that one lookup takes on the event loop. */
   private static final int MAX_CACHED_QUERY_COUNT = 8;
 
+  private static final int MIN_LARGE_READ_BYTES = 32 << 10;
+
   private final List<RowQuery> queries;
   private final int maxValueBytes;
   private final int maxTotalBytes;
@@ -71,7 +73,7 @@ final class RowLookup {
     searchCursor(lookupCursor, engine);
   }
 
-  /** Without {@code engine}, stops at the first row that is not in its key's newest entry. */
+  /** Without {@code engine}, stops at the first value that is large or not in the newest entry. */
   private void searchCursor(EngineCursor lookupCursor, @Nullable EngineReader engine) {
     // The size limit applies in the order of the queries, whatever their source.
     remainingBytes = maxTotalBytes;
@@ -85,12 +87,32 @@ final class RowLookup {
       }
       RowQuery query = queries.get(index);
       byte[] userKey = RowFormat.encodeUserKey(query.key());
-      VersionChain chain = seekHead(lookupCursor, userKey, Long.MAX_VALUE);
-      if (chain != null && !chain.moveToVersion(query.maxVersion())) {
+      if (!lookupCursor.seek(
+          RowFormat.encodeRowKey(userKey, Long.MAX_VALUE), RowFormat.encodeRowKey(userKey, 0))) {
+        setRow(index, StoredRow.NONE);
+        continue;
+      }
+      byte[] rowKey = lookupCursor.getKey();
+      byte[] entry = lookupCursor.getValue();
+      int stubLength = LargeEntries.getStubValueLength(entry);
+      if (stubLength > 0) {
+        long version = RowFormat.getVersion(rowKey);
+        if (version <= query.maxVersion() && stubLength > computeValueLimit()) {
+          setRow(index, new StoredRow(version, stubLength, null));
+          continue;
+        }
         if (engine == null) {
           return;
         }
-        try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+        entry = LargeEntries.resolveEntry(engine, rowKey, entry);
+      }
+      VersionChain chain = new VersionChain(rowKey, entry);
+      if (!chain.moveToVersion(query.maxVersion())) {
+        if (engine == null) {
+          return;
+        }
+        try (EngineCursor cursor =
+            LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS))) {
           chain = seekVersion(cursor, userKey, query.maxVersion());
         }
       }
@@ -136,12 +158,19 @@ final class RowLookup {
 
   /** Returns whether the result includes a value of {@code valueLength}, and accounts for it. */
   private boolean reserveValue(int valueLength) {
-    int limitBytes = Math.max(Math.min(maxValueBytes, remainingBytes), TaggedValues.COUNTER_BYTES);
-    if (valueLength > limitBytes) {
+    if (valueLength > computeValueLimit()) {
       return false;
     }
     remainingBytes -= Math.max(valueLength, 0);
     return true;
+  }
+
+  private int computeValueLimit() {
+    return Math.max(Math.min(maxValueBytes, remainingBytes), TaggedValues.COUNTER_BYTES);
+  }
+
+  boolean mayReadLargeValues() {
+    return maxValueBytes >= MIN_LARGE_READ_BYTES;
   }
 
   private void setRow(int index, StoredRow row) {

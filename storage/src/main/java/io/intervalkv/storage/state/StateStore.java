@@ -20,7 +20,7 @@ import java.util.Map;
  * engine after it has stopped the loop and the executors.
  */
 public final class StateStore {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** Is shorter than, and therefore distinct from, the keys of every replica. */
   static final byte[] FORMAT_VERSION_KEY = {0};

@@ -185,6 +185,23 @@ class StateStoreTest {
   }
 
   @Test
+  void storesLargeValueApartAndDeletesItWithItsRow() {
+    state.putRow(KEY, 5, new byte[5000], 0);
+    writeEntry();
+    assertThat(countEntries(KeySpace.LARGE_ROWS)).isOne();
+    assertThat(readRow(5)).isEqualTo(new StoredRow(5, 5000, null));
+
+    state.putRow(KEY, 9, new byte[1], 5);
+    writeEntry();
+    state.setGcVersion(9);
+    markApplied();
+    runtime.awaitCompletion(store::flush);
+    runtime.runUntilIdle();
+    assertThat(countEntries(KeySpace.ROWS)).isOne();
+    assertThat(countEntries(KeySpace.LARGE_ROWS)).isZero();
+  }
+
+  @Test
   void packsOutcomesAndDropsOnlyTheRequestedClass() {
     for (int nonce = 0; nonce < 100; nonce++) {
       state.putOutcome(OutcomeClass.PARTICIPANT, new AttemptId(1_000_000 + nonce, nonce, 0), 5);

@@ -46,8 +46,8 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
-  private final BlobRelocation blobRelocation = new BlobRelocation();
   private final RocksDB database;
+  final BlobCollector blobCollector;
   private final RocksDbCursor cachedCursor;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
@@ -74,19 +74,26 @@ public final class RocksDbEngine implements StorageEngine {
             .setReadTier(ReadTier.BLOCK_CACHE_TIER)
             .setMaxSkippableInternalKeys(MAX_CACHED_SKIP_COUNT);
     cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
+    blobCollector = new BlobCollector(this, database);
   }
 
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
   public static RocksDbEngine open(Path directory, RocksDbResources resources) {
-    return new RocksDbEngine(directory, resources);
+    RocksDbEngine engine = new RocksDbEngine(directory, resources);
+    engine.blobCollector.start();
+    return engine;
   }
 
   @Override
   public void write(Consumer<EngineWriter> batch) {
     try (WriteBatch writeBatch = new WriteBatch()) {
-      batch.accept(new RocksDbWriter(this, writeBatch));
+      RocksDbWriter writer = new RocksDbWriter(this, writeBatch);
+      batch.accept(writer);
       if (writeBatch.count() > 0) {
         database.write(writeOptions, writeBatch);
+      }
+      if (writer.hasLargeDeletions()) {
+        blobCollector.reportDeletions();
       }
     } catch (RocksDBException exception) {
       throw translateException("write", exception);
@@ -131,7 +138,6 @@ public final class RocksDbEngine implements StorageEngine {
     // truncation when the log grows fastest.
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(options, columnFamilies);
-      blobRelocation.updateCutoff(database, getColumnFamily(KeySpace.ROWS));
     } catch (RocksDBException exception) {
       throw translateException("flush", exception);
     }
@@ -139,6 +145,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public void close() {
+    blobCollector.close();
     cachedCursor.close();
     openSnapshots.forEach(RocksDbSnapshot::close);
     columnFamilies.forEach(ColumnFamilyHandle::close);

@@ -20,7 +20,6 @@ public final class RocksDbResources implements AutoCloseable {
   public static final long MIN_MEMORY_BUDGET_BYTES = 16L << 20;
 
   private static final long MAX_MEMTABLE_BYTES = 64L << 20;
-  private static final long MIN_BLOB_BYTES = 4096;
   private static final long MAX_INFO_LOG_BYTES = 4L << 20;
   private static final int INFO_LOG_COUNT = 3;
   private static final int BLOOM_BITS_PER_PREFIX = 10;
@@ -88,6 +87,7 @@ public final class RocksDbResources implements AutoCloseable {
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8))
         // Unthrottled writeback of a whole table would delay the log's fdatasync on the same disk.
         .setBytesPerSync(1L << 20)
+        .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(32L << 20)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
@@ -108,7 +108,7 @@ public final class RocksDbResources implements AutoCloseable {
             .setMaxWriteBufferNumber(4)
             .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
             .setLevel0FileNumCompactionTrigger(
-                keySpace == KeySpace.ROWS
+                keySpace == KeySpace.ROWS || keySpace == KeySpace.LARGE_ROWS
                     ? ROW_COMPACTION_TABLE_COUNT
                     : OTHER_COMPACTION_TABLE_COUNT)
             .setLevel0SlowdownWritesTrigger(SLOWDOWN_TABLE_COUNT)
@@ -120,14 +120,13 @@ public final class RocksDbResources implements AutoCloseable {
       tableConfig.setFilterPolicy(bloomFilter).setWholeKeyFiltering(false);
       options
           .useFixedLengthPrefixExtractor(StorageEngine.ROW_PREFIX_BYTES)
-          .setMemtablePrefixBloomSizeRatio(0.02)
+          .setMemtablePrefixBloomSizeRatio(0.02);
+    } else if (keySpace == KeySpace.LARGE_ROWS) {
+      options
           .setEnableBlobFiles(true)
-          .setMinBlobSize(MIN_BLOB_BYTES)
           .setEnableBlobGarbageCollection(true)
-          // BlobRelocation raises it.
-          .setBlobGarbageCollectionAgeCutoff(0)
-          // Row entries of blobs are so small that they seldom trigger a compaction by size.
-          .setBlobGarbageCollectionForceThreshold(0.5);
+          // BlobCollector raises it for each of its steps.
+          .setBlobGarbageCollectionAgeCutoff(0);
     }
     return options.setTableFormatConfig(tableConfig);
   }

@@ -6,7 +6,20 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Copies each operation into a native batch, so that a large write keeps no Java object alive. */
-record RocksDbWriter(RocksDbEngine engine, WriteBatch batch) implements EngineWriter {
+final class RocksDbWriter implements EngineWriter {
+  private final RocksDbEngine engine;
+  private final WriteBatch batch;
+  private boolean hasLargeDeletions;
+
+  RocksDbWriter(RocksDbEngine engine, WriteBatch batch) {
+    this.engine = engine;
+    this.batch = batch;
+  }
+
+  boolean hasLargeDeletions() {
+    return hasLargeDeletions;
+  }
+
   @Override
   public void put(KeySpace keySpace, byte[] key, byte[] value) {
     try {
@@ -18,6 +31,7 @@ record RocksDbWriter(RocksDbEngine engine, WriteBatch batch) implements EngineWr
 
   @Override
   public void delete(KeySpace keySpace, byte[] key) {
+    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
     try {
       batch.delete(engine.getColumnFamily(keySpace), key);
     } catch (RocksDBException exception) {
@@ -27,6 +41,7 @@ record RocksDbWriter(RocksDbEngine engine, WriteBatch batch) implements EngineWr
 
   @Override
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
+    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
     try {
       batch.deleteRange(engine.getColumnFamily(keySpace), startKey, endKey);
     } catch (RocksDBException exception) {

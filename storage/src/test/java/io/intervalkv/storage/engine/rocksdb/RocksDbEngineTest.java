@@ -15,12 +15,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbEngineTest {
@@ -116,17 +117,44 @@ class RocksDbEngineTest {
       assertThat(countEntries(engine, KeySpace.ROWS)).isEqualTo(2);
       assertThat(cachedCursor.seek(createKey(1, 0), createKey(1, 1))).isTrue();
       assertThat(cachedCursor.getValue()).hasSize(1000);
-      assertThatThrownBy(() -> cachedCursor.seek(createKey(2, 0), createKey(2, 1)))
-          .as("a value in a blob file")
-          .isInstanceOf(CacheMissException.class);
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 0, 0", "20, 100, 0", "305, 1000, 11", "90, 100, 25"})
-  void relocatesMoreBlobsAsGarbageGrows(long garbageBytes, long totalBytes, int expectedPercent) {
-    assertThat(BlobRelocation.computeCutoffPercent(garbageBytes, totalBytes))
-        .isEqualTo(expectedPercent);
+  @Test
+  void reclaimsDeletedLargeValuesWithoutFurtherWrites() throws Exception {
+    int valueBytes = 256 << 10;
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      for (int index = 0; index < 160; index++) {
+        byte[] key = createKey(index, 0);
+        engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, key, new byte[valueBytes]));
+      }
+      engine.flush();
+      List<Path> originalFiles = listBlobFiles();
+      engine.blobCollector.collectGarbage(true);
+      assertThat(listBlobFiles()).as("without garbage").hasSameElementsAs(originalFiles);
+
+      engine.write(
+          batch -> {
+            batch.put(KeySpace.METADATA, createKey(1, 0), new byte[1]);
+            IntStream.range(0, 160)
+                .filter(index -> index % 4 != 0)
+                .forEach(index -> batch.delete(KeySpace.LARGE_ROWS, createKey(index, 0)));
+          });
+      engine.blobCollector.collectGarbage(true);
+    }
+    // Opening deletes the obsolete files that the background purge has not reached.
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isEqualTo(40);
+      assertThat(countEntries(engine, KeySpace.METADATA)).as("flushed with the deletions").isOne();
+    }
+    assertThat(listBlobFiles().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(41L * valueBytes);
+  }
+
+  private List<Path> listBlobFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(".blob")).toList();
+    }
   }
 
   @Test
@@ -171,7 +199,7 @@ class RocksDbEngineTest {
       assertThatThrownBy(
               () -> {
                 try (RocksDbEngine engine = RocksDbEngine.open(path, resources)) {
-                  engine.get(KeySpace.ROWS, createKey(1, 0));
+                  engine.get(KeySpace.LARGE_ROWS, createKey(1, 0));
                 }
               })
           .as("isDeleted=%s", isDeleted)

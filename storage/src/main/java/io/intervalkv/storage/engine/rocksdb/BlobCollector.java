@@ -1,0 +1,129 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import io.intervalkv.storage.engine.KeySpace;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Returns the disk space of deleted large values, on a thread of its own. RocksDB's built-in policy
+ * copies a fixed share of all blob files in each compaction, however little garbage there is, and
+ * does nothing without writes. See journal/large-values.md.
+ */
+final class BlobCollector implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobCollector.class);
+
+  private static final long CHECK_INTERVAL_SECONDS = 2;
+
+  /** A deletion counts as garbage only once a compaction has met it with its value. */
+  private static final int CHECK_COUNT_PER_KEY_COMPACTION = 15;
+
+  /** Above this share, the live values of the oldest files are copied to new ones. */
+  private static final double MAX_GARBAGE_RATIO = 0.25;
+
+  private static final long MIN_GARBAGE_BYTES = 16 << 20;
+
+  /** One step covers this much or a sixteenth of the files, which it needs as temporary space. */
+  private static final long MIN_STEP_BYTES = 128 << 20;
+
+  private static final double MIN_STEP_RATIO = 1.0 / 16;
+
+  private final RocksDbEngine engine;
+  private final RocksDB database;
+  private final ColumnFamilyHandle columnFamily;
+  private final CompactRangeOptions compactionOptions =
+      new CompactRangeOptions()
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("blob-collector").factory());
+
+  /** Starts as true, because an earlier process may have left deletions. */
+  private volatile boolean hasNewDeletions = true;
+
+  private int checkCount;
+
+  BlobCollector(RocksDbEngine engine, RocksDB database) {
+    this.engine = engine;
+    this.database = database;
+    columnFamily = engine.getColumnFamily(KeySpace.LARGE_ROWS);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // runCheck logs its failures.
+  void start() {
+    executor.scheduleWithFixedDelay(
+        this::runCheck, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Must follow the write of a batch that deletes large values. */
+  void reportDeletions() {
+    hasNewDeletions = true;
+  }
+
+  private void runCheck() {
+    try {
+      collectGarbage(++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
+    } catch (RocksDBException | RuntimeException exception) {
+      // A failed compaction also fails the next write, which stops the node.
+      if (!executor.isShutdown()) {
+        LOGGER.warn("Cannot collect the blob files of {}: {}", engine, exception.toString());
+      }
+    }
+  }
+
+  synchronized void collectGarbage(boolean mayCompactKeys) throws RocksDBException {
+    if (mayCompactKeys && hasNewDeletions && getProperty("num-blob-files") > 0) {
+      hasNewDeletions = false;
+      compactKeys();
+    }
+    // The limit ends the loop if an open snapshot keeps the garbage alive.
+    for (int stepCount = 0; stepCount < 1 / MIN_STEP_RATIO && hasExcessGarbage(); stepCount++) {
+      double ratio =
+          Math.max(MIN_STEP_RATIO, (double) MIN_STEP_BYTES / getProperty("live-blob-file-size"));
+      // RocksDB rounds the number of files down.
+      setRelocatedRatio(Math.min(1, ratio + 1.0 / getProperty("num-blob-files")));
+      try {
+        compactKeys();
+      } finally {
+        setRelocatedRatio(0);
+      }
+    }
+  }
+
+  private boolean hasExcessGarbage() throws RocksDBException {
+    return getProperty("live-blob-file-garbage-size")
+        > Math.max(MIN_GARBAGE_BYTES, MAX_GARBAGE_RATIO * getProperty("live-blob-file-size"));
+  }
+
+  /** Cheap, because the tables hold only keys. Its flush is atomic over all column families. */
+  private void compactKeys() throws RocksDBException {
+    database.compactRange(columnFamily, null, null, compactionOptions);
+  }
+
+  private void setRelocatedRatio(double ratio) throws RocksDBException {
+    database.setOptions(
+        columnFamily,
+        MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(ratio).build());
+  }
+
+  private long getProperty(String name) throws RocksDBException {
+    return database.getLongProperty(columnFamily, "rocksdb." + name);
+  }
+
+  /** Cancels a running compaction, and waits for the thread. */
+  @Override
+  public void close() {
+    executor.shutdown();
+    compactionOptions.setCanceled(true);
+    executor.close();
+    compactionOptions.close();
+  }
+}

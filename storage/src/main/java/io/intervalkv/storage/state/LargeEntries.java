@@ -1,0 +1,123 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.EngineWriter;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each large row entry in {@link KeySpace#LARGE_ROWS}, and under the same key in {@link
+ * KeySpace#ROWS} only a stub with the length of its head. Lookups of a version and compactions of
+ * small rows then touch no large value. Both entries are written and deleted in one batch.
+ */
+final class LargeEntries {
+  private static final int MIN_ENTRY_BYTES = 4096;
+
+  /** A stub is one variable-length integer, which any entry with a value byte exceeds. */
+  private static final int MAX_STUB_BYTES = 4;
+
+  private static final byte[] TOMBSTONE_ENTRY = {0};
+
+  private LargeEntries() {}
+
+  static void putEntry(EngineWriter batch, byte[] rowKey, byte[] entry) {
+    int lengthCode = entry.length < MIN_ENTRY_BYTES ? 0 : new BinaryReader(entry).readVarInt();
+    // The stub of a tombstone or of an empty value would look like a complete entry.
+    if (lengthCode <= 1) {
+      batch.put(KeySpace.ROWS, rowKey, entry);
+      return;
+    }
+    BinaryWriter stub = new BinaryWriter(16);
+    stub.writeVarLong(lengthCode);
+    batch.put(KeySpace.ROWS, rowKey, stub.toByteArray());
+    batch.put(KeySpace.LARGE_ROWS, rowKey, entry);
+  }
+
+  /** Returns the value length of the head if {@code entry} is a stub, and otherwise 0. */
+  static int getStubValueLength(byte[] entry) {
+    if (entry.length > MAX_STUB_BYTES) {
+      return 0;
+    }
+    BinaryReader reader = new BinaryReader(entry);
+    int lengthCode = reader.readVarInt();
+    return reader.hasRemaining() ? 0 : Math.max(0, lengthCode - 1);
+  }
+
+  /** Returns the complete form of {@code entry}, which was read under {@code rowKey}. */
+  static byte[] resolveEntry(EngineReader reader, byte[] rowKey, byte[] entry) {
+    if (getStubValueLength(entry) == 0) {
+      return entry;
+    }
+    byte[] largeEntry = readEntry(reader, KeySpace.LARGE_ROWS, rowKey);
+    if (largeEntry == null) {
+      // Deleted since the stub was read: the read is below the gc version, or was cancelled by a
+      // snapshot install. That install may also have written the entry again.
+      if (readEntry(reader, KeySpace.ROWS, rowKey) == null) {
+        return TOMBSTONE_ENTRY;
+      }
+      largeEntry = readEntry(reader, KeySpace.LARGE_ROWS, rowKey);
+    }
+    if (largeEntry == null) {
+      throw new CorruptStorageException(reader.toString(), "a row stub has no large entry");
+    }
+    return largeEntry;
+  }
+
+  /** Returns whether any replica has large entries with this namespace hash. */
+  static boolean hasEntries(EngineReader reader, int namespaceHash) {
+    KeyRange range = RowFormat.createKeyRange(namespaceHash, new HashRange(0, 1L << Integer.SIZE));
+    try (EngineCursor cursor = reader.openCursor(KeySpace.LARGE_ROWS)) {
+      return cursor.seek(range.startKey(), range.endKey());
+    }
+  }
+
+  /** Returns a view of {@code rowCursor} without stubs. Closing it closes {@code rowCursor}. */
+  static EngineCursor resolveCursor(EngineReader reader, EngineCursor rowCursor) {
+    return new ResolvingCursor(reader, rowCursor);
+  }
+
+  private static byte @Nullable [] readEntry(EngineReader reader, KeySpace keySpace, byte[] key) {
+    try (EngineCursor cursor = reader.openCursor(keySpace)) {
+      return cursor.seek(key, Arrays.copyOf(key, key.length + 1)) ? cursor.getValue() : null;
+    }
+  }
+
+  private record ResolvingCursor(EngineReader reader, EngineCursor rows) implements EngineCursor {
+    @Override
+    public boolean seek(byte[] startKey, byte[] endKey) {
+      return rows.seek(startKey, endKey);
+    }
+
+    @Override
+    public boolean seekLast(byte[] startKey, byte[] endKey) {
+      return rows.seekLast(startKey, endKey);
+    }
+
+    @Override
+    public boolean next() {
+      return rows.next();
+    }
+
+    @Override
+    public byte[] getKey() {
+      return rows.getKey();
+    }
+
+    @Override
+    public byte[] getValue() {
+      byte[] entry = rows.getValue();
+      return getStubValueLength(entry) == 0 ? entry : resolveEntry(reader, rows.getKey(), entry);
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+    }
+  }
+}
