@@ -23,6 +23,11 @@ import java.util.random.RandomGenerator;
 final class DataSet {
   private static final long EMPTY_VALUE_ID = 0;
   private static final int LARGE_VALUE_INTERVAL = 12;
+
+  /** The store keeps such values apart from their rows. */
+  private static final int SEPARATED_VALUE_BYTES = 4096;
+
+  private static final int SEPARATED_VALUE_INTERVAL = 8 * LARGE_VALUE_INTERVAL;
   private static final int COUNTER_SPAN = 10;
 
   static final List<String> SORT_KEYS = List.of("", "a", "a\0", "aa", "b", "c", "d", "\u00e9");
@@ -102,7 +107,9 @@ final class DataSet {
         new byte
             [Long.BYTES
                 + (valueId % LARGE_VALUE_INTERVAL == 0
-                    ? maxCachedValueBytes
+                    ? (valueId % SEPARATED_VALUE_INTERVAL == 0
+                        ? SEPARATED_VALUE_BYTES
+                        : maxCachedValueBytes)
                     : (int) (valueId % Long.BYTES))];
     new SplittableRandom(valueId).nextBytes(value);
     return ByteBuffer.wrap(value).putLong(valueId).array();

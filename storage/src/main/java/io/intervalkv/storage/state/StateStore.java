@@ -97,7 +97,8 @@ public final class StateStore {
 
   /** Returns whether the writer is so far behind that backpressure is near. */
   public boolean isCongested() {
-    return writeScheduler.getQueuedBytes() > settings.maxPendingBytes() / 6;
+    // Above the size of the unsealed buffers, so the writer alone can end this state.
+    return getPendingBytes() > settings.maxPendingBytes() / 4 * 3;
   }
 
   /** Returns whether the host must pause applying entries until the writer has caught up. */

@@ -48,11 +48,6 @@ final class WriteScheduler {
     this.settings = settings;
   }
 
-  /** Returns the size of the sealed batches and the chunks that are not written yet. */
-  long getQueuedBytes() {
-    return queuedBytes;
-  }
-
   long getPendingBytes() {
     return bufferedBytes + queuedBytes;
   }
