@@ -52,8 +52,8 @@ final class ClientConnection implements ConnectionListener {
     return dispatcher.transfers;
   }
 
-  void completeRequest(RequestFrame request, int requestBytes, Reply reply) {
-    dispatcher.releaseRequest(request.request(), requestBytes);
+  void completeRequest(long requestId, long countedBytes, Reply reply) {
+    dispatcher.releaseRequest(countedBytes);
     if (isClosed) {
       return;
     }
@@ -62,7 +62,7 @@ final class ClientConnection implements ConnectionListener {
       closeUnreadConnection();
       return;
     }
-    connection.send(new ReplyFrame(request.requestId(), dispatcher.getServerMicros(), reply));
+    connection.send(new ReplyFrame(requestId, dispatcher.getServerMicros(), reply));
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 

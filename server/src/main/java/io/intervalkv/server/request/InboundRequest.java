@@ -14,6 +14,9 @@ public final class InboundRequest implements Responder {
   private final RequestFrame frame;
   private final int frameBytes;
 
+  /** What the request adds to the unanswered bytes of its loop. */
+  final long countedBytes;
+
   // Copies, which spare the reply two cache misses on the frame and its request.
   private final long requestId;
   private final boolean hasReply;
@@ -24,9 +27,14 @@ public final class InboundRequest implements Responder {
   @Nullable InboundRequest previous;
   @Nullable InboundRequest next;
 
-  InboundRequest(RequestFrame frame, int frameBytes, @Nullable ClientConnection connection) {
+  InboundRequest(
+      RequestFrame frame,
+      int frameBytes,
+      long countedBytes,
+      @Nullable ClientConnection connection) {
     this.frame = frame;
     this.frameBytes = frameBytes;
+    this.countedBytes = countedBytes;
     this.requestId = frame.requestId();
     this.hasReply = frame.request().hasReply();
     this.connection = connection;
@@ -34,14 +42,14 @@ public final class InboundRequest implements Responder {
 
   /** Wraps a decision that another replica has forwarded. */
   public static InboundRequest createForwarded(RequestFrame frame) {
-    return new InboundRequest(frame, 0, null);
+    return new InboundRequest(frame, 0, 0, null);
   }
 
   /** Moves the duty to reply to a new object, so that a stopped leader's reply is ignored. */
   public InboundRequest detachResponder() {
     isAnswered = true;
     releaseTransfer();
-    return new InboundRequest(frame, frameBytes, connection);
+    return new InboundRequest(frame, frameBytes, countedBytes, connection);
   }
 
   public RequestFrame getFrame() {
@@ -68,7 +76,7 @@ public final class InboundRequest implements Responder {
       list.remove(this);
     }
     if (connection != null && hasReply()) {
-      connection.completeRequest(frame, frameBytes, reply);
+      connection.completeRequest(requestId, countedBytes, reply);
     }
   }
 

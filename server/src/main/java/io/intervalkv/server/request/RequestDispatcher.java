@@ -84,7 +84,9 @@ public final class RequestDispatcher {
   }
 
   void dispatchRequest(RequestFrame frame, int frameBytes, ClientConnection connection) {
-    InboundRequest request = new InboundRequest(frame, frameBytes, connection);
+    InboundRequest request =
+        new InboundRequest(
+            frame, frameBytes, estimateBytes(frame.request(), frameBytes), connection);
     // Prepares complete running transactions, so the upper half of the count is reserved for them.
     int maxCount =
         frame.request() instanceof Request.Prepare
@@ -96,7 +98,7 @@ public final class RequestDispatcher {
             || connection.isCongested();
     if (request.hasReply()) {
       unansweredCount++;
-      unansweredBytes += estimateBytes(frame.request(), frameBytes);
+      unansweredBytes += request.countedBytes;
     }
     if (host == null) {
       request.sendReply(NOT_STARTED);
@@ -149,9 +151,9 @@ public final class RequestDispatcher {
     request.sendReply(OVERLOADED);
   }
 
-  void releaseRequest(Request request, int frameBytes) {
+  void releaseRequest(long countedBytes) {
     unansweredCount--;
-    unansweredBytes -= estimateBytes(request, frameBytes);
+    unansweredBytes -= countedBytes;
   }
 
   /** Large prepares have their own bound, so that they cannot get small requests refused. */
