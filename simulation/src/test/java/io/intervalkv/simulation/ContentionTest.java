@@ -1,0 +1,130 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.KeyOverloadedException;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Open loads on contended keys, with a round trip of 2 ms. All times are simulated. */
+class ContentionTest {
+  private static final int LOAD_SECONDS = 3;
+  private static final Key HOT_KEY = Key.of("hot");
+
+  private record Accesses(List<Key> writtenKeys, List<Key> plainKeys) {}
+
+  /** The results of one class of transactions. */
+  private static final class Results {
+    final List<Long> latenciesMillis = new ArrayList<>();
+    int attemptCount;
+    int refusedCount;
+  }
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private final SimulatedClient client = cluster.startClient();
+  private final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+  private final RandomGenerator random = cluster.getScheduler().createRandom();
+  private int runningCount;
+
+  @Test
+  void abortsFewTransactionsThatReadKeysWhichOthersWrite() {
+    Results results =
+        scheduleLoad(
+            600,
+            () -> {
+              List<Key> keys = drawKeys(4, 240);
+              return new Accesses(keys.subList(0, 2), keys.subList(2, 4));
+            });
+    waitForResults();
+
+    int committedCount = results.latenciesMillis.size();
+    assertThat(committedCount).isEqualTo(600 * LOAD_SECONDS);
+    assertThat(results.attemptCount - committedCount).isLessThan(committedCount * 15 / 1000);
+  }
+
+  @Test
+  void isolatesOverloadedKeyFromOtherKeysOfItsTransactions() {
+    Results affected =
+        scheduleLoad(
+            400, () -> new Accesses(List.of(HOT_KEY, drawKeys(1, 10).getFirst()), List.of()));
+    Results readers = scheduleLoad(100, () -> new Accesses(drawKeys(1, 10), List.of(HOT_KEY)));
+    Results unaffected = scheduleLoad(100, () -> new Accesses(drawKeys(1, 10), List.of()));
+    waitForResults();
+
+    assertThat(affected.refusedCount).isPositive();
+    assertThat(affected.latenciesMillis).hasSizeGreaterThan(256 + 60 * LOAD_SECONDS);
+    for (Results results : List.of(readers, unaffected)) {
+      assertThat(results.latenciesMillis).hasSize(100 * LOAD_SECONDS);
+      assertThat(results.latenciesMillis)
+          .filteredOn(latencyMillis -> latencyMillis > 100)
+          .hasSizeLessThanOrEqualTo(LOAD_SECONDS);
+    }
+  }
+
+  private List<Key> drawKeys(int drawnCount, int keyCount) {
+    return random
+        .ints(0, keyCount)
+        .distinct()
+        .limit(drawnCount)
+        .mapToObj(index -> Key.of("key" + index))
+        .toList();
+  }
+
+  private Results scheduleLoad(int rate, Supplier<Accesses> generator) {
+    Results results = new Results();
+    for (int index = 0; index < rate * LOAD_SECONDS; index++) {
+      runningCount++;
+      client
+          .getLoop()
+          .schedule(
+              random.nextLong(TimeUnit.SECONDS.toNanos(LOAD_SECONDS)),
+              () -> startTransaction(generator.get(), results));
+    }
+    return results;
+  }
+
+  private void waitForResults() {
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(LOAD_SECONDS));
+    cluster.waitUntil("all results", () -> runningCount == 0);
+    cluster.getObserver().verifyReadRanges();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each result.
+  private void startTransaction(Accesses accesses, Results results) {
+    long startNanos = cluster.getScheduler().getNowNanos();
+    database
+        .runTransactionForResultAsync(
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              results.attemptCount++;
+              return transaction
+                  .getAllForUpdateAsync(accesses.writtenKeys, accesses.plainKeys)
+                  .thenRun(
+                      () -> accesses.writtenKeys.forEach(key -> transaction.put(key, new byte[1])));
+            })
+        .whenComplete(
+            (_, error) -> {
+              runningCount--;
+              if (error == null) {
+                results.latenciesMillis.add(
+                    TimeUnit.NANOSECONDS.toMillis(
+                        cluster.getScheduler().getNowNanos() - startNanos));
+              } else if (error instanceof KeyOverloadedException) {
+                results.refusedCount++;
+              }
+            });
+  }
+}
