@@ -104,20 +104,27 @@ final class ValidationPass {
       // Undecided writes and adds are above the latest row, so they cannot lower this bound.
       requireBelow(successorVersion, state.key);
     } else if (mode == AccessMode.READ) {
-      IntentOwner owner = state.getIntentOwner();
-      readsClaimedKey |=
-          owner != null
-              && owner.ownerId != request.intentOwnerId()
-              && !owner.isExpired(context.eventLoop.getMonotonicNanos());
+      boolean isClaimed = isClaimedByOther(state);
+      readsClaimedKey |= isClaimed;
       Attempt holder = state.findConflictingHolder(mode);
-      if (!isTimedOut) {
-        // Waiting is better than a bound: the writer may abort, or commit far above its lower.
+      // Waiting is usually better than a bound: the writer may abort, or commit far above its
+      // lower. But on a key with a next owner, other reads have raised that lower already.
+      boolean isBoundPreferred =
+          isClaimed && state.writer != null && state.writer.getLower() > lower;
+      if (!isTimedOut && !isBoundPreferred) {
         waitIfContended(state, mode, holder);
       } else if (holder != null) {
         requireBelow(
             state.escrow != null ? state.escrow.getMinLower() : holder.getLower(), state.key);
       }
     }
+  }
+
+  private boolean isClaimedByOther(KeyState state) {
+    IntentOwner owner = state.getIntentOwner();
+    return owner != null
+        && owner.ownerId != request.intentOwnerId()
+        && !owner.isExpired(context.eventLoop.getMonotonicNanos());
   }
 
   private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {

@@ -149,6 +149,26 @@ class ShardIntentTest {
   }
 
   @Test
+  void boundsReaderBelowWriterAtOnceIfKeyHasNextOwnerAndHoldsTheKey() {
+    IntentClaim first = createClaim();
+    IntentClaim second = createClaim();
+    shard.readForUpdate(first, key);
+    shard.readForUpdate(changeReadMode(second, ReadMode.NEVER), key);
+    shard.advanceMillis(1);
+    AttemptId writer = shard.createHomeId();
+    long writerLower =
+        shard
+            .prepare(writer, shard.getClusterMicros() - 1, List.of(), first, update)
+            .getVote()
+            .lower();
+    Call read = shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0));
+    assertThat(read.getVote().upper()).isEqualTo(writerLower - 1);
+    shard.decide(writer, Aborted.UNSPECIFIED);
+    shard.readForUpdate(second, key);
+    assertThat(prepareUpdate(second).lower()).isGreaterThanOrEqualTo(writerLower);
+  }
+
+  @Test
   void ordersWriterAfterBoundedReaderOfPreviousLeader() {
     shard.roundTripNanos = 2_000_000;
     IntentClaim owner = createClaim();
