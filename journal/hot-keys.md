@@ -124,10 +124,92 @@ Real runs at 2,000/s, `--skew 0.99` and a round trip of 2.5 ms, one each:
 Four earlier runs at 3,000/s, two at a time while the host withheld CPU, had a commit p50 of 13 to 17 ms. They gave 5.1 s
 before, and 3.1 to 4.5 s for three variants: at that latency a key at 60 writes/s is overloaded under all of them.
 
+At 2 ms, that policy gave 69, 111 and 449 ms in three runs, against a limit of 100 ms.
+
+## Where the handover time went
+
+A temporary driver ran the benchmark's generator, releases included, on the production classes in the simulator: 3 nodes,
+12 shards, 2 clients, 8 measured seconds. At 0.9 ms each way its commit p50 is 5.6 ms, near that of real runs at 2 ms. The
+comparisons use 1 ms, which is harder. Even one seed is chaotic: differences below about 30% in a p99 are noise.
+
+A handover cannot be shorter than a commit (6.9 ms here), the decision and a reply: 9.1 ms. The hottest key took 22 ms:
+
+| Cause | Evidence |
+|---|---|
+| The writer's prepare waited for undecided readers | Its commit took 9.8 ms, against a median of 6.8 ms for all |
+| Turns that ended in a release, after a refusal at a second key | 242 of 1,123 turns, 7.6 ms each (at 0.9 ms) |
+| Turns that ended in an abort | Nearly all aborts were `DISJOINT_INTERVALS`: the owner's own read had raised its `lower` above the next write of a key that it only read |
+| A repeated read after the previous owner's decision | Every wait in a queue made the transaction's other reads too old |
+
+### Validation rules
+
+Seed 1. "Uniform" is 5,000/s on 100,000 keys at skew 0.
+
+| Change | Hottest key, commits/s | Unaffected: p99, ms; aborts | Uniform: aborts; p99, ms |
+|---|---|---|---|
+| None | 45 | 423; 3.1% | 1.94%; 40 |
+| A alone: the owner's own promise does not raise its `lower` | 51 | 425; 1.4% | 0.58%; 35 |
+| B alone: a reader of a claimed key votes an `upper`, and writers pass it | 61 | 250; 2.0% | 1.77%; 36 |
+| A, B | 60 | 188; 0.8% | 0.51%; 33 |
+| A, B with `upper` half a round trip ahead (**chosen**) | 63 | 141; 0.8% | 0.42%; 34 |
+| A, B with `upper` at the key's read version | 58 | 134; 1.0% | 0.47%; 33 |
+| A, B, and no reader waits for an undecided writer | 63 | 101; 1.0% | 0.67%; 32 |
+
+A nearly went wrong: `VersionedValue.validThrough` shows the promise to the application, and "no write falls in a
+reported range" is a guarantee. The client now reports its view version for a claimed key.
+
+### Waiting for intents
+
+With A, B and no waits of readers. Cells give the share of unaffected requests above 50 ms, which is steadier than the p99,
+for three seeds.
+
+| Policy | Above 50 ms, % | p99, ms |
+|---|---|---|
+| Queue for all known hot keys one after the other, hottest first; refuse other conflicts at once | 2.7, 1.7, 3.0 | 138, 63, 90 |
+| Also C: after a wait, get the intent without a value and read all keys again | 2.2, 1.3, 2.6 | 77, 58, 90 |
+| Also D: always wait in full, instead of a quarter of the time | 2.1, 1.2, 2.3 | 70, 53, 78 |
+| C and D, and queue alone only for the hottest key, as before (**chosen**) | 1.9, 1.4, 2.4 | 71, 58, 87 |
+| C only after all other replies have arrived | 3.2, 1.5, 2.8 | 113, 59, 102 |
+| Twice the short wait | 2.1, 1.1, 2.5 | 69, 54, 88 |
+| A takeover after a quarter of the lease, not half | 2.2, 1.8, 4.0 | 91, 67, 148 |
+| The first row, and plain reads do not advance the promise of a claimed key | 3.4, 2.4, 3.6 | 170, 84, 158 |
+
+- D cut the released turns from about 250 to about 60. It needs C: at 2.2 ms each way, the uniform load had 11.0% aborts and
+  a p99 of 305 ms without C, and 3.6% and 148 ms with it, because leases expired during the repeated reads.
+- Ordered acquisition was the expected fix, and gained nothing beside C and D. Neither did freezing promises: it trades
+  aborts for repeated reads, which cost as much.
+- Readers that never wait raise the aborts of the uniform load (1.1% to 1.9% at 1.5 ms each way). They now skip the wait only
+  if the key has a next owner: 2.8, 1.7, 3.8 and 4.4% above 50 ms became 2.3, 1.4, 2.3 and 4.0%, with equal aborts.
+- An `upper` for every reader, claimed key or not, raised the aborts from 3.7% to 5.8% at 2.2 ms.
+- Leases were 15 round trips of heartbeats, which batching does not delay. They now follow the time from a vote to its
+  decision too. The simulator delays both alike, so this change has no measured gain.
+
+### Other loads
+
+Seed 1, before and after. For the full scale, the driver generated 150,000/s on 60 million keys, ran only the 4,000/s that
+touch the 200 hottest keys, and counted the others as fast. It measured 4 s.
+
+| Load | Commit p50, ms | Before | After |
+|---|---|---|---|
+| Uniform | 7 | 1.9% aborts, p99 40 ms | 0.6%, 32 ms |
+| Uniform | 12 | 4.8%, 86 ms | 1.2%, 62 ms |
+| Uniform | 18 | 11.4%, 238 ms | 3.5%, **145 ms** |
+| `--no-hints`, 5,000/s on 2 million keys | 21 | 3.1%, 99 ms | 2.9%, 97 ms |
+| Full scale | 15 | 0.23% above 100 ms, 0.003% failed | 0.18%, 0.000% |
+| Full scale | 22 | 0.54%, 0.019% | 0.39%, 0.010% |
+| Full scale, `--no-hints` | 15 | 0.28%, 0.003% | 0.24%, 0.000% |
+
+At full scale few transactions touch two hot keys, so no convoy forms. A longer run fails more, once the queues are full.
+
+## Late releases
+
+The limits apply to requests that avoid keys offered over 60 writes/s. `64ac2ea` applies that to the key, not to the
+instant: a release has the keys of its booking, and waits behind a backlog that was offered above that rate. The reading
+decides the result. If these releases count as unaffected, they are 5% of that group, and its p99 is 2.4 s instead of 46 to
+62 ms (simulator, three seeds, one move of the hot set). Only queues shorter than 100 ms would satisfy that reading, and
+those would refuse 120 clients that take turns on one key.
+
 ## What remains
 
-At 2 ms, the committed policy gave 69, 111 and 449 ms in three runs, against a limit of 100 ms. A key in this workload
-commits only about 70 times a second, so keys just below 60 writes/s are near saturation, and the p99 is unstable.
-
-Not tried: a writer waits for the undecided readers of its key, and holds the intent meanwhile. A reader of a claimed key
-could take an upper bound instead of a hold. That changes a safety rule, and needs its own proof.
+A turn takes 11 to 12 ms against the minimum of 9.1 ms; the rest is waits for a second hot key. A shorter handover needs
+the next owner to read an undecided value, which the guarantee of consistent reads forbids.
