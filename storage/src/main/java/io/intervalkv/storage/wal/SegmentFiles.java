@@ -37,8 +37,6 @@ final class SegmentFiles {
   /** An empty file that is never modified, so that only a restore alters its change time. */
   private static final String ORIGIN_NAME = "origin";
 
-  private static final int MAX_FREE_FILE_COUNT = 2;
-
   /** Bounds the dirty data that a concurrent sync of the active segment can queue behind. */
   private static final int ZERO_FILL_CHUNK_BYTES = 1 << 20;
 
@@ -71,15 +69,18 @@ final class SegmentFiles {
   private final StorageDirectory directory;
   private final AtomicFile manifestFile;
   private final int segmentBytes;
+  private final int maxFreeFileCount;
   private final RandomGenerator saltGenerator;
   private final TreeMap<Long, Segment> openSegments = new TreeMap<>();
   private final List<String> freeFileNames = new ArrayList<>();
   private Manifest manifest = new Manifest(1, 1);
 
-  SegmentFiles(StorageDirectory directory, int segmentBytes, RandomGenerator saltGenerator) {
+  SegmentFiles(StorageDirectory directory, LogSettings settings, RandomGenerator saltGenerator) {
     this.directory = directory;
     this.manifestFile = new AtomicFile(directory, MANIFEST_NAME, MANIFEST_FORMAT);
-    this.segmentBytes = segmentBytes;
+    this.segmentBytes = settings.segmentBytes();
+    // One flush of the state releases several segments, and a new file must be written twice.
+    this.maxFreeFileCount = Math.clamp(settings.retainedBytes() / segmentBytes * 3 / 4, 2, 6);
     this.saltGenerator = saltGenerator;
   }
 
@@ -230,7 +231,7 @@ final class SegmentFiles {
     try (StorageFile file = directory.openFile(name)) {
       isOversized = file.getSizeBytes() > 2L * segmentBytes;
     }
-    if (isOversized || freeFileNames.size() == MAX_FREE_FILE_COUNT) {
+    if (isOversized || freeFileNames.size() == maxFreeFileCount) {
       directory.deleteFile(name);
     } else {
       freeFileNames.add(name);

@@ -57,8 +57,7 @@ public final class WriteAheadLog implements AutoCloseable {
       EventLoop loop,
       BlockingExecutor syncExecutor,
       BlockingExecutor backgroundExecutor) {
-    SegmentFiles files =
-        new SegmentFiles(directory, settings.segmentBytes(), new SplittableRandom(saltSeed));
+    SegmentFiles files = new SegmentFiles(directory, settings, new SplittableRandom(saltSeed));
     try {
       return new WriteAheadLog(
           files, settings, appliedPositions, loop, syncExecutor, backgroundExecutor);

@@ -68,14 +68,22 @@ final class FrameDecoder {
     return new BinaryReader(buffer.array(), payloadStart, payloadBytes);
   }
 
-  /** Releases the memory of consumed frames, which invalidates their readers. */
+  /** Reuses the memory of consumed frames, which invalidates their readers. */
   void discardConsumedBytes() {
+    if (start == end) {
+      start = 0;
+      end = 0;
+    }
+  }
+
+  int getCapacityBytes() {
+    return buffer.capacity();
+  }
+
+  void shrinkBuffer() {
     int remainingBytes = end - start;
     if (buffer.capacity() > MAX_RETAINED_BYTES && remainingBytes < buffer.capacity() / 8) {
       moveBytes(ByteBuffer.allocate(remainingBytes * 2));
-    } else if (remainingBytes == 0) {
-      start = 0;
-      end = 0;
     }
   }
 

@@ -146,11 +146,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           channel.alloc().directBuffer(length).writeBytes(bytes, offset, length),
           channel.voidPromise());
     }
-    if (bytes.length > MAX_RETAINED_BYTES) {
-      output = new BinaryWriter();
-    } else {
-      output.clear();
-    }
+    output.clear();
+    limitBuffers();
     loop.recordSocketWrite(size);
     channel.flush();
   }
@@ -269,6 +266,23 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
     }
     decoder.discardConsumedBytes();
+    limitBuffers();
+  }
+
+  private void limitBuffers() {
+    long capacityBytes = (long) decoder.getCapacityBytes() + output.getBuffer().length;
+    if (capacityBytes > 2 * MAX_RETAINED_BYTES
+        && !loop.retainedBuffers.tryRetain(this, capacityBytes)) {
+      shrinkBuffers();
+    }
+  }
+
+  /** Replaces enlarged buffers that are mostly empty. The readers of earlier frames stay valid. */
+  void shrinkBuffers() {
+    decoder.shrinkBuffer();
+    if (output.getSize() == 0 && output.getBuffer().length > MAX_RETAINED_BYTES) {
+      output = new BinaryWriter();
+    }
   }
 
   private void handleControlFrame(BinaryReader frame) {

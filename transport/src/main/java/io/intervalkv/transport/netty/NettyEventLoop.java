@@ -46,6 +46,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong socketWriteCount = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
+  final RetainedBuffers retainedBuffers = new RetainedBuffers(this);
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
   private boolean isClosing;
