@@ -37,7 +37,8 @@ public class LogRecoveryFuzzTest {
 
   private void writeFiles(BinaryReader input) {
     SegmentFiles files =
-        new SegmentFiles(directory, SETTINGS.segmentBytes(), new SplittableRandom(1));
+        new SegmentFiles(
+            directory, new LogSettings(SETTINGS.segmentBytes(), 0), new SplittableRandom(1));
     files.finishRecovery(0);
     Segment segment = files.addSegment(false);
     try {
