@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The rows of one namespace and hash range that remain to be read from a {@link PinnedSnapshot}. It
  * is immutable and names no shard, so it does not depend on the shard map.
  *
+ * @param namespace a name, or {@link #ALL_NAMESPACES}
  * @param lastKey the key after which the rows start, or null for the start of {@code hashRange}
  */
 public record EnumerationCursor(
     SnapshotToken snapshotToken, String namespace, HashRange hashRange, @Nullable Key lastKey) {
+  /** Selects every namespace. The hash range of such a cursor must be that of one shard. */
+  public static final String ALL_NAMESPACES = "";
+
   private static final int FORMAT_VERSION = 1;
 
   public EnumerationCursor {
@@ -23,7 +27,7 @@ public record EnumerationCursor(
       throw new IllegalArgumentException("the cursor's " + hashRange + " is empty");
     }
     if (lastKey != null
-        && !(lastKey.getNamespace().equals(namespace)
+        && !((namespace.equals(ALL_NAMESPACES) || lastKey.getNamespace().equals(namespace))
             && hashRange.contains(lastKey.getHashPosition()))) {
       throw new IllegalArgumentException(
           "lastKey=" + lastKey + " is outside the cursor's namespace or " + hashRange);

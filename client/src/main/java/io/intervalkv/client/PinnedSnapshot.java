@@ -27,6 +27,9 @@ public interface PinnedSnapshot extends ReadView, AutoCloseable {
    */
   List<EnumerationCursor> createCursors(String namespace);
 
+  /** Like {@link #createCursors(String)} for the rows of all namespaces, reserved ones included. */
+  List<EnumerationCursor> createCursorsForAllNamespaces();
+
   default EnumerationPage readPage(EnumerationCursor cursor) {
     return readPage(cursor, DEFAULT_PAGE_ROW_COUNT);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a serializable transaction. Writes are buffered until the commit. Reads and scans
@@ -81,6 +82,12 @@ public interface Transaction extends ReadView {
 
   /** Buffers a delete. Never blocks. */
   void delete(Key key);
+
+  /**
+   * Buffers a put of either type, or a delete if {@code value} is null, also in the reserved
+   * namespaces. For tools that restore a backup: any other write there can break idempotency keys.
+   */
+  void restoreRow(Key key, @Nullable Value value);
 
   /** Returns the id for {@link Database#getOutcome}. May be called on the event loop. */
   TransactionId getId();

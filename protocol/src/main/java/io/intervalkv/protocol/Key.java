@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Key implements Encodable, Comparable<Key> {
   public static final String DEFAULT_NAMESPACE = "default";
 
+  /** Starts the names of the namespaces that hold the store's own rows. */
+  public static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
+
   /** Reserved for the rows of idempotency keys, which shards delete after a retention period. */
   public static final String IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
 
@@ -120,6 +123,10 @@ public final class Key implements Encodable, Comparable<Key> {
         ? DEFAULT_NAMESPACE
         : new String(
             encoding, getNamespaceEnd() - namespaceLength, namespaceLength, StandardCharsets.UTF_8);
+  }
+
+  public boolean isInReservedNamespace() {
+    return getNamespace().startsWith(RESERVED_NAMESPACE_PREFIX);
   }
 
   public byte[] getPartition() {

@@ -9,6 +9,7 @@ import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
@@ -37,8 +38,6 @@ final class Attempt implements Transaction {
       "the attempt is older than the limit of "
           + TimeUnit.NANOSECONDS.toSeconds(Limits.MAX_TRANSACTION_NANOS)
           + " s";
-
-  static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
 
   private final Session session;
   private final AttemptContext context;
@@ -176,13 +175,26 @@ final class Attempt implements Transaction {
     accesses.addOverwrite(key, null);
   }
 
+  @Override
+  public void restoreRow(Key key, @Nullable Value value) {
+    if (value instanceof Value.Bytes bytes) {
+      putReserved(key, bytes.bytes());
+    } else {
+      accesses.addOverwrite(
+          key,
+          value instanceof Value.Counter counter
+              ? TaggedValues.encodeCounter(counter.value())
+              : null);
+    }
+  }
+
   private static void checkWritable(Key key) {
-    if (Objects.requireNonNull(key, "key").getNamespace().startsWith(RESERVED_NAMESPACE_PREFIX)) {
+    if (Objects.requireNonNull(key, "key").isInReservedNamespace()) {
       throw new IllegalArgumentException(
           "key "
               + key
               + " is read-only: namespaces that start with \""
-              + RESERVED_NAMESPACE_PREFIX
+              + Key.RESERVED_NAMESPACE_PREFIX
               + "\" are reserved");
     }
   }

@@ -38,12 +38,15 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
   static CompletableFuture<EnumerationPage> readPage(
       Session session, EnumerationCursor cursor, int maxRowCount) {
     Key lastKey = cursor.lastKey();
+    boolean isAllNamespaces = cursor.namespace().equals(EnumerationCursor.ALL_NAMESPACES);
+    String firstNamespace = isAllNamespaces ? Key.DEFAULT_NAMESPACE : cursor.namespace();
     Request request =
         new Request.Enumerate(
             cursor.snapshotToken().version(),
-            lastKey != null ? lastKey : Key.of(cursor.namespace(), new byte[0], new byte[0]),
+            lastKey != null ? lastKey : Key.of(firstNamespace, new byte[0], new byte[0]),
             lastKey == null,
-            maxRowCount);
+            maxRowCount,
+            isAllNamespaces);
     long deadlineNanos =
         session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
@@ -57,6 +60,11 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
             result.completeExceptionally(
                 new IllegalArgumentException(
                     "the cursor's " + cursor.hashRange() + " is not a union of shard ranges"));
+          } else if (isAllNamespaces && !call.shard.range().equals(cursor.hashRange())) {
+            // The order is by namespace first, so lastKey is a position in one shard only.
+            result.completeExceptionally(
+                new IllegalArgumentException(
+                    "the cursor's " + cursor.hashRange() + " is not the range of one shard"));
           } else {
             session.getRouter().sendRequest(call.shard.shardId(), request, deadlineNanos, call);
           }

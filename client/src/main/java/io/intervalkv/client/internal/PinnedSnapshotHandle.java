@@ -60,6 +60,15 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
   @Override
   public List<EnumerationCursor> createCursors(String namespace) {
     checkNamespace(namespace);
+    return createShardCursors(namespace);
+  }
+
+  @Override
+  public List<EnumerationCursor> createCursorsForAllNamespaces() {
+    return createShardCursors(EnumerationCursor.ALL_NAMESPACES);
+  }
+
+  private List<EnumerationCursor> createShardCursors(String namespace) {
     return session.getPublishedMap().getDataShards().stream()
         .map(shard -> new EnumerationCursor(token, namespace, shard.range(), null))
         .toList();
@@ -82,7 +91,6 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
       throw new IllegalArgumentException(
           "maxRowCount=" + maxRowCount + " is outside 1 to " + Limits.MAX_PAGE_ROW_COUNT);
     }
-    checkNamespace(cursor.namespace());
     return EnumerationCall.readPage(session, cursor, maxRowCount);
   }
 
@@ -161,7 +169,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
   }
 
   private static void checkNamespace(String namespace) {
-    if (namespace.isEmpty() || namespace.startsWith(Attempt.RESERVED_NAMESPACE_PREFIX)) {
+    if (namespace.isEmpty() || namespace.startsWith(Key.RESERVED_NAMESPACE_PREFIX)) {
       throw new IllegalArgumentException("namespace \"" + namespace + "\" is empty or reserved");
     }
   }

@@ -202,9 +202,11 @@ public sealed interface Request extends Encodable {
    *
    * @param position the previous reply's {@code lastKey}; for the first page, any key of the
    *     namespace
+   * @param isAllNamespaces whether to read all of the shard's rows instead
    * @param maxRowCount from 1 to {@link Limits#MAX_PAGE_ROW_COUNT}
    */
-  record Enumerate(long atVersion, Key position, boolean isFirstPage, int maxRowCount)
+  record Enumerate(
+      long atVersion, Key position, boolean isFirstPage, int maxRowCount, boolean isAllNamespaces)
       implements Request {
     @Override
     public void encode(BinaryWriter writer) {
@@ -213,6 +215,7 @@ public sealed interface Request extends Encodable {
       position.encode(writer);
       writer.writeBoolean(isFirstPage);
       writer.writeVarLong(maxRowCount);
+      writer.writeBoolean(isAllNamespaces);
     }
   }
 
@@ -299,7 +302,8 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               Key.decode(reader),
               reader.readBoolean(),
-              reader.readVarInt());
+              reader.readVarInt(),
+              reader.readBoolean());
       case 11 ->
           new Pin(
               reader.readLong(),

@@ -63,7 +63,11 @@ final class FrameGenerator {
                 random.nextBoolean(),
                 generateClaim()),
             new Request.Enumerate(
-                generateLong(), generateKey(), random.nextBoolean(), generateInt()),
+                generateLong(),
+                generateKey(),
+                random.nextBoolean(),
+                generateInt(),
+                random.nextBoolean()),
             new Request.Pin(random.nextLong(), generateLong(), generateLong(), generateLong()),
             new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),

@@ -74,7 +74,7 @@ abstract class PageRead extends ReadOperation {
     }
   }
 
-  /** Reads the shard's part of a namespace. */
+  /** Reads the shard's part of a namespace, or of all. */
   static final class Enumeration extends PageRead {
     private final Request.Enumerate request;
 
@@ -88,7 +88,8 @@ abstract class PageRead extends ReadOperation {
       context.shardReadVersion = Math.max(context.shardReadVersion, getVersion());
       for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
         if (attempt.isVoted()
-            && attempt.getAccept().modifiesNamespace(request.position().getNamespace())) {
+            && (request.isAllNamespaces()
+                || attempt.getAccept().modifiesNamespace(request.position().getNamespace()))) {
           waitForWriter(attempt);
         }
       }
@@ -110,7 +111,7 @@ abstract class PageRead extends ReadOperation {
                   responder.reservePage(
                       () ->
                           context.state.enumerateRows(
-                              request.position().getNamespace(),
+                              request.isAllNamespaces() ? null : request.position().getNamespace(),
                               afterKey,
                               getVersion(),
                               limits,

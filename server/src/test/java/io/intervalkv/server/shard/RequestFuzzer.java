@@ -98,7 +98,8 @@ final class RequestFuzzer {
               chooseBoolean(),
               createClaim());
       case 10 ->
-          new Request.Enumerate(chooseVersion(), chooseKey(), chooseBoolean(), chooseIndex(3));
+          new Request.Enumerate(
+              chooseVersion(), chooseKey(), chooseBoolean(), chooseIndex(3), chooseBoolean());
       case 11 -> new Request.Pin(chooseIndex(2), chooseVersion(), chooseVersion(), chooseNumber());
       case 12 -> new Request.UpdateIntents(chooseIndex(4), chooseBoolean());
       default ->

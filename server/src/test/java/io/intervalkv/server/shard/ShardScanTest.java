@@ -43,7 +43,7 @@ class ShardScanTest {
   }
 
   private Call enumerateAtVersion(long version) {
-    return shard.sendRequest(new Request.Enumerate(version, partition, true, 100));
+    return shard.sendRequest(new Request.Enumerate(version, partition, true, 100, false));
   }
 
   private long createPin(long pinId, long durationSeconds) {
@@ -143,8 +143,13 @@ class ShardScanTest {
             .lower();
     long version = createPin(7, 100);
     Call enumeration = enumerateAtVersion(version);
+    Call fullEnumeration =
+        shard.sendRequest(
+            new Request.Enumerate(version, partition.withNamespace("other"), true, 100, true));
     assertThat(enumeration.reply).isNull();
+    assertThat(fullEnumeration.reply).isNull();
     shard.decide(id, new Committed(lower));
+    assertThat(fullEnumeration.getPage().rows()).hasSize(1);
     assertThat(enumeration.getPage().rows()).hasSize(1);
 
     shard.commitWrite(createKey(1), null);

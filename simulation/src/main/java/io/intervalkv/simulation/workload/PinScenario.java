@@ -115,10 +115,14 @@ final class PinScenario {
         random.nextBoolean()
             ? snapshot.visitRowsAsync(namespace, random.nextInt(1, 4), rows::add)
             : CompletableFuture.allOf(
-                snapshot.createCursors(namespace).stream()
-                    .map(cursor -> readPages(snapshot, cursor, rows))
-                    .toArray(CompletableFuture<?>[]::new));
-    return pages.thenApply(_ -> rows);
+                (random.nextBoolean()
+                        ? snapshot.createCursors(namespace)
+                        : snapshot.createCursorsForAllNamespaces())
+                    .stream()
+                        .map(cursor -> readPages(snapshot, cursor, rows))
+                        .toArray(CompletableFuture<?>[]::new));
+    return pages.thenApply(
+        _ -> rows.stream().filter(row -> row.key().getNamespace().equals(namespace)).toList());
   }
 
   private CompletableFuture<Void> readPages(

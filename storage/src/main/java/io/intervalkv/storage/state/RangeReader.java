@@ -1,9 +1,12 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ final class RangeReader {
   private final List<ScannedRow> rows = new ArrayList<>();
   private long maxVersion;
   private long visitedBytes;
+
+  /** The key with which the page became full, or null. */
+  private @Nullable Key limitKey;
 
   RangeReader(EngineCursor cursor, long version, PageLimits limits) {
     this.cursor = cursor;
@@ -68,6 +74,27 @@ final class RangeReader {
     return new RowPage(rows, null, maxVersion);
   }
 
+  /** Reads the rows in {@code hashRange} after {@code afterKey}, by ascending namespace hash. */
+  RowPage readAllNamespaces(HashRange hashRange, @Nullable Key afterKey) {
+    byte[] position =
+        afterKey == null
+            ? RowFormat.encodePrefix(0, 0)
+            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
+    while (cursor.seek(position, RowFormat.END_KEY)) {
+      int namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
+      KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);
+      if (Arrays.compareUnsigned(position, range.startKey()) > 0) {
+        range = new KeyRange(KeySpace.ROWS, position, range.endKey());
+      }
+      readForward(range, null);
+      if (limitKey != null || namespaceHash == -1) {
+        break;
+      }
+      position = RowFormat.encodePrefix(namespaceHash + 1, 0);
+    }
+    return new RowPage(rows, limitKey, maxVersion);
+  }
+
   /** Reads the rows in {@code range}, which lies in one partition, in descending order. */
   RowPage readReverse(KeyRange range) {
     boolean isValid = cursor.seekLast(range.startKey(), range.endKey());
@@ -108,6 +135,9 @@ final class RangeReader {
   /** Accounts for a visited key, and returns whether the page is full. */
   private boolean finishKey(Key key) {
     visitedBytes += ROW_OVERHEAD_BYTES + key.getSizeBytes();
-    return rows.size() >= limits.maxRowCount() || visitedBytes >= limits.targetBytes();
+    if (rows.size() >= limits.maxRowCount() || visitedBytes >= limits.targetBytes()) {
+      limitKey = key;
+    }
+    return limitKey != null;
   }
 }

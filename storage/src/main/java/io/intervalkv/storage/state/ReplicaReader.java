@@ -124,11 +124,19 @@ final class ReplicaReader {
   }
 
   void enumerateRows(
-      String namespace,
+      @Nullable String namespace,
       @Nullable Key afterKey,
       long version,
       PageLimits limits,
       Consumer<RowPage> callback) {
+    if (namespace == null) {
+      HashRange hashRange = replica.getKeys().hashRange();
+      scheduleRangeRead(
+          rows -> rows.mayContainVersion(version),
+          cursor -> new RangeReader(cursor, version, limits).readAllNamespaces(hashRange, afterKey),
+          callback);
+      return;
+    }
     KeyRange allKeys =
         RowFormat.createKeyRange(
             RowFormat.computeNamespaceHash(namespace), replica.getKeys().hashRange());

@@ -229,7 +229,7 @@ public final class ReplicaState implements ShardState {
 
   @Override
   public void enumerateRows(
-      String namespace,
+      @Nullable String namespace,
       @Nullable Key afterKey,
       long version,
       PageLimits limits,

@@ -207,7 +207,11 @@ final class RowBuffer {
 
   /** Returns false only if no row of {@code namespace} is at or below {@code maxVersion}. */
   boolean mayContainNamespace(String namespace, long maxVersion) {
-    return minVersion <= maxVersion && namespaces.contains(namespace);
+    return mayContainVersion(maxVersion) && namespaces.contains(namespace);
+  }
+
+  boolean mayContainVersion(long maxVersion) {
+    return hasRows() && minVersion <= maxVersion;
   }
 
   /**

@@ -98,10 +98,11 @@ public interface ShardState {
   /**
    * Reads a page of this shard's part of {@code namespace} at {@code version}, in storage order.
    *
+   * @param namespace null selects all namespaces
    * @param afterKey the previous page's last key, or null for the first page
    */
   void enumerateRows(
-      String namespace,
+      @Nullable String namespace,
       @Nullable Key afterKey,
       long version,
       PageLimits limits,

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -106,6 +107,8 @@ class RangeReadModelTest {
       if (random.nextBoolean()) {
         verifyEnumeration(chooseElement(NAMESPACES), chooseVersion());
       } else if (random.nextBoolean()) {
+        verifyEnumeration(null, chooseVersion());
+      } else if (random.nextBoolean()) {
         runtime.awaitCompletion(store::flush);
       }
       for (int checkIndex = 0; checkIndex < 25; checkIndex++) {
@@ -114,6 +117,7 @@ class RangeReadModelTest {
         verifyNextVersion(range, chooseVersion());
       }
       verifyEnumeration(chooseElement(NAMESPACES), chooseVersion());
+      verifyEnumeration(null, chooseVersion());
     }
     assertThat(comparedRowCount).isGreaterThan(300);
   }
@@ -227,7 +231,7 @@ class RangeReadModelTest {
     assertThat(nextVersion).isEqualTo(expectedVersion);
   }
 
-  private void verifyEnumeration(String namespace, long version) {
+  private void verifyEnumeration(@Nullable String namespace, long version) {
     PageLimits limits = createLimits();
     List<ScannedRow> rows = new ArrayList<>();
     for (ReplicaState shard : shards) {
@@ -242,14 +246,16 @@ class RangeReadModelTest {
         lastKey = page.lastKey();
       } while (lastKey != null);
     }
-    // Cursors of clients depend on this order.
-    assertThat(rows.stream().map(row -> Integer.toUnsignedLong(row.key().getHashPosition())))
-        .isSorted();
+    if (namespace != null) {
+      // Cursors of clients depend on this order.
+      assertThat(rows.stream().map(row -> Integer.toUnsignedLong(row.key().getHashPosition())))
+          .isSorted();
+    }
     rows.sort(Comparator.comparing(ScannedRow::key));
     verifyRows(
         rows,
         versionsByKey.keySet().stream()
-            .filter(key -> key.getNamespace().equals(namespace))
+            .filter(key -> namespace == null || key.getNamespace().equals(namespace))
             .toList(),
         version);
   }
