@@ -199,7 +199,7 @@ touch the 200 hottest keys, and counted the others as fast. It measured 4 s.
 | Full scale | 22 | 0.54%, 0.019% | 0.39%, 0.010% |
 | Full scale, `--no-hints` | 15 | 0.28%, 0.003% | 0.24%, 0.000% |
 
-At full scale few transactions touch two hot keys, so no convoy forms. A longer run fails more, once the queues are full.
+At full scale few transactions touch two hot keys, so no convoy forms. Runs of 12 s, in which the queues fill, had 0.003% and 0.012% failures.
 
 ## Late releases
 
