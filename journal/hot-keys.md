@@ -201,6 +201,14 @@ touch the 200 hottest keys, and counted the others as fast. It measured 4 s.
 
 At full scale few transactions touch two hot keys, so no convoy forms. Runs of 12 s, in which the queues fill, had 0.003% and 0.012% failures.
 
+### The admission window
+
+On a machine that was short of CPU, a quarter to a half of the unaffected requests failed, most of them (in the one run
+that listed causes) with `DatabaseOverloadedException`. Congestion had shrunk the sessions' windows, and transactions in
+the queues of hot keys filled them for 250 to 500 ms each. They now leave the window when they queue. In the simulator, with
+links that are 12 ms slower for 400 ms, the unaffected requests had 3.1%, 0% and 2.3% failures and a p99 of 811 to 934 ms
+before, and at most 0.02% and 380 to 429 ms after.
+
 ## Late releases
 
 The limits apply to requests that avoid keys offered over 60 writes/s. `64ac2ea` applies that to the key, not to the

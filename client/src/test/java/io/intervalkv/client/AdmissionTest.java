@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,30 @@ class AdmissionTest extends ScriptedSessionFixture {
 
     loop.advanceMillis(2);
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // These reads stay in the key's queue.
+  void excludesTransactionsThatQueueForHotKeyFromWindow() {
+    Set<Long> queuedOwnerIds = new HashSet<>();
+    cluster.script =
+        call -> {
+          if (call.getRequest() instanceof Request.Read read && read.claim() != null) {
+            if (read.claim().readMode() == IntentClaim.ReadMode.NEVER) {
+              queuedOwnerIds.add(read.claim().ownerId());
+            } else {
+              call.sendReply(new Reply.KeyOverloaded(KEY_1, 90_000));
+            }
+          }
+        };
+    for (int index = 0; index < 50; index++) {
+      database.beginTransaction().getAllForUpdateAsync(List.of(KEY_1, OTHER_KEY_1));
+    }
+    assertThat(queuedOwnerIds).isEmpty();
+
+    loop.advanceMillis(550); // The permits that fill the window expire.
+
+    assertThat(queuedOwnerIds).hasSize(50);
   }
 
   @Test

@@ -63,7 +63,9 @@ final class Attempt implements Transaction {
     // future cannot make the whole session fail.
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
     this.intents = new IntentSet(session, context);
-    this.reader = new ConsistentReader(session, intents, startVersion, attemptNumber, expiryNanos);
+    this.reader =
+        new ConsistentReader(
+            session, intents, this::handleQueueWait, startVersion, attemptNumber, expiryNanos);
     this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
   }
 
@@ -265,6 +267,11 @@ final class Attempt implements Transaction {
   void endAttempt() {
     intents.endClaims();
     cancelCalls();
+    admission.releasePermit();
+  }
+
+  /** Waits for hot keys load no node, and would fill a small window at the expense of others. */
+  private void handleQueueWait() {
     admission.releasePermit();
   }
 

@@ -36,6 +36,10 @@ final class ConsistentReader {
 
   private final Session session;
   private final IntentSet intents;
+
+  /** Runs when the attempt starts to queue for a hot key alone. */
+  private final Runnable queueListener;
+
   private final int attemptNumber;
   private final long expiryNanos;
   private final ArrayDeque<PendingCall<?>> pendingCalls = new ArrayDeque<>(4);
@@ -57,9 +61,15 @@ final class ConsistentReader {
   private @Nullable RuntimeException failure;
 
   ConsistentReader(
-      Session session, IntentSet intents, long startVersion, int attemptNumber, long expiryNanos) {
+      Session session,
+      IntentSet intents,
+      Runnable queueListener,
+      long startVersion,
+      int attemptNumber,
+      long expiryNanos) {
     this.session = session;
     this.intents = intents;
+    this.queueListener = queueListener;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
@@ -195,6 +205,7 @@ final class ConsistentReader {
   private void queueForEntry(KeyEntry entry) {
     queuedEntry = entry;
     queueStartNanos = session.getLoop().getMonotonicNanos();
+    queueListener.run();
     new GrantRequest(entry.key).sendClaim();
   }
 
