@@ -42,7 +42,9 @@ public record BenchmarkSettings(
   public static final int MAX_RATE = 10_000_000;
 
   public static final int MAX_SECONDS = 3600;
-  private static final int RATE_PER_CLIENT_PROCESS = 4000;
+
+  /** Less than half of what saturates a session's thread. See journal/load-generator.md. */
+  private static final int RATE_PER_CLIENT_PROCESS = 8000;
 
   public BenchmarkSettings {
 

@@ -10,6 +10,7 @@ import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.measurement.WindowStatistics;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.ReplicaComparison;
@@ -117,6 +118,11 @@ public final class ReservationBenchmark {
                 return true;
               });
       LoadResult clients = LoadResult.mergeResults(run.collectMeasurements(timeline));
+      // Remains if the verification cannot complete.
+      progress.accept(
+          " Total "
+              + WindowStatistics.mergeWindows(clients.all().seconds())
+                  .formatProgress(timeline.seconds()));
       polling.waitForResult();
       int ledShardCount = injection.waitForResult();
       DyingSessions.DeathCounts sessionDeaths = new DyingSessions.DeathCounts(Map.of());
