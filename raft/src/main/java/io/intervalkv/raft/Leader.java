@@ -45,7 +45,7 @@ final class Leader {
 
   /** Becomes ready if the log is applied far enough, and returns whether it is ready. */
   boolean updateReadiness() {
-    isReady = log.getAppliedIndex() >= readyIndex;
+    isReady = transferTarget == null && log.getAppliedIndex() >= readyIndex;
     return isReady;
   }
 
@@ -76,7 +76,7 @@ final class Leader {
 
   boolean startTransfer(int targetId) {
     FollowerProgress target = findFollower(targetId);
-    if (!isAcceptingProposals() || target == null || !isEligibleSuccessor(target)) {
+    if (transferTarget != null || target == null || !isEligibleSuccessor(target)) {
       return false;
     }
     transferTarget = target;

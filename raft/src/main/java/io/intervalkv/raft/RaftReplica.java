@@ -112,10 +112,11 @@ public final class RaftReplica {
 
   /**
    * Starts to hand leadership to {@code targetId}. Proposals are refused from now on, and {@link
-   * RaftHost#onLeadershipLost} follows whether the transfer succeeds or times out.
+   * RaftHost#onLeadershipLost} follows, if the leader was ready, whether the transfer succeeds or
+   * times out.
    *
-   * @return false, with no effect, unless proposals are accepted and the target is a responsive
-   *     voter that has nearly caught up
+   * @return false, with no effect, unless this replica leads, no transfer is running, and the
+   *     target is a responsive voter that has nearly caught up
    */
   public boolean transferLeadership(int targetId) {
     Leader leader = roles.getLeader();

@@ -28,6 +28,7 @@ final class RoleMachine {
   private @Nullable Leader leader;
   private @Nullable Election election;
   private boolean hasRefusedCandidate;
+  private boolean isLastKnownLeader;
 
   /** Whether the latest pre-vote started while this member followed a leader. */
   private boolean isFirstPreVote;
@@ -86,6 +87,7 @@ final class RoleMachine {
   }
 
   void handleMessage(int senderId, RaftMessage message) {
+
     if (message.term() > context.getTerm() && !isProspectiveTerm(message)) {
       enterTerm(message.term(), 0);
     }
@@ -190,6 +192,7 @@ final class RoleMachine {
     }
     election = null;
     hasRefusedCandidate = false;
+    isLastKnownLeader = false;
     electionTimer.recordLeaderContact(leaderId);
     return follower;
   }
@@ -217,9 +220,10 @@ final class RoleMachine {
           && canCampaign()
           && context.termState.isDurable()) {
         startPreVote();
-      } else if (!request.isPreVote() && isAvailable && !isLogCurrent) {
+      } else if (!request.isPreVote() && isAvailable && !isLogCurrent && !isLastKnownLeader) {
         // An append arrived after the pre-vote. The new term has deposed the leader, and the
         // candidate may be unable to win, so the shard would have no leader for a whole timeout.
+        // The deposed leader waits: its log is often the longest, but a majority has found it slow.
         context.store.runAfterDurable(() -> startPreVoteIfLeaderless(request.term()));
       }
     } else if (request.isPreVote()) {
@@ -298,6 +302,7 @@ final class RoleMachine {
     } else if (context.termState.isDurable()) {
       election = null;
       electionTimer.recordLeaderContact(0);
+      isLastKnownLeader = true;
       leader = new Leader(context);
     }
   }

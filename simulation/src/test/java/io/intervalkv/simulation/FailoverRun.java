@@ -4,6 +4,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -27,6 +28,10 @@ final class FailoverRun {
   private int nextKeyIndex;
 
   FailoverRun(long seed, Duration oneWayLatency, Duration warmUp) {
+    this(seed, oneWayLatency, warmUp, ClusterConfiguration.DEFAULT.tuning());
+  }
+
+  FailoverRun(long seed, Duration oneWayLatency, Duration warmUp, NodeTuning tuning) {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
     cluster =
         SimulatedCluster.startCluster(
@@ -39,7 +44,7 @@ final class FailoverRun {
                 defaults.diskLatency(),
                 defaults.rowCacheBytes(),
                 defaults.restartQuorum(),
-                defaults.tuning()));
+                tuning));
     client = cluster.startClient();
     database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
     advanceTime(warmUp);

@@ -2,11 +2,14 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +44,8 @@ class FailoverTest {
     STUCK_DISK,
     LINK_DELAY_25_MS,
     LINK_DELAY_100_MS,
+    REPLICATION_AT_10_KB_PER_SECOND,
+    REPLICATION_AT_100_BYTES_PER_SECOND,
     SLOW_CPU
   }
 
@@ -98,7 +103,8 @@ class FailoverTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PAUSE", "SLOW_DISK", "LINK_DELAY_100_MS"})
+  @EnumSource(
+      names = {"PAUSE", "SLOW_DISK", "LINK_DELAY_100_MS", "REPLICATION_AT_10_KB_PER_SECOND"})
   void hidesStalledFollowerAndItsCatchUp(Fault fault) {
     FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
     SimulatedNode node = run.cluster.findLeader(1).orElseThrow();
@@ -109,6 +115,7 @@ class FailoverTest {
     assertThat(run.measureMaxLatencyMillis(FAULT_DURATION))
         .isLessThanOrEqualTo(MAX_UNDISTURBED_MILLIS);
     node.getMachine().setNetworkDelayNanos(0);
+    node.getMachine().setReplicationNanosPerByte(0);
     node.getMachine().setDiskLatencyNanos(LATENCY.toNanos());
     assertThat(run.measureMaxLatencyMillis(FAULT_DURATION))
         .isLessThanOrEqualTo(MAX_UNDISTURBED_MILLIS);
@@ -156,6 +163,32 @@ class FailoverTest {
         .hasSizeGreaterThan(590)
         .filteredOn(Handshake.Purpose.CONTROL::equals)
         .hasSizeLessThan(purposes.size() / 4);
+  }
+
+  @Test
+  void replacesNewLeaderThatCannotApplyItsLog() {
+    NodeTuning defaults = ClusterConfiguration.DEFAULT.tuning();
+    NodeTuning tuning =
+        new NodeTuning(
+            defaults.raft(),
+            defaults.log(),
+            new StateStoreSettings(defaults.stateStore().writeDelayNanos(), 4 << 10, 32 << 10),
+            defaults.failureDetection(),
+            defaults.shard(),
+            defaults.snapshot(),
+            defaults.requestLimits(),
+            defaults.maxReplayBytes());
+    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP, tuning);
+    List<SimulatedNode> nodes = run.cluster.getNodes();
+    nodes.getFirst().getMachine().setStateWriteDelayNanos(TimeUnit.HOURS.toNanos(1));
+    run.advanceTime(Duration.ofSeconds(5));
+    assertThat(run.countLedShards(nodes.getFirst())).isZero();
+
+    nodes.getLast().cutPower();
+
+    assertThat(run.measureMaxLatencyMillis(FAULT_DURATION))
+        .isLessThanOrEqualTo(MAX_FAILOVER_MILLIS);
+    assertThat(run.countLedShards(nodes.get(1))).isEqualTo(FailoverRun.SHARD_COUNT);
   }
 
   @Test
@@ -220,6 +253,8 @@ class FailoverTest {
       case STUCK_DISK -> machine.setDiskLatencyNanos(TimeUnit.HOURS.toNanos(1));
       case LINK_DELAY_25_MS -> machine.setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(25));
       case LINK_DELAY_100_MS -> machine.setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(100));
+      case REPLICATION_AT_10_KB_PER_SECOND -> machine.setReplicationNanosPerByte(100_000);
+      case REPLICATION_AT_100_BYTES_PER_SECOND -> machine.setReplicationNanosPerByte(10_000_000);
       case SLOW_CPU -> {
         // Each stall is shorter than the election timeout.
         for (int stall = 0; stall < 40; stall++) {

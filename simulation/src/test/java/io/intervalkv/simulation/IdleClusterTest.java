@@ -22,7 +22,7 @@ class IdleClusterTest {
   private SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 200, 900, 1700})
+  @ValueSource(ints = {0, 200, 900, 3400})
   void firstRequestAfterPowerLossFailsOverInTime(int delayMillis) {
     Database database = connectAndWaitUntilIdle();
     findLeader(database).cutPower();
@@ -36,7 +36,7 @@ class IdleClusterTest {
     Database database = connectAndWaitUntilIdle();
     SimulatedNode leader = findLeader(database);
     leader.cutPower();
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
 
     assertThat(findLeader(database)).isNotEqualTo(leader);
   }

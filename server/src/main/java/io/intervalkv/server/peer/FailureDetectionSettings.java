@@ -47,7 +47,7 @@ public record FailureDetectionSettings(
 
   /** Returns the tick interval of an idle loop: a multiple of {@code tickInterval}. */
   long getIdleTickNanos() {
-    return tickInterval.toNanos() * Math.max(1, connectionTimeout.dividedBy(tickInterval) / 16);
+    return tickInterval.toNanos() * Math.max(1, connectionTimeout.dividedBy(tickInterval) / 8);
   }
 
   /** Returns the factor by which a past delay loses its effect in {@code elapsedNanos}. */

@@ -24,6 +24,7 @@ final class HeartbeatBatch {
   private final PeerChannel control;
   private final PeerChannel replication;
   private final Supplier<PeerFrame.Ping> pingFactory;
+  private final ReplicationProbe probe;
   private final long tickNanos;
   private final List<PeerFrame> frames = new ArrayList<>();
 
@@ -38,11 +39,13 @@ final class HeartbeatBatch {
       PeerChannel control,
       PeerChannel replication,
       Supplier<PeerFrame.Ping> pingFactory,
+      ReplicationProbe probe,
       long tickNanos) {
     this.loop = loop;
     this.control = control;
     this.replication = replication;
     this.pingFactory = pingFactory;
+    this.probe = probe;
     this.tickNanos = tickNanos;
   }
 
@@ -80,10 +83,20 @@ final class HeartbeatBatch {
   void sendData(PeerFrame.ShardFrame frame) {
     if (deadlineTimer != null) {
       sendBatch(replication);
+    } else if (!hasSentData && !probe.isInFlight()) {
+      sendPing(replication);
     }
     hasSentData = true;
     backlogBytes += countBulkBytes(frame);
     replication.sendFrame(frame);
+  }
+
+  void sendPing(PeerChannel channel) {
+    PeerFrame.Ping ping = pingFactory.get();
+    if (channel == replication && replication.isEstablished()) {
+      probe.recordPing(ping.sentNanos(), backlogBytes);
+    }
+    channel.sendFrame(ping);
   }
 
   private boolean hasBacklog() {
@@ -95,7 +108,7 @@ final class HeartbeatBatch {
       deadlineTimer.cancel();
       deadlineTimer = null;
     }
-    channel.sendFrame(pingFactory.get());
+    sendPing(channel);
     if (channel.isEstablished()) {
       frames.forEach(channel::sendFrame);
     }

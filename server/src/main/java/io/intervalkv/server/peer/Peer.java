@@ -47,15 +47,17 @@ public final class Peer {
   private final PeerChannel control;
   private final PeerChannel replication;
   private final HeartbeatBatch heartbeats;
+  private final ReplicationProbe replicationProbe = new ReplicationProbe();
   private long incarnation;
   private long lastPingSentNanos;
   private long lastPingArrivalNanos;
+  private long lastReplicationPingSentNanos;
   private long nextKeepaliveNanos;
   private long lastPingRunningNanos;
   private long peakDelayNanos;
   private long exclusionDebtNanos;
   private long nextTransferNanos;
-  private boolean isMissingLocalPings;
+  private boolean hasReportedImpairment;
   private boolean isExcluded;
   private boolean isLastRoundTripSlow;
   private boolean isReachable;
@@ -72,7 +74,12 @@ public final class Peer {
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
     this.heartbeats =
         new HeartbeatBatch(
-            loop, control, replication, this::createPing, settings.tickInterval().toNanos());
+            loop,
+            control,
+            replication,
+            this::createPing,
+            replicationProbe,
+            settings.tickInterval().toNanos());
   }
 
   private PeerChannel createChannel(Handshake.Purpose purpose) {
@@ -84,6 +91,9 @@ public final class Peer {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
             } else if (control.isEstablished() && frame instanceof PeerFrame.Ping ping) {
+              if (!isControl) {
+                lastReplicationPingSentNanos = ping.sentNanos();
+              }
               handlePing(ping);
             }
           }
@@ -197,7 +207,8 @@ public final class Peer {
     // Jitter must not end an exclusion before the other followers have started theirs.
     long roundTripNanos = getSustainedRoundTripNanos() * (isExcluded ? HYSTERESIS_FACTOR : 1);
     boolean isImpaired =
-        isMissingLocalPings || LoopHealth.isLinkMuchSlower(roundTripNanos, bestRoundTripNanos);
+        (hasReportedImpairment && !monitor.isReplicationThrottled())
+            || LoopHealth.isLinkMuchSlower(roundTripNanos, bestRoundTripNanos);
     long tickNanos = settings.tickInterval().toNanos();
     // After a local stall, the queued pings describe that stall and not the peer.
     isExcluded =
@@ -215,6 +226,10 @@ public final class Peer {
   /** Returns the time since the last ping, without the stalls of this loop. */
   private long getSilenceNanos() {
     return monitor.getRunningNanos() - lastPingRunningNanos;
+  }
+
+  boolean isReplicationThrottled() {
+    return replicationProbe.isThrottled(delays.getSustainedRoundTripNanos());
   }
 
   long getRecurringStallNanos() {
@@ -240,7 +255,11 @@ public final class Peer {
     delays.tick(monitor.getCommonStallNanos(), decay);
     stalls.applyDecay(decay);
     boolean isKeepaliveDue = nowNanos >= nextKeepaliveNanos;
-    boolean mayUseReplication = replication.hasActivity() && !isKeepaliveDue && !isLate();
+    boolean mayUseReplication =
+        replication.hasActivity()
+            && !isKeepaliveDue
+            && !isLate()
+            && !replicationProbe.isDelayed(delays.getSustainedRoundTripNanos());
     long intervalNanos = monitor.getTickTimer().getIntervalNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
     control.tick(nowNanos, intervalNanos, timeoutNanos);
@@ -251,7 +270,7 @@ public final class Peer {
           nowNanos + Math.max(KEEPALIVE_INTERVAL_NANOS, MIN_KEEPALIVE_TICK_COUNT * intervalNanos);
     }
     if (isKeepaliveDue || !replication.isEstablished()) {
-      replication.sendFrame(createPing());
+      heartbeats.sendPing(replication);
     }
   }
 
@@ -261,10 +280,11 @@ public final class Peer {
         monitor.getIncarnation(),
         nowNanos,
         isReachable ? lastPingSentNanos + nowNanos - lastPingArrivalNanos : 0,
+        lastReplicationPingSentNanos,
         loop.getWallClockMicros(),
         monitor.getHealth().getPeakDelayNanos(),
         monitor.getTickTimer().getActivityNumber(),
-        getSilenceNanos() > getElectionTimeoutNanos());
+        getSilenceNanos() > getElectionTimeoutNanos() || monitor.isReplicationThrottled());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
@@ -278,11 +298,14 @@ public final class Peer {
       stalls.recordStall(
           getSilenceNanos() - settings.tickInterval().toNanos(), getElectionTimeoutNanos());
     }
+    replicationProbe.handleEcho(
+        ping.replicationEchoNanos(),
+        Math.min(getSilenceNanos(), settings.tickInterval().toNanos()));
     lastPingSentNanos = ping.sentNanos();
     lastPingArrivalNanos = nowNanos;
     lastPingRunningNanos = monitor.getRunningNanos();
     peakDelayNanos = ping.peakDelayNanos();
-    isMissingLocalPings = ping.isReceiverSilent();
+    hasReportedImpairment = ping.isSenderImpaired();
     monitor.getTickTimer().observeActivityNumber(ping.activityNumber());
     if (!isReachable) {
       monitor.getTickTimer().recordActivity();

@@ -27,18 +27,22 @@ public sealed interface PeerFrame extends Encodable {
    * @param sentNanos the sender's monotonic clock
    * @param echoNanos the {@code sentNanos} of the receiver's latest ping, plus the time since it
    *     arrived; 0 if there was none. The receiver's clock minus this is one round trip.
+   * @param replicationEchoNanos the {@code sentNanos} of the receiver's latest ping on the
+   *     replication connection
    * @param peakDelayNanos the sender's {@link LoopHealth#getPeakDelayNanos}
    * @param activityNumber see {@link TickTimer}
-   * @param isReceiverSilent whether the receiver's pings have stopped arriving at the sender
+   * @param isSenderImpaired whether the receiver's pings have stopped arriving at the sender, or
+   *     the sender's replication connections are throttled
    */
   record Ping(
       long incarnation,
       long sentNanos,
       long echoNanos,
+      long replicationEchoNanos,
       long wallClockMicros,
       long peakDelayNanos,
       long activityNumber,
-      boolean isReceiverSilent)
+      boolean isSenderImpaired)
       implements PeerFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -46,10 +50,11 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeLong(incarnation);
       writer.writeLong(sentNanos);
       writer.writeLong(echoNanos);
+      writer.writeLong(replicationEchoNanos);
       writer.writeLong(wallClockMicros);
       writer.writeVarLong(peakDelayNanos);
       writer.writeVarLong(activityNumber);
-      writer.writeBoolean(isReceiverSilent);
+      writer.writeBoolean(isSenderImpaired);
     }
   }
 
@@ -194,6 +199,7 @@ public sealed interface PeerFrame extends Encodable {
         switch (type) {
           case 0 ->
               new Ping(
+                  reader.readLong(),
                   reader.readLong(),
                   reader.readLong(),
                   reader.readLong(),

@@ -36,6 +36,7 @@ public final class PeerMonitor {
   private long runningNanosAtTick;
   private long commonStallNanos;
   private long roundTripNanos;
+  private boolean isReplicationThrottled;
 
   public PeerMonitor(
       EventLoop loop,
@@ -110,14 +111,17 @@ public final class PeerMonitor {
     updateDelays(nowNanos);
     long[] roundTripsNanos = new long[peers.size()];
     int responsiveCount = 0;
+    int throttledCount = 0;
     for (Peer peer : peers.values()) {
       peer.tick(nowNanos, decay);
       if (peer.isResponsive()) {
         roundTripsNanos[responsiveCount++] = peer.getRoundTripNanos();
+        throttledCount += peer.isReplicationThrottled() ? 1 : 0;
       }
     }
     Arrays.sort(roundTripsNanos, 0, responsiveCount);
     roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
+    isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
     clock.updateMedian();
   }
 
@@ -160,6 +164,11 @@ public final class PeerMonitor {
    */
   long getCommonStallNanos() {
     return commonStallNanos;
+  }
+
+  /** Returns whether entries reach each of several responsive peers much later than pings. */
+  boolean isReplicationThrottled() {
+    return isReplicationThrottled;
   }
 
   /** Returns a clock that stops while this loop is stalled. */

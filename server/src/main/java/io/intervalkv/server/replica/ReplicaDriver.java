@@ -147,7 +147,9 @@ public final class ReplicaDriver implements RequestTarget {
     raft.tick(nowNanos);
     startServiceIfReady();
     int successorId =
-        gate.isServing() ? slowLeaderTransfer.startTransferIfSlow(nowNanos) : Endpoints.NONE;
+        raft.getRole() == RaftRole.LEADER
+            ? slowLeaderTransfer.startTransferIfSlow(nowNanos)
+            : Endpoints.NONE;
     if (successorId != Endpoints.NONE) {
       environment.countEvent("slow_leader_transfers");
       LOGGER.info(

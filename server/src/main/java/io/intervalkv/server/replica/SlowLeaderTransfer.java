@@ -32,7 +32,7 @@ final class SlowLeaderTransfer {
   }
 
   /**
-   * Called on each tick of a serving leader.
+   * Called on each tick of a leader, also of one that has yet to apply its log.
    *
    * @return the target of the transfer that has started, or {@link Endpoints#NONE}
    */

@@ -259,7 +259,10 @@ public final class SimulatedNode {
                 loop,
                 network.createConnector(loop),
                 executor,
-                new StateExecutors(executor, executor, executor),
+                new StateExecutors(
+                    new SimulatedExecutor(loop, machine::getStateWriteDelayNanos),
+                    executor,
+                    executor),
                 disk.logDirectories().get(loops.size()),
                 disk.engines().get(loops.size())));
       }

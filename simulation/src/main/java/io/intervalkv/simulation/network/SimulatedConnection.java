@@ -188,7 +188,12 @@ final class SimulatedConnection implements Connection {
     long arrivalNanos =
         packetsInFlight.element().sendNanos
             + network.drawLatencyNanos(getMachine(), getPeer().getMachine());
-    scheduler.schedule(arrivalNanos - scheduler.getNowNanos(), this::deliverPacket);
+    long transferNanos =
+        purpose == Handshake.Purpose.REPLICATION
+            ? packetsInFlight.element().sizeBytes * getMachine().getReplicationNanosPerByte()
+            : 0;
+    scheduler.schedule(
+        Math.max(0, arrivalNanos - scheduler.getNowNanos()) + transferNanos, this::deliverPacket);
   }
 
   private void deliverPacket() {

@@ -12,6 +12,8 @@ public final class Machine {
   private long clockOffsetMicros;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
+  private long replicationNanosPerByte;
+  private long stateWriteDelayNanos;
   private boolean isPowered = true;
 
   public Machine(String name, Scheduler scheduler) {
@@ -47,6 +49,24 @@ public final class Machine {
 
   public void setNetworkDelayNanos(long delayNanos) {
     networkDelayNanos = delayNanos;
+  }
+
+  /** Returns the transfer time on each replication connection from this machine; 0 by default. */
+  public long getReplicationNanosPerByte() {
+    return replicationNanosPerByte;
+  }
+
+  public void setReplicationNanosPerByte(long nanosPerByte) {
+    replicationNanosPerByte = nanosPerByte;
+  }
+
+  /** Returns the delay that writes of the state store have in addition to the disk latency. */
+  public long getStateWriteDelayNanos() {
+    return stateWriteDelayNanos;
+  }
+
+  public void setStateWriteDelayNanos(long delayNanos) {
+    stateWriteDelayNanos = delayNanos;
   }
 
   /** A machine without power neither closes nor refuses connections. */

@@ -2,6 +2,7 @@ package io.intervalkv.simulation.runtime;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -13,8 +14,17 @@ public final class SimulatedExecutor implements BlockingExecutor {
   private final SimulatedEventLoop loop;
   private final Machine machine;
   private final RandomGenerator random;
+  private final LongSupplier extraDelayNanos;
 
   public SimulatedExecutor(SimulatedEventLoop loop) {
+    this(loop, () -> 0);
+  }
+
+  /**
+   * @param extraDelayNanos is added to the disk latency of each task
+   */
+  public SimulatedExecutor(SimulatedEventLoop loop, LongSupplier extraDelayNanos) {
+    this.extraDelayNanos = extraDelayNanos;
     this.loop = loop;
     this.machine = loop.getProcess().getMachine();
     this.random = machine.getScheduler().createRandom();
@@ -33,7 +43,8 @@ public final class SimulatedExecutor implements BlockingExecutor {
     machine
         .getScheduler()
         .schedule(
-            Draws.drawLatencyNanos(random, machine.getDiskLatencyNanos() / 2),
+            Draws.drawLatencyNanos(
+                random, (machine.getDiskLatencyNanos() + extraDelayNanos.getAsLong()) / 2),
             () -> loop.getProcess().runTask(step));
   }
 }

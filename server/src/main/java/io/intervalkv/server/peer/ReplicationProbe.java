@@ -1,0 +1,63 @@
+package io.intervalkv.server.peer;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects a replication connection that is much slower than the control connection to the same
+ * peer. It times one ping at a time on the former, which the peer confirms in its own pings.
+ */
+final class ReplicationProbe {
+  /** Includes the time until the peer's next tick. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** Large entries may take their time at 5 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 200;
+
+  /** The send time of the ping in flight, or 0. */
+  private long sentNanos;
+
+  /** Negative while the ping may be behind large entries. */
+  private long delayNanos;
+
+  private long lastDelayNanos;
+
+  boolean isInFlight() {
+    return sentNanos != 0;
+  }
+
+  /**
+   * @param backlogBytes the size of the entries that may still be ahead of the ping
+   */
+  void recordPing(long pingSentNanos, long backlogBytes) {
+    if (!isInFlight()) {
+      sentNanos = pingSentNanos;
+      delayNanos = -backlogBytes * TRANSFER_NANOS_PER_BYTE;
+    }
+  }
+
+  /**
+   * Handles a ping of the peer. Only these advance the delay, so a stall of either side does not.
+   *
+   * @param echoNanos see {@link PeerFrame.Ping#replicationEchoNanos}
+   * @param elapsedNanos the time since the peer's previous ping, and at most one tick
+   */
+  void handleEcho(long echoNanos, long elapsedNanos) {
+    if (!isInFlight()) {
+      return;
+    }
+    delayNanos += elapsedNanos;
+    if (echoNanos >= sentNanos) {
+      sentNanos = 0;
+      lastDelayNanos = delayNanos;
+    }
+  }
+
+  /** Returns whether heartbeats would be late on the replication connection. */
+  boolean isDelayed(long roundTripNanos) {
+    return Math.max(delayNanos, lastDelayNanos) > MAX_DELAY_NANOS / 3 + roundTripNanos;
+  }
+
+  boolean isThrottled(long roundTripNanos) {
+    return Math.max(delayNanos, lastDelayNanos) > MAX_DELAY_NANOS + 2 * roundTripNanos;
+  }
+}
