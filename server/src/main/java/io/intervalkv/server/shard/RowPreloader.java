@@ -11,10 +11,10 @@ import java.util.concurrent.TimeUnit;
  * small fraction of a lookup. See journal/storage-layout.md.
  */
 final class RowPreloader {
-  private static final PageLimits PAGE_LIMITS = new PageLimits(256, 128 << 10);
+  private static final PageLimits PAGE_LIMITS = new PageLimits(512, 256 << 10);
 
   /** Applies to all leaders of a loop together. */
-  private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LeaderContext context;
   private final RowCache cache;

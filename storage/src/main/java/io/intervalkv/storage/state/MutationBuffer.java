@@ -2,13 +2,9 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +13,12 @@ import org.jspecify.annotations.Nullable;
  * that survives a young collection lengthens the pause.
  */
 final class MutationBuffer {
-  /** A packed record, in an array that is partly unused. */
-  private static final int OUTCOME_BYTES = 24;
-
-  record OutcomeGroup(OutcomeClass outcomeClass, long bucket) {}
-
   final RowBuffer rows;
 
   /** Set when the buffer is sealed. */
   VoteTable.Changes voteChanges = VoteTable.Changes.NONE;
 
-  final Map<OutcomeGroup, BinaryWriter> outcomes = new LinkedHashMap<>();
+  final OutcomeBuffer outcomes;
   @Nullable Encodable header;
 
   /** Run on the loop once the engine has this buffer. */
@@ -36,24 +27,18 @@ final class MutationBuffer {
   /** An estimate of the memory use. */
   long sizeBytes;
 
-  MutationBuffer(SlabPool slabPool) {
-    rows = new RowBuffer(slabPool);
+  /**
+   * @param rows an empty buffer
+   */
+  MutationBuffer(RowBuffer rows, SlabPool slabPool) {
+    this.rows = rows;
+    this.outcomes = new OutcomeBuffer(slabPool);
   }
 
-  long findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses) {
-    long bucket = OutcomeFormat.getBucket(id.creationMicros());
-    for (OutcomeClass outcomeClass : outcomeClasses) {
-      BinaryWriter records = outcomes.get(new OutcomeGroup(outcomeClass, bucket));
-      if (records != null) {
-        long version =
-            OutcomeFormat.findRecord(
-                new BinaryReader(records.getBuffer(), 0, records.getSize()), id);
-        if (version != ShardState.NO_OUTCOME) {
-          return version;
-        }
-      }
-    }
-    return ShardState.NO_OUTCOME;
+  /** Ends the use of this buffer on all threads. {@link #rows} can be used again. */
+  void releaseMemory() {
+    rows.clearRows();
+    outcomes.releaseSlabs();
   }
 
   void addMutation(Mutation mutation) {
@@ -64,11 +49,8 @@ final class MutationBuffer {
             RowBuffer.ROW_OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
       }
       case Mutation.PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) -> {
-        OutcomeGroup group =
-            new OutcomeGroup(outcomeClass, OutcomeFormat.getBucket(id.creationMicros()));
-        OutcomeFormat.appendRecord(
-            outcomes.computeIfAbsent(group, _ -> new BinaryWriter()), id, version);
-        sizeBytes += OUTCOME_BYTES;
+        outcomes.addRecord(outcomeClass, id, version);
+        sizeBytes += OutcomeBuffer.RECORD_BYTES;
       }
       case Mutation.PutHeader(Encodable newHeader) -> header = newHeader;
     }

@@ -5,9 +5,13 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Packs outcome records into entries of {@link KeySpace#OUTCOMES}. An entry holds the records of
@@ -36,7 +40,35 @@ final class OutcomeFormat {
     return OUTCOME_CLASSES[ReplicaKeys.getType(key)];
   }
 
-  static void appendRecord(BinaryWriter writer, AttemptId id, long version) {
+  /** Writes the records of the batch that ends at {@code appliedIndex}. */
+  @SuppressWarnings("EnumOrdinal")
+  static void writeEntries(
+      OutcomeBuffer outcomes, ReplicaKeys keys, long appliedIndex, EngineWriter batch) {
+    Map<Long, BinaryWriter[]> writersByBucket = new LinkedHashMap<>();
+    outcomes.visitRecords(
+        (outcomeClass, id, version) -> {
+          BinaryWriter[] writers =
+              writersByBucket.computeIfAbsent(
+                  getBucket(id.creationMicros()),
+                  _ ->
+                      Stream.generate(BinaryWriter::new)
+                          .limit(OUTCOME_CLASSES.length)
+                          .toArray(BinaryWriter[]::new));
+          appendRecord(writers[outcomeClass.ordinal()], id, version);
+        });
+    for (OutcomeClass outcomeClass : OUTCOME_CLASSES) {
+      writersByBucket.forEach(
+          (bucket, writers) -> {
+            BinaryWriter writer = writers[outcomeClass.ordinal()];
+            if (writer.getSize() > 0) {
+              byte[] key = createKey(keys, outcomeClass, bucket, appliedIndex);
+              batch.put(KeySpace.OUTCOMES, key, writer.toByteArray());
+            }
+          });
+    }
+  }
+
+  private static void appendRecord(BinaryWriter writer, AttemptId id, long version) {
     writer.writeByte((int) (id.creationMicros() >>> Byte.SIZE));
     writer.writeByte((int) id.creationMicros());
     writer.writeLong(id.nonce());
@@ -67,7 +99,7 @@ final class OutcomeFormat {
   }
 
   /** Searches records of the bucket of {@code id}. */
-  static long findRecord(BinaryReader records, AttemptId id) {
+  private static long findRecord(BinaryReader records, AttemptId id) {
     long[] result = {ShardState.NO_OUTCOME};
     visitRecords(
         getBucket(id.creationMicros()),

@@ -90,7 +90,7 @@ final class ReplicaReader {
 
   void findOutcome(AttemptId id, List<OutcomeClass> outcomeClasses, LongConsumer callback) {
     for (MutationBuffer buffer : buffers) {
-      long version = buffer.findOutcome(id, outcomeClasses);
+      long version = buffer.outcomes.findOutcome(id, outcomeClasses);
       if (version != ShardState.NO_OUTCOME) {
         deliverLater(version, callback::accept);
         return;

@@ -62,6 +62,9 @@ public final class ReplicaState implements ShardState {
   /** The buffers that the engine may lack, newest first: {@link #buffer}, then the sealed ones. */
   private final ArrayDeque<MutationBuffer> buffers = new ArrayDeque<>();
 
+  /** Saves the next buffer from growing its index again, and young collections from copying it. */
+  private @Nullable RowBuffer spareRows;
+
   /** Whether {@link #buffer} covers an entry. */
   private boolean isDirty;
 
@@ -349,7 +352,7 @@ public final class ReplicaState implements ShardState {
     generation++;
     entryMutations.clear();
     writeScheduler.markClean(this, buffer.sizeBytes);
-    buffer.rows.releaseSlabs();
+    buffer.releaseMemory();
     buffers.clear();
     startBuffer();
     votes = new VoteTable();
@@ -359,7 +362,9 @@ public final class ReplicaState implements ShardState {
   }
 
   private void startBuffer() {
-    buffer = new MutationBuffer(store.getSlabPool());
+    SlabPool slabPool = store.getSlabPool();
+    buffer = new MutationBuffer(spareRows == null ? new RowBuffer(slabPool) : spareRows, slabPool);
+    spareRows = null;
     buffers.addFirst(buffer);
     isDirty = false;
   }
@@ -392,7 +397,8 @@ public final class ReplicaState implements ShardState {
         () -> storage.writeBatch(batch),
         () -> {
           completion.run();
-          batch.mutations().rows.releaseSlabs();
+          batch.mutations().releaseMemory();
+          spareRows = batch.mutations().rows;
         });
   }
 

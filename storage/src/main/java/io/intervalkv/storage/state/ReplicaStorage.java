@@ -100,12 +100,7 @@ final class ReplicaStorage {
         .forEach(
             (id, vote) ->
                 batch.put(KeySpace.METADATA, keys.createVoteKey(id), vote.encodeToBytes()));
-    mutations.outcomes.forEach(
-        (group, writer) ->
-            batch.put(
-                KeySpace.OUTCOMES,
-                OutcomeFormat.createKey(keys, group.outcomeClass(), group.bucket(), appliedIndex),
-                writer.toByteArray()));
+    OutcomeFormat.writeEntries(mutations.outcomes, keys, appliedIndex, batch);
     if (mutations.header != null) {
       putMetadata(ReplicaKeys.HEADER, mutations.header.encodeToBytes(), batch);
     }
@@ -119,36 +114,35 @@ final class ReplicaStorage {
   /** Writes in key order, in which the engine inserts fastest, and mostly one entry per key. */
   private void encodeRows(RowBuffer rows, long appliedIndex, EngineWriter batch) {
     VersionChain.Builder chain = new VersionChain.Builder();
-    int[] addresses = rows.sortRows();
-    for (int index = 0; index < addresses.length; ) {
-      int newestAddress = addresses[index];
-      byte[] userKey = rows.getUserKey(newestAddress);
-      long newestVersion = rows.getVersion(newestAddress);
-      byte[] rowKey = RowFormat.encodeRowKey(userKey, newestVersion);
-      chain.startChain(newestVersion, rows.getValue(newestAddress));
-      if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
-        garbageCollector.addDeletableEntry(rowKey, newestVersion);
-      }
-      while (++index < addresses.length
-          && rows.compareUserKeys(newestAddress, addresses[index]) == 0) {
-        long version = rows.getVersion(addresses[index]);
-        byte[] value = rows.getValue(addresses[index]);
-        if (!chain.addOlderVersion(version, value)) {
+    rows.visitKeys(
+        (addresses, startIndex, endIndex) -> {
+          int newestAddress = addresses[startIndex];
+          byte[] userKey = RowFormat.encodeUserKey(rows.getKey(newestAddress));
+          long newestVersion = rows.getVersion(newestAddress);
+          byte[] rowKey = RowFormat.encodeRowKey(userKey, newestVersion);
+          chain.startChain(newestVersion, rows.getValue(newestAddress));
+          if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
+            garbageCollector.addDeletableEntry(rowKey, newestVersion);
+          }
+          for (int index = startIndex + 1; index < endIndex; index++) {
+            long version = rows.getVersion(addresses[index]);
+            byte[] value = rows.getValue(addresses[index]);
+            if (!chain.addOlderVersion(version, value)) {
+              LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
+              rowKey = RowFormat.encodeRowKey(userKey, version);
+              chain.startChain(version, value);
+              garbageCollector.addDeletableEntry(rowKey, newestVersion);
+            }
+          }
           LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
-          rowKey = RowFormat.encodeRowKey(userKey, version);
-          chain.startChain(version, value);
-          garbageCollector.addDeletableEntry(rowKey, newestVersion);
-        }
-      }
-      LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
-      // The latest version of an earlier batch is the head of its entry.
-      long previousVersion = rows.getPreviousVersion(addresses[index - 1]);
-      if (previousVersion != 0) {
-        garbageCollector.addDeletableEntry(
-            RowFormat.encodeRowKey(userKey, previousVersion), newestVersion);
-      }
-      garbageCollector.finishKey(appliedIndex, batch);
-    }
+          // The latest version of an earlier batch is the head of its entry.
+          long previousVersion = rows.getPreviousVersion(addresses[endIndex - 1]);
+          if (previousVersion != 0) {
+            garbageCollector.addDeletableEntry(
+                RowFormat.encodeRowKey(userKey, previousVersion), newestVersion);
+          }
+          garbageCollector.finishKey(appliedIndex, batch);
+        });
     garbageCollector.finishRecord(appliedIndex, batch);
   }
 

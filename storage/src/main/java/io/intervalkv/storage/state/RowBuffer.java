@@ -4,6 +4,7 @@ import static io.intervalkv.storage.state.SlabPool.SLAB_BITS;
 import static io.intervalkv.storage.state.SlabPool.SLAB_BYTES;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * row. The event loop fills it. Once it is sealed, the loop and the writer thread both read it.
  *
  * <p>A record is addressed by its offset in the concatenated slabs. It holds the header fields
- * below, the encoded user key and the value. Only the value may continue in the next slab.
+ * below, the encoded {@link Key} and the value. Only the value may continue in the next slab.
  */
 final class RowBuffer {
   /** A result of {@link #findRow}: the buffer has no matching row. */
@@ -33,6 +34,10 @@ final class RowBuffer {
   static final int ROW_OVERHEAD_BYTES = 64;
 
   private static final int MAX_SEARCHED_ROW_COUNT = 1024;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
+  private static final int PREFETCH_ROW_COUNT = 32;
 
   private static final int VERSION_OFFSET = 0;
   private static final int PREVIOUS_VERSION_OFFSET = 8;
@@ -53,11 +58,23 @@ final class RowBuffer {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+  interface KeyVisitor {
+    /** Receives the rows of one key, newest first, as a range of {@code addresses}. */
+    void visitKey(int[] addresses, int startIndex, int endIndex);
+  }
+
   private final SlabPool pool;
   private final List<byte[]> slabs = new ArrayList<>();
   private final Set<String> namespaces = new HashSet<>();
-  private final BinaryWriter userKey = new BinaryWriter();
-  private String lastNamespace = "";
+  private final BinaryWriter encodedKey = new BinaryWriter();
+
+  /** The start of the encoding of the last key, through its namespace; empty before the first. */
+  private byte[] namespacePrefix = {};
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
   private long minVersion = Long.MAX_VALUE;
   private int endAddress;
 
@@ -76,26 +93,23 @@ final class RowBuffer {
   }
 
   void addRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
-    if (!key.getNamespace().equals(lastNamespace)) {
-      lastNamespace = key.getNamespace();
-      namespaces.add(lastNamespace);
-    }
     minVersion = Math.min(minVersion, version);
     int hash = prepareKey(key);
+    recordNamespace(key);
     if (hash != key.getHashPosition()) {
       claimSlot(key.getHashPosition());
     }
     int slot = claimSlot(hash);
-    int address = allocateRecord(HEADER_BYTES + userKey.getSize());
+    int address = allocateRecord(HEADER_BYTES + encodedKey.getSize());
     byte[] slab = getSlab(address);
     int offset = getOffset(address);
     LONG_VIEW.set(slab, offset + VERSION_OFFSET, version);
     LONG_VIEW.set(slab, offset + PREVIOUS_VERSION_OFFSET, previousVersion);
     INT_VIEW.set(slab, offset + LINK_OFFSET, getAddress(slot));
-    INT_VIEW.set(slab, offset + KEY_LENGTH_OFFSET, userKey.getSize());
+    INT_VIEW.set(slab, offset + KEY_LENGTH_OFFSET, encodedKey.getSize());
     INT_VIEW.set(
         slab, offset + VALUE_LENGTH_OFFSET, value == null ? StoredRow.ABSENT : value.length);
-    System.arraycopy(userKey.getBuffer(), 0, slab, offset + HEADER_BYTES, userKey.getSize());
+    System.arraycopy(encodedKey.getBuffer(), 0, slab, offset + HEADER_BYTES, encodedKey.getSize());
     if (value != null) {
       appendValue(value);
     }
@@ -108,14 +122,27 @@ final class RowBuffer {
   }
 
   /**
-   * Encodes {@code key} into {@link #userKey}, and returns its hash. Without a sort key, that is
+   * Encodes {@code key} into {@link #encodedKey}, and returns its hash. Without a sort key, that is
    * the hash position, whose slot also marks the partition as present.
    */
   private int prepareKey(Key key) {
-    byte[] sort = key.getSort();
-    userKey.clear();
-    RowFormat.writeUserKey(userKey, key, sort);
-    return sort.length == 0 ? key.getHashPosition() : key.hashCode();
+    encodedKey.clear();
+    key.encode(encodedKey);
+    return key.getSort().length == 0 ? key.getHashPosition() : key.hashCode();
+  }
+
+  /** Follows {@link #prepareKey}. */
+  private void recordNamespace(Key key) {
+    byte[] encoding = encodedKey.getBuffer();
+    int length = namespacePrefix.length;
+    if (length == 0
+        || length > encodedKey.getSize()
+        || !Arrays.equals(namespacePrefix, 0, length, encoding, 0, length)) {
+      namespaces.add(key.getNamespace());
+      BinaryReader reader = new BinaryReader(encoding);
+      reader.skipBytes(reader.readVarInt());
+      namespacePrefix = Arrays.copyOf(encoding, reader.getPosition());
+    }
   }
 
   private int allocateRecord(int contiguousBytes) {
@@ -188,7 +215,7 @@ final class RowBuffer {
         return TOO_MANY_ROWS;
       }
       if (getVersion(address) <= query.maxVersion()
-          && compareUserKey(address, userKey.getBuffer(), 0, userKey.getSize()) == 0) {
+          && compareKey(address, encodedKey.getBuffer(), 0, encodedKey.getSize()) == 0) {
         return address;
       }
       address = getInt(address, LINK_OFFSET);
@@ -215,46 +242,83 @@ final class RowBuffer {
   }
 
   /**
-   * Returns the addresses of all rows, ordered by hash position, then by user key, newest first.
-   * Within a namespace, that is the engine's order. Runs on the writer thread.
+   * Passes each key's rows to {@code visitor}, ordered by hash position. Within a namespace, that
+   * is nearly the engine's order. Runs on the writer thread.
    */
-  int[] sortRows() {
+  void visitKeys(KeyVisitor visitor) {
     Arrays.sort(sortEntries, 0, rowCount);
     int[] addresses = new int[rowCount];
+    int prefetchedCount = 0;
     for (int start = 0, end = 0; start < rowCount; start = end) {
       long hashBits = sortEntries[start] >>> Integer.SIZE;
-      boolean isOneKey = true;
-      for (end = start + 1;
-          end < rowCount && sortEntries[end] >>> Integer.SIZE == hashBits;
-          end++) {
-        isOneKey &= compareUserKeys((int) sortEntries[start], (int) sortEntries[end]) == 0;
+      while (end < rowCount && sortEntries[end] >>> Integer.SIZE == hashBits) {
+        end++;
+      }
+      if (end > prefetchedCount) {
+        prefetchedCount = prefetchRows(Math.max(start, prefetchedCount));
       }
       for (int index = start; index < end; index++) {
         addresses[index] = (int) sortEntries[start + end - 1 - index];
       }
-      if (!isOneKey) {
-        // The sort is stable, so the versions of a key keep their order.
-        int[] sorted =
-            Arrays.stream(addresses, start, end)
-                .boxed()
-                .sorted(this::compareUserKeys)
-                .mapToInt(Integer::intValue)
-                .toArray();
-        System.arraycopy(sorted, 0, addresses, start, sorted.length);
+      if (hasOneKey(addresses, start, end)) {
+        visitor.visitKey(addresses, start, end);
+      } else {
+        visitMixedKeys(Arrays.copyOfRange(addresses, start, end), visitor);
       }
     }
-    return addresses;
   }
 
-  int compareUserKeys(int firstAddress, int secondAddress) {
-    return compareUserKey(
+  private void visitMixedKeys(int[] addresses, KeyVisitor visitor) {
+    // The sort is stable, so the versions of a key keep their order.
+    int[] sorted =
+        Arrays.stream(addresses)
+            .boxed()
+            .sorted(this::compareKeys)
+            .mapToInt(Integer::intValue)
+            .toArray();
+    for (int start = 0, end = 0; start < sorted.length; start = end) {
+      while (end < sorted.length && compareKeys(sorted[start], sorted[end]) == 0) {
+        end++;
+      }
+      visitor.visitKey(sorted, start, end);
+    }
+  }
+
+  private boolean hasOneKey(int[] addresses, int start, int end) {
+    for (int index = start + 1; index < end; index++) {
+      if (compareKeys(addresses[start], addresses[index]) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Loads the first cache lines of some rows from {@code sortEntries[startIndex]} on, so that their
+   * cache misses overlap. Returns the index after the last of them.
+   */
+  private int prefetchRows(int startIndex) {
+    int endIndex = Math.min(rowCount, startIndex + PREFETCH_ROW_COUNT);
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      byte[] slab = getSlab((int) sortEntries[index]);
+      for (int offset = 0; offset < PREFETCH_BYTES; offset += CACHE_LINE_BYTES) {
+        sum += slab[getOffset((int) sortEntries[index] + offset)];
+      }
+    }
+    prefetchSum += sum;
+    return endIndex;
+  }
+
+  private int compareKeys(int firstAddress, int secondAddress) {
+    return compareKey(
         firstAddress,
         getSlab(secondAddress),
         getOffset(secondAddress) + HEADER_BYTES,
         getInt(secondAddress, KEY_LENGTH_OFFSET));
   }
 
-  private int compareUserKey(int address, byte[] other, int otherOffset, int otherLength) {
+  private int compareKey(int address, byte[] other, int otherOffset, int otherLength) {
     int offset = getOffset(address) + HEADER_BYTES;
     return Arrays.compareUnsigned(
         getSlab(address),
@@ -265,10 +329,12 @@ final class RowBuffer {
         otherOffset + otherLength);
   }
 
-  byte[] getUserKey(int address) {
-    int offset = getOffset(address) + HEADER_BYTES;
-    return Arrays.copyOfRange(
-        getSlab(address), offset, offset + getInt(address, KEY_LENGTH_OFFSET));
+  Key getKey(int address) {
+    return Key.decode(
+        new BinaryReader(
+            getSlab(address),
+            getOffset(address) + HEADER_BYTES,
+            getInt(address, KEY_LENGTH_OFFSET)));
   }
 
   long getVersion(int address) {
@@ -300,10 +366,24 @@ final class RowBuffer {
     return value;
   }
 
-  /** Ends the use of this buffer on all threads. */
-  void releaseSlabs() {
-    pool.releaseSlabs(slabs);
+  /** Empties this buffer, which no other thread may use any more. It keeps a well-used index. */
+  void clearRows() {
+    slabs.forEach(pool::releaseSlab);
     slabs.clear();
+    if (usedSlotCount < slots.length / 16) {
+      slots = new long[MIN_SLOT_COUNT];
+    } else {
+      Arrays.fill(slots, 0);
+    }
+    if (rowCount < sortEntries.length / 8) {
+      sortEntries = new long[MIN_SLOT_COUNT];
+    }
+    namespaces.clear();
+    namespacePrefix = new byte[0];
+    minVersion = Long.MAX_VALUE;
+    endAddress = 0;
+    usedSlotCount = 0;
+    rowCount = 0;
   }
 
   private int getInt(int address, int fieldOffset) {

@@ -41,17 +41,6 @@ final class RowFormat {
 
   private static byte[] encodeUserKey(Key partition, byte[] sort, int terminator) {
     BinaryWriter writer = new BinaryWriter(partition.getSizeBytes() + MIN_KEY_BYTES);
-    writeUserKey(writer, partition, sort, terminator);
-    return writer.toByteArray();
-  }
-
-  /** Appends the encoding of {@code key}, whose sort key is {@code sort}. */
-  static void writeUserKey(BinaryWriter writer, Key key, byte[] sort) {
-    writeUserKey(writer, key, sort, SORT_TERMINATOR);
-  }
-
-  private static void writeUserKey(
-      BinaryWriter writer, Key partition, byte[] sort, int terminator) {
     boolean isDefault = partition.getNamespace().equals(Key.DEFAULT_NAMESPACE);
     byte[] namespace = (isDefault ? "" : partition.getNamespace()).getBytes(StandardCharsets.UTF_8);
     writer.writeInt(isDefault ? DEFAULT_NAMESPACE_HASH : computeHash(namespace));
@@ -66,6 +55,7 @@ final class RowFormat {
     }
     writer.writeByte(0);
     writer.writeByte(terminator);
+    return writer.toByteArray();
   }
 
   static Key decodeUserKey(byte[] userKey) {

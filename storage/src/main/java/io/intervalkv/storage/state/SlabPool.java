@@ -1,11 +1,10 @@
 package io.intervalkv.storage.state;
 
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
- * Recycles the arrays of one loop's {@link RowBuffer}s. They are promoted once, and young
- * collections no longer copy them. Confined to the event loop.
+ * Recycles the arrays of one loop's write buffers. They are promoted once, and young collections no
+ * longer copy them. Confined to the event loop.
  */
 final class SlabPool {
   static final int SLAB_BITS = 15;
@@ -23,9 +22,9 @@ final class SlabPool {
     return freeSlabs.isEmpty() ? new byte[SLAB_BYTES] : freeSlabs.removeLast();
   }
 
-  void releaseSlabs(List<byte[]> slabs) {
-    for (int index = 0; index < slabs.size() && freeSlabs.size() < maxFreeCount; index++) {
-      freeSlabs.addLast(slabs.get(index));
+  void releaseSlab(byte[] slab) {
+    if (freeSlabs.size() < maxFreeCount) {
+      freeSlabs.addLast(slab);
     }
   }
 }
