@@ -97,7 +97,11 @@ final class LoopStorage {
             resources.eventLoop(),
             timers.logWrites,
             executors.backgroundExecutor());
-    return new LoopStorage(log, stateStore, timers, tuning.maxReplayBytes(), replicas);
+    // Loops with the same shards would otherwise flush and compact together, and slow down a
+    // quorum.
+    long maxReplayBytes =
+        tuning.maxReplayBytes() - Math.floorMod(saltSeed, tuning.maxReplayBytes() / 4 + 1);
+    return new LoopStorage(log, stateStore, timers, maxReplayBytes, replicas);
   }
 
   /** Returns the delay that the disk causes for a leader, since the previous call. */

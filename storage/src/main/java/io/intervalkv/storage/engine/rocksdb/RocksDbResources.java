@@ -22,7 +22,14 @@ public final class RocksDbResources implements AutoCloseable {
   private static final long MAX_MEMTABLE_BYTES = 64L << 20;
   private static final long MAX_INFO_LOG_BYTES = 4L << 20;
   private static final int INFO_LOG_COUNT = 3;
-  private static final int BLOOM_BITS_PER_PREFIX = 10;
+
+  /**
+   * Each insert looks up an absent key, and a false positive in any table costs a thread change.
+   */
+  private static final int BLOOM_BITS_PER_PREFIX = 16;
+
+  /** The size of one disk write of a flush or a compaction, for which a log write may wait. */
+  private static final long WRITEBACK_BYTES = 256 << 10;
 
   /** Few threads share the cache, and each shard must hold several filters of whole tables. */
   private static final int CACHE_SHARD_BITS = 2;
@@ -86,7 +93,8 @@ public final class RocksDbResources implements AutoCloseable {
         // The databases of a process share the thread pools that this option sizes.
         .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8))
         // Unthrottled writeback of a whole table would delay the log's fdatasync on the same disk.
-        .setBytesPerSync(1L << 20)
+        .setBytesPerSync(WRITEBACK_BYTES)
+        .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(32L << 20)
