@@ -100,4 +100,54 @@ leader looks slow and is replaced in turn.
 `ElectionBackoff` now leaves a slow leader in place after two changes within 3 s, and doubles the timeout with each further one. A
 closed connection still counts at once. All 16 seeds then had 6 or 7 elections, the 4 initial ones included. 15 committed 2,214 to
 3,877 transactions. **Seed 4 committed only 47**, and had no serving leader for the last 2.5 s. That began with
-a second slow-leader transfer and 1,025 requests relayed by a follower, so the relay probably multiplies the flood. Not fixed.
+a second slow-leader transfer and 1,025 requests relayed by a follower, so the relay probably multiplies the flood. The next section fixes that.
+
+## Needless elections
+
+A burst on real processes (3 nodes, a busy machine) had 128 elections, 64 of them slow-leader transfers. The safepoint logs showed
+collector pauses of 60 to 150 ms at the same moments.
+
+| Cause | Change |
+|---|---|
+| One pause of 90 ms raised the mean delay, so the node gave its leaderships away after the pause had ended | A stall counts with at most 50 ms |
+| A flooded loop is late, transfers, and floods its successor | Only time in which the thread did not run counts; the rest only keeps further leaderships away |
+| Pauses of 40 ms gave a timeout of 71 ms, and the next pause took 150 ms | The timeout covers 3 times the common stall, up to 150 ms |
+| A client took a flooded leader for unreachable, and sent its whole backlog again through a follower | The probe's timeout grows with the backlog |
+| A deposed leader has the longest log, refused the vote, campaigned at once and won | It waits for a timeout |
+| The last round trip of a silent peer entered the average in every tick, so after a local pause its timeout ran away to 3 s | Each sample counts once |
+
+The flood of one shard, 32 simulated runs (16 seeds, with and without uptime), with the first four changes together:
+
+| | Commits in 3 s, lowest to highest | Runs with relays | Transfers per run | Elections per run |
+|---|---|---|---|---|
+| Before | 1,220 to 4,080 | 4 | 0 to 3 | 0 to 4 |
+| After | 2,806 to 4,169 | 0 | 0 | 0 to 3 |
+
+The remaining elections happen at the onset. The simulator charges a frame when it arrives, so its loop cannot run heartbeats between slices of requests.
+
+## The client's search
+
+With 90 simulated nodes, 5,000 reservations per second and a paused node, a new leader answered after 67 ms, but the slowest
+transaction took 143 ms. A client whose pending reads all asked for intents waited 100 ms before it searched, although such a read may
+queue for only 5 ms. It now waits for the request's own limit. The harness was a temporary program; each figure is one of two seeds.
+
+| Fault | Slowest transaction | Share of that second's requests above 100 ms |
+|---|---|---|
+| Pause, before | 143, 124 ms | 0.30%, 0.26% |
+| Pause | 79, 83 ms | 0, 0 |
+| Disk of 400 ms | 115, 125 ms | 0.02%, 0.06% |
+| Link +50 ms | 134, 139 ms | 0.20%, 0.22% |
+
+At most 0.1% of the commits took over 50 ms, because most affected transactions wait in their reads. So the 65 ms floor of the
+timeout stays: a lower one would not be needed for the 1 s window, and collector pauses would reach it.
+
+## Throttled replication
+
+A transfer cannot help, because it waits for the backlog on the throttled connection. The leader instead times one ping at a time on
+each replication connection. If all are 60 ms late, allowing for their bytes at 5 MB/s, it asks its followers to ignore it.
+
+| Slowest transaction in 40 seeds, after 25 s of uptime; each row includes the previous ones | 10 KB/s | 100 B/s |
+|---|---|---|
+| The probe | 870 ms | 572 ms |
+| Late pings leave the replication connection; a leader that a vote request deposed waits | 312 ms | 991 ms |
+| Any deposed leader waits, until it has followed another | 153 ms | 145 ms |

@@ -90,11 +90,13 @@ public final class Peer {
           public void handleFrame(PeerFrame frame) {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
-            } else if (control.isEstablished() && frame instanceof PeerFrame.Ping ping) {
+            } else if (frame instanceof PeerFrame.Ping ping) {
               if (!isControl) {
                 lastReplicationPingSentNanos = ping.sentNanos();
               }
-              handlePing(ping);
+              if (control.isEstablished()) {
+                handlePing(ping);
+              }
             }
           }
 
