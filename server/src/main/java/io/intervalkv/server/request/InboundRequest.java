@@ -23,6 +23,7 @@ public final class InboundRequest implements Responder {
   private final @Nullable ClientConnection connection;
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
+  boolean isLatencySample;
   @Nullable RequestList list;
   @Nullable InboundRequest previous;
   @Nullable InboundRequest next;
@@ -119,6 +120,10 @@ public final class InboundRequest implements Responder {
     if (transfer != null) {
       transfer.releaseBytes();
       transfer = null;
+    }
+    if (isLatencySample) {
+      isLatencySample = false;
+      getConnection().getTransfers().finishLatencySample();
     }
   }
 }

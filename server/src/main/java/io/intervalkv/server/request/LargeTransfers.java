@@ -6,12 +6,27 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** The queues in which the requests of one loop wait before they move large values. */
 final class LargeTransfers {
   /** The size of a page is not known before it is read, so pages are counted. */
   private static final int MAX_PAGE_COUNT = 16;
+
+  // Small prepares that are slow for another reason cannot stop the large transfers.
+  private static final double MIN_PREPARE_BYTES_PER_SECOND = 8e6;
+  private static final double MIN_READ_BYTES_PER_SECOND = 32e6;
+
+  private final EventLoop loop;
+  private final LongSupplier roundTripNanos;
+  private final LargeRateLimit prepareRateLimit;
+  private final LargeRateLimit readRateLimit;
+
+  /** One small prepare at a time is timed. */
+  private boolean isSampling;
+
+  private long sampleStartNanos;
 
   final int minLargeBytes;
   final TransferQueue prepares;
@@ -26,7 +41,12 @@ final class LargeTransfers {
       EventLoop loop,
       RequestLimits limits,
       BooleanSupplier storageCheck,
+      LongSupplier roundTripNanos,
       Consumer<InboundRequest> refusal) {
+    this.loop = loop;
+    this.roundTripNanos = roundTripNanos;
+    prepareRateLimit = new LargeRateLimit(loop, MIN_PREPARE_BYTES_PER_SECOND);
+    readRateLimit = new LargeRateLimit(loop, MIN_READ_BYTES_PER_SECOND);
     minLargeBytes = limits.minLargeBytes();
     long maxBytes = limits.maxUnansweredBytes();
     ReplyBacklog backlog = new ReplyBacklog(loop, maxBytes);
@@ -34,9 +54,31 @@ final class LargeTransfers {
     replyBacklog = backlog;
     prepares =
         new TransferQueue(
-            loop, limits.largeWindowBytes(), maxBytes, _ -> storageCheck.getAsBoolean(), refusal);
-    reads = new TransferQueue(loop, limits.largeWindowBytes(), maxBytes, replyCheck, refusal);
-    pages = new TransferQueue(loop, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
+            loop,
+            prepareRateLimit,
+            limits.largeWindowBytes(),
+            maxBytes,
+            _ -> storageCheck.getAsBoolean(),
+            refusal);
+    reads =
+        new TransferQueue(
+            loop, readRateLimit, limits.largeWindowBytes(), maxBytes, replyCheck, refusal);
+    pages = new TransferQueue(loop, null, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
+  }
+
+  void startLatencySample(InboundRequest smallPrepare) {
+    if (!isSampling) {
+      isSampling = true;
+      sampleStartNanos = loop.getMonotonicNanos();
+      smallPrepare.isLatencySample = true;
+    }
+  }
+
+  void finishLatencySample() {
+    isSampling = false;
+    long delayNanos = loop.getMonotonicNanos() - sampleStartNanos - roundTripNanos.getAsLong();
+    prepareRateLimit.addSample(delayNanos);
+    readRateLimit.addSample(delayNanos);
   }
 
   void discardRequests(long connectionId) {

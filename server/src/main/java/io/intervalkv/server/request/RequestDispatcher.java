@@ -51,6 +51,8 @@ public final class RequestDispatcher {
 
     /** Returns whether the log or the state store is so far behind that large writes must wait. */
     boolean isStorageCongested();
+
+    long getRoundTripNanos();
   }
 
   private final EventLoop loop;
@@ -71,6 +73,7 @@ public final class RequestDispatcher {
             loop,
             limits,
             () -> !Objects.requireNonNull(host).isStorageCongested(),
+            () -> Objects.requireNonNull(host).getRoundTripNanos(),
             this::refuseRequest);
   }
 
@@ -139,7 +142,9 @@ public final class RequestDispatcher {
           request, request.getFrameBytes(), () -> replica.handleRequest(request));
       return;
     }
-    if (frame.request() instanceof Request.Decide decide
+    if (frame.request() instanceof Request.Prepare) {
+      transfers.startLatencySample(request);
+    } else if (frame.request() instanceof Request.Decide decide
         && decide.decision() instanceof ParticipantState.Aborted) {
       transfers.discardPrepare(decide.id(), frame.shardId());
     }

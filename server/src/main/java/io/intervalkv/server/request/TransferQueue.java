@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes that large requests of one kind move at a time. Small requests share the loop,
@@ -48,6 +49,7 @@ final class TransferQueue {
   }
 
   private final EventLoop loop;
+  private final @Nullable LargeRateLimit rateLimit;
   private final long windowBytes;
   private final long maxWaitingBytes;
   private final Predicate<InboundRequest> readinessCheck;
@@ -59,6 +61,7 @@ final class TransferQueue {
   private boolean isPollScheduled;
 
   /**
+   * @param rateLimit null if the sizes are not bytes
    * @param windowBytes a larger transfer runs alone
    * @param maxWaitingBytes bounds the frames of the waiting requests
    * @param readinessCheck a request that fails it waits, and later ones pass it
@@ -66,11 +69,13 @@ final class TransferQueue {
    */
   TransferQueue(
       EventLoop loop,
+      @Nullable LargeRateLimit rateLimit,
       long windowBytes,
       long maxWaitingBytes,
       Predicate<InboundRequest> readinessCheck,
       Consumer<InboundRequest> refusal) {
     this.loop = loop;
+    this.rateLimit = rateLimit;
     this.windowBytes = windowBytes;
     this.maxWaitingBytes = maxWaitingBytes;
     this.readinessCheck = readinessCheck;
@@ -87,8 +92,7 @@ final class TransferQueue {
     Transfer transfer = new Transfer(request, sizeBytes, action);
     request.transfer = transfer;
     if (waitingTransfers.isEmpty() && hasRoom(transfer) && readinessCheck.test(request)) {
-      activeBytes += sizeBytes;
-      action.run();
+      startTransfer(transfer);
     } else {
       waitingTransfers.add(transfer);
       waitingBytes += request.getFrameBytes();
@@ -122,15 +126,23 @@ final class TransferQueue {
           break;
         }
         removeWaiting(transfer);
-        activeBytes += transfer.sizeBytes;
-        transfer.action.run();
+        startTransfer(transfer);
       }
     }
     schedulePoll();
   }
 
   private boolean hasRoom(Transfer transfer) {
-    return activeBytes == 0 || activeBytes + transfer.sizeBytes <= windowBytes;
+    return (activeBytes == 0 || activeBytes + transfer.sizeBytes <= windowBytes)
+        && (rateLimit == null || rateLimit.mayStartTransfer());
+  }
+
+  private void startTransfer(Transfer transfer) {
+    activeBytes += transfer.sizeBytes;
+    if (rateLimit != null) {
+      rateLimit.startTransfer(transfer.sizeBytes);
+    }
+    transfer.action.run();
   }
 
   private boolean removeWaiting(Transfer transfer) {

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RequestDispatcherTest {
@@ -195,6 +196,34 @@ class RequestDispatcherTest {
     assertThat(closedConnectionIds).hasSize(1);
   }
 
+  @Test
+  void slowsLargeLookupsWhileSmallPreparesAreSlowAndRecovers() {
+    dispatcher.startServing(new SingleShardHost());
+    assertThat(countLargeLookups(5)).isEqualTo(200);
+    countLargeLookups(20);
+    // The minimum rate of 32 MB/s allows one lookup of 4 MiB in 131 ms.
+    assertThat(countLargeLookups(20)).isBetween(25, 35);
+    IntStream.range(0, 10).forEach(_ -> countLargeLookups(5));
+    assertThat(countLargeLookups(5)).isEqualTo(200);
+  }
+
+  /** Runs 200 small prepares of that latency, each beside a lookup, and counts the started ones. */
+  private int countLargeLookups(int prepareMillis) {
+    int[] startedCount = {0};
+    for (int index = 0; index < 200; index++) {
+      servedRequests.clear();
+      sendRequest(SHARD_ID, PREPARE);
+      sendRequest(SHARD_ID, READ);
+      loop.advanceTime(Duration.ZERO);
+      servedRequests.stream()
+          .filter(request -> request.getFrame().request() instanceof Request.Read)
+          .forEach(request -> request.reserveValueBytes(4 << 20, () -> startedCount[0]++));
+      loop.advanceTime(Duration.ofMillis(prepareMillis));
+      servedRequests.forEach(request -> request.sendReply(ANSWER));
+    }
+    return startedCount[0];
+  }
+
   private static Request.Prepare createLargePrepare(long nonce) {
     return new Request.Prepare(
         new AttemptId(1, nonce, 3),
@@ -252,6 +281,11 @@ class RequestDispatcherTest {
     @Override
     public boolean isStorageCongested() {
       return isStorageCongested;
+    }
+
+    @Override
+    public long getRoundTripNanos() {
+      return 0;
     }
 
     @Override
