@@ -51,6 +51,16 @@ public record PeerSettings(
     return values;
   }
 
+  /** Removes the setting {@code name} from {@code values}, and returns whether it is on. */
+  public static boolean removeSwitch(Map<String, String> values, String name) {
+    String text = String.valueOf(values.remove(name));
+    if (!text.equals("on") && !text.equals("off")) {
+      throw new IllegalArgumentException(
+          "--set %s is '%s', but must be on or off".formatted(name, text));
+    }
+    return text.equals("on");
+  }
+
   /** Removes the setting {@code name} from {@code values}, and returns it as a number. */
   public static int removeCount(Map<String, String> values, String name, int minCount) {
     String text = String.valueOf(values.remove(name));

@@ -97,7 +97,9 @@ public final class PostgresClient implements PeerClient {
     int connectionCount = Integer.parseInt(Objects.requireNonNull(properties.get("connections")));
     for (int index = 0; index < connectionCount; index++) {
       try {
-        PostgresSession session = new PostgresSession(openConnection(properties));
+        PostgresSession session =
+            new PostgresSession(
+                openConnection(properties), Boolean.parseBoolean(properties.get("row_locks")));
         sessionThreads.add(
             Thread.ofPlatform()
                 .daemon()

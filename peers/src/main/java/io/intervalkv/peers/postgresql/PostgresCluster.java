@@ -54,6 +54,8 @@ public final class PostgresCluster {
             "url",
             "jdbc:postgresql://%s:%d/postgres?user=%s&password=%s"
                 .formatted(LoopbackPorts.HOST, basePort, USER, password),
+            "row_locks",
+            String.valueOf(PeerSettings.removeSwitch(serverParameters, "row_locks")),
             "connections",
             String.valueOf(connectionsPerProcess));
   }

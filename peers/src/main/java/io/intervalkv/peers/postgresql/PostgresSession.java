@@ -14,9 +14,6 @@ import java.util.concurrent.BlockingQueue;
  * and one for all writes and COMMIT, because the driver pipelines the statements of one string.
  */
 final class PostgresSession {
-  private static final String READ_SQL =
-      "BEGIN; SELECT id, value FROM resources WHERE id = ANY (?)";
-
   /** The index scan locks the rows in ascending order, which avoids deadlocks. */
   private static final String UPDATE_SQL =
       "UPDATE resources SET value = (?::bytea[])[array_position(?, id)] WHERE id = ANY (?)";
@@ -31,12 +28,22 @@ final class PostgresSession {
   private final PreparedStatement releaseCommit;
   private final PreparedStatement rollback;
 
-  PostgresSession(Connection connection) throws SQLException {
+  /**
+   * @param hasRowLocks selects two-phase locking by the application instead of the server's
+   *     serializable snapshot isolation
+   */
+  PostgresSession(Connection connection, boolean hasRowLocks) throws SQLException {
     this.connection = connection;
-    bookingRead = connection.prepareStatement(READ_SQL);
+    String beginSql = hasRowLocks ? "BEGIN ISOLATION LEVEL READ COMMITTED; " : "BEGIN; ";
+    String lockSql = hasRowLocks ? " FOR NO KEY UPDATE" : "";
+    String resourceSql = "SELECT id, value FROM resources WHERE id = ANY (?)" + lockSql;
+    String shipmentSql = "SELECT -1, value FROM shipments WHERE id = ?" + lockSql;
+    bookingRead = connection.prepareStatement(beginSql + resourceSql);
     releaseRead =
         connection.prepareStatement(
-            READ_SQL + " UNION ALL SELECT -1, value FROM shipments WHERE id = ?");
+            beginSql
+                + "SELECT * FROM (%s) r UNION ALL SELECT * FROM (%s) s"
+                    .formatted(resourceSql, shipmentSql));
     bookingCommit =
         connection.prepareStatement(UPDATE_SQL + "; INSERT INTO shipments VALUES (?, ?); COMMIT");
     releaseCommit =
