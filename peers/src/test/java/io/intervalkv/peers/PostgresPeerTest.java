@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses {@code $POSTGRESQL_BINARIES}, or else Debian's package. */
 class PostgresPeerTest {
@@ -26,9 +28,15 @@ class PostgresPeerTest {
     assumeTrue(binaryDirectory != null, "PostgreSQL is not installed");
   }
 
-  @Test
-  void keepsInvariantsWithScarceCapacity() {
-    PeerRun.runBenchmark("postgresql", binaryDirectory, "--set connections=4 --capacity 2")
+  @ParameterizedTest
+  @ValueSource(strings = {"off", "on"})
+  void keepsInvariantsWithScarceCapacity(String rowLocks) {
+    // The commit delay makes transactions overlap.
+    PeerRun.runBenchmark(
+            "postgresql",
+            binaryDirectory,
+            "--capacity 2 --set connections=8 --set commit_delay=10000 --set commit_siblings=0 --set row_locks="
+                + rowLocks)
         .assertVerifiedRun();
   }
 

@@ -61,6 +61,11 @@ public record PeerSettings(
     return text.equals("on");
   }
 
+  /** Removes a count for all client processes from {@code values}, and returns the share of one. */
+  public int removeClientShare(Map<String, String> values, String name) {
+    return Math.ceilDiv(removeCount(values, name, 1), clientProcessCount);
+  }
+
   /** Removes the setting {@code name} from {@code values}, and returns it as a number. */
   public static int removeCount(Map<String, String> values, String name, int minCount) {
     String text = String.valueOf(values.remove(name));

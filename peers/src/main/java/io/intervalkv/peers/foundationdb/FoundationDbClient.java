@@ -34,6 +34,7 @@ public final class FoundationDbClient implements PeerClient {
 
   private final Database database;
   private final FoundationDbKeys keys;
+  private final ConcurrencyLimiter limiter;
   private long lastDataMovementNanos;
 
   public FoundationDbClient(Map<String, String> properties, int resourceCount) {
@@ -42,6 +43,9 @@ public final class FoundationDbClient implements PeerClient {
     database =
         FDB.selectAPIVersion(API_VERSION).open(properties.get("cluster_file"), Runnable::run);
     database.options().setTransactionTimeout(BULK_TIMEOUT.toMillis());
+    limiter =
+        new ConcurrencyLimiter(
+            Integer.parseInt(Objects.requireNonNull(properties.get("transactions"))));
     keys = new FoundationDbKeys(resourceCount);
   }
 
@@ -132,9 +136,14 @@ public final class FoundationDbClient implements PeerClient {
 
   @Override
   public void startRequest(PeerRequest request) {
-    new FoundationDbExecution(
-            request, keys.createShipmentKey(request.getShipmentKey()), database.createTransaction())
-        .startAttempt();
+    limiter.submitTask(
+        () ->
+            new FoundationDbExecution(
+                    request,
+                    keys.createShipmentKey(request.getShipmentKey()),
+                    database.createTransaction(),
+                    limiter)
+                .startAttempt());
   }
 
   @Override

@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 public final class FoundationDbCluster {
   private static final int ZONE_COUNT = 3;
 
-  /** Release builds use jemalloc. */
+  /** Release builds use jemalloc. Returning free pages to the kernel would split huge pages. */
   private static final Map<String, String> ENVIRONMENT =
-      Map.of("MALLOC_CONF", "thp:always,metadata_thp:always");
+      Map.of("MALLOC_CONF", "thp:always,metadata_thp:always,dirty_decay_ms:-1");
 
   private final PeerProcesses processes;
   private final String server;
@@ -29,6 +29,7 @@ public final class FoundationDbCluster {
   private final Map<String, String> knobs;
   private final List<String> processClasses = new ArrayList<>();
   private final String configuration;
+  private final int transactionsPerProcess;
 
   public FoundationDbCluster(PeerSettings settings, PeerProcesses processes) throws IOException {
     this.processes = processes;
@@ -37,6 +38,7 @@ public final class FoundationDbCluster {
     library = settings.findBinary("libfdb_c.so");
     clusterFile = processes.getDirectory().resolve("fdb.cluster");
     knobs = settings.mergeDefaults(FoundationDbCluster.class);
+    transactionsPerProcess = settings.removeClientShare(knobs, "transactions");
     // The first three processes are also the coordinators.
     int logCount = addProcesses("logs", "log", ZONE_COUNT);
     addProcesses("storage_processes", "storage", ZONE_COUNT);
@@ -78,7 +80,13 @@ public final class FoundationDbCluster {
         "fdbcli",
         List.of(cli, "-C", clusterFile.toString(), "--exec", "configure new " + configuration),
         Map.of());
-    return Map.of("cluster_file", clusterFile.toString(), "library", library);
+    return Map.of(
+        "cluster_file",
+        clusterFile.toString(),
+        "library",
+        library,
+        "transactions",
+        String.valueOf(transactionsPerProcess));
   }
 
   private void startServer(int index, int port) throws IOException {
@@ -92,6 +100,8 @@ public final class FoundationDbCluster {
                 "--public-address=" + LoopbackPorts.HOST + ":" + port,
                 "--class=" + processClasses.get(index),
                 "--datadir=" + name,
+                // The first three storage processes hold all data until it has been distributed.
+                "--storage-memory=4GiB",
                 "--locality-zoneid=" + zone,
                 "--locality-machineid=" + zone));
     knobs.forEach((knob, value) -> command.add("--" + knob + "=" + value));

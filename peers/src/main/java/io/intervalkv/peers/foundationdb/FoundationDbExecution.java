@@ -15,9 +15,15 @@ final class FoundationDbExecution {
 
   private final PeerRequest request;
   private final byte[] shipmentKey;
+  private final ConcurrencyLimiter limiter;
   private Transaction transaction;
 
-  FoundationDbExecution(PeerRequest request, byte[] shipmentKey, Transaction transaction) {
+  FoundationDbExecution(
+      PeerRequest request,
+      byte[] shipmentKey,
+      Transaction transaction,
+      ConcurrencyLimiter limiter) {
+    this.limiter = limiter;
     this.request = request;
     this.shipmentKey = shipmentKey;
     this.transaction = transaction;
@@ -25,7 +31,8 @@ final class FoundationDbExecution {
 
   void startAttempt() {
     if (!request.startAttempt()) {
-      transaction.close();
+      // Another thread releases the permit, because a queue of expired requests would recurse.
+      CompletableFuture.runAsync(this::releaseResources);
       return;
     }
     // No attempt reads a key after writing it.
@@ -42,7 +49,7 @@ final class FoundationDbExecution {
         .whenComplete(
             (_, error) -> {
               if (error == null) {
-                transaction.close();
+                releaseResources();
               } else {
                 handleError(error);
               }
@@ -74,6 +81,7 @@ final class FoundationDbExecution {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (!(cause instanceof FDBException exception)) {
       request.handleFatalError(error);
+      releaseResources();
     } else if (exception.isRetryableNotCommitted()) {
       request.handleAbort(
           exception.getCode() == NOT_COMMITTED_CODE ? "not_committed" : formatCode(exception));
@@ -92,8 +100,13 @@ final class FoundationDbExecution {
               });
     } else {
       request.handleFailure(formatCode(exception));
-      transaction.close();
+      releaseResources();
     }
+  }
+
+  private void releaseResources() {
+    transaction.close();
+    limiter.releasePermit();
   }
 
   private static String formatCode(FDBException exception) {

@@ -38,10 +38,7 @@ public final class PostgresCluster {
     initdb = settings.findBinary("initdb");
     baseBackup = settings.findBinary("pg_basebackup");
     serverParameters = settings.mergeDefaults(PostgresCluster.class);
-    int connectionsPerProcess =
-        Math.ceilDiv(
-            PeerSettings.removeCount(serverParameters, "connections", 1),
-            settings.clientProcessCount());
+    int connectionsPerProcess = settings.removeClientShare(serverParameters, "connections");
     serverParameters.putIfAbsent(
         "max_connections",
         String.valueOf(
