@@ -20,6 +20,8 @@
     <module>raft</module>
     <module>storage</module>
     <module>server</module>
+    <module>testkit</module>
+    <module>gateway</module>
     <module>bench</module>
     <module>simulation</module>
     <module>verification</module>
@@ -31,7 +33,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Arrays in records are deliberate: values are byte strings that are never copied. -->
-    <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.checks>
+    <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -XepExcludedPaths:.*/generated-sources/.*</errorprone.checks>
     <nullaway.checks>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.intervalkv -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</nullaway.checks>
   </properties>
 

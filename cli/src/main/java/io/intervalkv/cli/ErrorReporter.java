@@ -54,7 +54,7 @@ final class ErrorReporter {
     if (!(failure instanceof NodeStartupException
         || failure instanceof UnknownFormatVersionException
         || failure instanceof CorruptStorageException)) {
-      LoggerFactory.getLogger(ErrorReporter.class).error("The node failed", failure);
+      LoggerFactory.getLogger(ErrorReporter.class).error("The process failed", failure);
     }
     printError(describeFailure(failure));
     return ExitCode.FAILURE;

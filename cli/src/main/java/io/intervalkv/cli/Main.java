@@ -20,6 +20,7 @@ public final class Main {
           ClusterCommand.class,
           SimulateCommand.class,
           ServerCommand.class,
+          GatewayCommand.class,
           GetCommand.class,
           PutCommand.class,
           DeleteCommand.class,

@@ -42,13 +42,11 @@ final class ServerCommand implements Callable<Integer> {
     NodeAddress listenAddress = NodeAddress.parse(options.listenAddress);
     NodeServer server =
         NodeServer.start(options.createNodeConfig(), listenAddress, options.getDataDirectory());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "signal-shutdown"));
-    LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress);
-    if (parentPid != null) {
-      ProcessHandle.of(parentPid)
-          .ifPresentOrElse(parent -> closeAfterExit(server, parent), server::close);
-    }
-    return server.awaitTermination().map(ErrorReporter::reportNodeFailure).orElse(ExitCode.SUCCESS);
+    return ForegroundService.runService(
+        server::close,
+        server::awaitTermination,
+        parentPid,
+        () -> LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress));
   }
 
   private ServerOptions mergeOptions(Path file) {
@@ -71,17 +69,5 @@ final class ServerCommand implements Callable<Integer> {
       throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
     }
     return options;
-  }
-
-  private static void closeAfterExit(NodeServer server, ProcessHandle parent) {
-    var _ = parent.onExit().thenRun(server::close);
-  }
-
-  /** A clean stop on a signal exits with 0, instead of the JVM's 128 plus the signal number. */
-  private static void stopServer(NodeServer server) {
-    server.close();
-    if (server.awaitTermination().isEmpty()) {
-      Runtime.getRuntime().halt(ExitCode.SUCCESS);
-    }
   }
 }

@@ -77,17 +77,20 @@ class ArchitectureTest {
   @Test
   void keepsModuleDependenciesInOneDirection() {
     Map<String, List<String>> allowedDependencies =
-        Map.of(
-            "protocol", List.of(),
-            "raft", List.of(),
-            "transport", List.of("protocol"),
-            "client", List.of("protocol", "transport"),
-            "bench", List.of("protocol", "transport", "client"),
-            "verification", List.of("protocol", "client", "bench"),
-            "storage", List.of("protocol", "raft"),
-            "server", List.of("protocol", "raft", "transport", "storage"),
-            "simulation",
-                List.of("protocol", "raft", "transport", "storage", "server", "client", "bench"));
+        Map.ofEntries(
+            Map.entry("protocol", List.of()),
+            Map.entry("raft", List.of()),
+            Map.entry("transport", List.of("protocol")),
+            Map.entry("client", List.of("protocol", "transport")),
+            Map.entry("gateway", List.of("protocol", "transport", "client")),
+            Map.entry("testkit", List.of("protocol", "client", "server")),
+            Map.entry("bench", List.of("protocol", "transport", "client", "gateway")),
+            Map.entry("verification", List.of("protocol", "client", "bench")),
+            Map.entry("storage", List.of("protocol", "raft")),
+            Map.entry("server", List.of("protocol", "raft", "transport", "storage")),
+            Map.entry(
+                "simulation",
+                List.of("protocol", "raft", "transport", "storage", "server", "client", "bench")));
     for (JavaClass origin : PRODUCTION_CLASSES) {
       String module = getModule(origin);
       if (!module.equals("cli")) {

@@ -42,8 +42,8 @@ class BenchWorkloadsTest {
   @Test
   void timesEachOperationThroughEachInterface() {
     JsonObject result = runBenchmark("operations --warmup-seconds 0 --seconds 1");
-    // 12 cases for each form of the Java client, and 8 for the command line.
-    assertThat(result.getAsJsonArray("cases")).hasSize(32);
+    // 12 cases for each form of the Java client and for the gateway, and 8 for the command line.
+    assertThat(result.getAsJsonArray("cases")).hasSize(44);
   }
 
   private static JsonObject runBenchmark(String flags) {

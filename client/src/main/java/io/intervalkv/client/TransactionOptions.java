@@ -1,6 +1,7 @@
 package io.intervalkv.client;
 
 import java.time.Duration;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param sessionToken orders the transaction after everything that the token's session observed
  * @param idempotencyKey only for the forms of {@code runTransaction} that take a {@link
  *     ResultCodec}
+ * @param readSizeListener see {@link #withReadSizeListener}
  */
 public record TransactionOptions(
     @Nullable Duration timeout,
     @Nullable SessionToken sessionToken,
-    @Nullable IdempotencyKey idempotencyKey) {
-  public static final TransactionOptions DEFAULT = new TransactionOptions(null, null, null);
+    @Nullable IdempotencyKey idempotencyKey,
+    @Nullable LongConsumer readSizeListener) {
+  public static final TransactionOptions DEFAULT = new TransactionOptions(null, null, null, null);
 
   public TransactionOptions {
     if (timeout != null) {
@@ -24,15 +27,24 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withTimeout(Duration newTimeout) {
-    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey);
+    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener);
   }
 
   public TransactionOptions withSessionToken(SessionToken newToken) {
-    return new TransactionOptions(timeout, newToken, idempotencyKey);
+    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener);
   }
 
   /** See {@link IdempotencyKey#IdempotencyKey(String, byte[])} for the parameters. */
   public TransactionOptions withIdempotencyKey(String name, byte[] request) {
-    return new TransactionOptions(timeout, sessionToken, new IdempotencyKey(name, request));
+    return new TransactionOptions(
+        timeout, sessionToken, new IdempotencyKey(name, request), readSizeListener);
+  }
+
+  /**
+   * Passes the size in bytes of the rows in each reply of a shard to {@code listener}, on the event
+   * loop. An exception from it fails the read, so it can bound the memory of a large read.
+   */
+  public TransactionOptions withReadSizeListener(LongConsumer listener) {
+    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener);
   }
 }

@@ -50,9 +50,12 @@ public final class OperationsBenchmark {
   public static OperationsResult runBenchmark(Settings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
     try (LocalCluster cluster = settings.cluster().startIfTemporary(Set.of(), progress);
-        Database database = Database.connect(settings.cluster().getConnectString(cluster))) {
+        Database database = Database.connect(settings.cluster().getConnectString(cluster));
+        GatewayInterface gateway =
+            GatewayInterface.start(settings.cluster().getConnectString(cluster))) {
       List<CallInterface> interfaces =
-          new ArrayList<>(List.of(new BlockingInterface(database), new AsyncInterface(database)));
+          new ArrayList<>(
+              List.of(new BlockingInterface(database), new AsyncInterface(database), gateway));
       if (settings.launcher() != null) {
         interfaces.add(
             new CommandLineInterface(

@@ -15,13 +15,13 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description =
         "Time single calls on small and large values, through the blocking client, the asynchronous"
-            + " client and the command line. The cases share --seconds. Writes only to the namespace '"
+            + " client, the gateway and the command line. The cases share --seconds. Writes only to the namespace '"
             + OperationsBenchmark.NAMESPACE
             + "'. Exits with 6 after a wrong result.")
 final class OperationsCommand implements Callable<Integer> {
   @Mixin WorkloadOptions options;
 
-  @Option(names = "--no-command-line", description = "Time only the Java client.")
+  @Option(names = "--no-command-line", description = "Omit the command line.")
   boolean omitsCommandLine;
 
   @Override

@@ -65,7 +65,13 @@ final class Attempt implements Transaction {
     this.intents = new IntentSet(session, context);
     this.reader =
         new ConsistentReader(
-            session, intents, this::handleQueueWait, startVersion, attemptNumber, expiryNanos);
+            session,
+            intents,
+            this::handleQueueWait,
+            startVersion,
+            attemptNumber,
+            expiryNanos,
+            context.getReadSizeListener());
     this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
   }
 

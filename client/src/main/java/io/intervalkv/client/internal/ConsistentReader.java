@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,14 +67,15 @@ final class ConsistentReader {
       Runnable queueListener,
       long startVersion,
       int attemptNumber,
-      long expiryNanos) {
+      long expiryNanos,
+      @Nullable LongConsumer sizeListener) {
     this.session = session;
     this.intents = intents;
     this.queueListener = queueListener;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
-    this.scope = new Scope(expiryNanos);
+    this.scope = new Scope(expiryNanos, sizeListener);
   }
 
   /** Returns a version that the commit version must exceed. */
@@ -140,7 +142,7 @@ final class ConsistentReader {
   /** Abandons the requests in flight, and marks everything that was not shown as unsent. */
   private void discardUnshownReads() {
     scope.cancelRequests();
-    scope = new Scope(scope.deadlineNanos);
+    scope = new Scope(scope.deadlineNanos, scope.sizeListener);
     queuedEntry = null;
     minValidThrough = Long.MAX_VALUE;
     for (KeyEntry entry : sentEntries) {
@@ -356,8 +358,13 @@ final class ConsistentReader {
   }
 
   private final class Scope extends ReadScope {
-    Scope(long deadlineNanos) {
-      super(ConsistentReader.this.session, deadlineNanos);
+    Scope(long deadlineNanos, @Nullable LongConsumer sizeListener) {
+      super(ConsistentReader.this.session, deadlineNanos, sizeListener);
+    }
+
+    @Override
+    void handleListenerFailure(RuntimeException exception) {
+      fail(exception);
     }
 
     @Override

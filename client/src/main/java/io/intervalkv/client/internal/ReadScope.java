@@ -3,6 +3,8 @@ package io.intervalkv.client.internal;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group of read requests that end together: after {@link #cancelRequests} their replies are
@@ -10,12 +12,14 @@ import io.intervalkv.transport.routing.ShardRequester;
  */
 abstract class ReadScope {
   final Session session;
+  final @Nullable LongConsumer sizeListener;
   long deadlineNanos;
   private int pendingRequestCount;
   private boolean isCancelled;
 
-  ReadScope(Session session, long deadlineNanos) {
+  ReadScope(Session session, long deadlineNanos, @Nullable LongConsumer sizeListener) {
     this.session = session;
+    this.sizeListener = sizeListener;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -28,12 +32,27 @@ abstract class ReadScope {
   /** Handles the end of the timeout or of the session. The scope is cancelled before. */
   abstract void handleTimeout(int shardId, String lastError);
 
+  /** Handles an exception of the size listener. The scope is cancelled before. */
+  abstract void handleListenerFailure(RuntimeException failure);
+
   final boolean hasPendingRequests() {
     return pendingRequestCount > 0;
   }
 
   final void cancelRequests() {
     isCancelled = true;
+  }
+
+  private void reportSize(Reply reply) {
+    if (sizeListener == null || isCancelled) {
+      return;
+    }
+    try {
+      sizeListener.accept(Replies.computeRowBytes(reply));
+    } catch (RuntimeException failure) {
+      cancelRequests();
+      handleListenerFailure(failure);
+    }
   }
 
   static String describeRefusal(int shardId, Reply reply) {
@@ -70,6 +89,7 @@ abstract class ReadScope {
     @Override
     public final void handleReply(Reply reply) {
       scope.pendingRequestCount--;
+      scope.reportSize(reply);
       if (!scope.isCancelled && !acceptReply(reply)) {
         scope.cancelRequests();
         scope.handleRefusal(shardId, reply);

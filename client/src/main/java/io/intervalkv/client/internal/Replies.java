@@ -12,4 +12,16 @@ final class Replies {
         ? failure.code() + " (" + failure.message() + ")"
         : "unexpected " + reply.getClass().getSimpleName();
   }
+
+  /** Returns the size of the values and scanned keys in {@code reply}. */
+  static long computeRowBytes(Reply reply) {
+    if (reply instanceof Reply.ReadReply read) {
+      return read.results().stream()
+          .mapToLong(result -> result.value() == null ? 0 : result.value().length)
+          .sum();
+    }
+    return reply instanceof Reply.ScanReply page
+        ? page.rows().stream().mapToLong(row -> row.key().getSizeBytes() + row.value().length).sum()
+        : 0;
+  }
 }

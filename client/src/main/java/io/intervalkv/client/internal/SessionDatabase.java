@@ -39,7 +39,7 @@ final class SessionDatabase implements Database {
   public SnapshotTransaction beginSnapshotTransaction(TransactionOptions options) {
     checkCanBegin(options);
     long startVersion = Math.max(session.getVersion(), session.getTokenVersion(options));
-    return SnapshotReader.createFresh(session, startVersion, session.getTimeoutNanos(options));
+    return SnapshotReader.createFresh(session, startVersion, options);
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One read or scan outside a read-write transaction. Confined to the event loop. */
 final class SnapshotCall extends ReadScope {
@@ -24,8 +26,9 @@ final class SnapshotCall extends ReadScope {
       Session session,
       long sessionVersion,
       long deadlineNanos,
+      @Nullable LongConsumer sizeListener,
       Consumer<RuntimeException> errorHandler) {
-    super(session, deadlineNanos);
+    super(session, deadlineNanos, sizeListener);
     this.sessionVersion = sessionVersion;
     this.errorHandler = errorHandler;
   }
@@ -90,6 +93,11 @@ final class SnapshotCall extends ReadScope {
   @Override
   void handleRefusal(int shardId, Reply reply) {
     errorHandler.accept(createRefusalException(shardId, reply));
+  }
+
+  @Override
+  void handleListenerFailure(RuntimeException failure) {
+    errorHandler.accept(failure);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SnapshotTransaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
@@ -15,6 +16,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and scans at one version, and keeps no state per key. Public methods may be called on any
@@ -24,6 +27,7 @@ final class SnapshotReader implements SnapshotTransaction {
   private final Session session;
   private final long timeoutNanos;
   private final long startVersion;
+  private final @Nullable LongConsumer sizeListener;
 
   /** The calls that wait while an earlier one selects the version. */
   private final ArrayDeque<Runnable> waitingCalls = new ArrayDeque<>();
@@ -33,8 +37,14 @@ final class SnapshotReader implements SnapshotTransaction {
   /** {@link Request.Read#LATEST} until it is selected. Written on the loop. */
   private volatile long version;
 
-  private SnapshotReader(Session session, long version, long startVersion, long timeoutNanos) {
+  private SnapshotReader(
+      Session session,
+      long version,
+      long startVersion,
+      long timeoutNanos,
+      @Nullable LongConsumer sizeListener) {
     this.session = session;
+    this.sizeListener = sizeListener;
     this.version = version;
     this.startVersion = startVersion;
     this.timeoutNanos = timeoutNanos;
@@ -42,12 +52,18 @@ final class SnapshotReader implements SnapshotTransaction {
 
   /** Returns a reader at the positive {@code version}. The timeout applies to each call. */
   static SnapshotReader createAtVersion(Session session, long version, long timeoutNanos) {
-    return new SnapshotReader(session, version, 0, timeoutNanos);
+    return new SnapshotReader(session, version, 0, timeoutNanos, null);
   }
 
   /** Returns a reader whose first call selects a fresh version of at least {@code startVersion}. */
-  static SnapshotReader createFresh(Session session, long startVersion, long timeoutNanos) {
-    return new SnapshotReader(session, Request.Read.LATEST, startVersion, timeoutNanos);
+  static SnapshotReader createFresh(
+      Session session, long startVersion, TransactionOptions options) {
+    return new SnapshotReader(
+        session,
+        Request.Read.LATEST,
+        startVersion,
+        session.getTimeoutNanos(options),
+        options.readSizeListener());
   }
 
   @Override
@@ -139,7 +155,8 @@ final class SnapshotReader implements SnapshotTransaction {
     CompletableFuture<T> result = new CompletableFuture<>();
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
     SnapshotCall call =
-        new SnapshotCall(session, startVersion, deadlineNanos, error -> failCall(result, error));
+        new SnapshotCall(
+            session, startVersion, deadlineNanos, sizeListener, error -> failCall(result, error));
     Consumer<T> resultHandler =
         value -> {
           session.raiseVersion(version);

@@ -1,0 +1,65 @@
+package io.intervalkv.cli;
+
+import io.intervalkv.gateway.GatewayServer;
+import io.intervalkv.gateway.GatewaySettings;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "gateway",
+    sortOptions = false,
+    description = "Serve the gRPC interface in the foreground. Prints its address when it listens.")
+final class GatewayCommand implements Callable<Integer> {
+  @Option(
+      names = "--connect",
+      paramLabel = "ADDRESSES",
+      description =
+          "host:port of one or more nodes, separated by commas. Default: ${DEFAULT-VALUE}.")
+  String connectString = ServerOptions.DEFAULT_ADDRESS;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+  String listenAddress = "127.0.0.1:7300";
+
+  @Option(
+      names = "--insecure",
+      description = "Allow a --listen address other than loopback, without authentication.")
+  boolean isInsecure;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loop count. Default: one per 2 cores, and at most 8.")
+  int loopCount = GatewaySettings.getDefaultLoopCount();
+
+  @Option(
+      names = "--max-calls",
+      paramLabel = "N",
+      description = "Limit of calls in progress. Default: ${DEFAULT-VALUE}.")
+  int maxCallCount = GatewaySettings.DEFAULT_MAX_CALL_COUNT;
+
+  @Option(names = "--parent-pid", paramLabel = "PID", description = "Stop when this process exits.")
+  @Nullable Long parentPid;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeAddress address = NodeAddress.parse(listenAddress);
+    GatewayServer server =
+        GatewayServer.start(
+            new GatewaySettings(
+                address,
+                NodeAddress.parseList(connectString),
+                isInsecure,
+                loopCount,
+                maxCallCount,
+                GatewaySettings.getDefaultMaxBufferedBytes()));
+    return ForegroundService.runService(
+        server::close, server::awaitTermination, parentPid, () -> System.out.println(address));
+  }
+}

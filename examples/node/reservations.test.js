@@ -1,0 +1,165 @@
+// Starts its own gateways for the cluster at INTERVALKV_CONNECT, and writes to that cluster.
+import assert from 'node:assert/strict';
+import { execFile, spawn } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
+import { once } from 'node:events';
+import { connect, createServer } from 'node:net';
+import { after, before, test } from 'node:test';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+import { reserveResources, setCapacity } from './reservations.js';
+import { Session } from './session.js';
+
+const HOST = '127.0.0.1';
+const LAUNCHER = fileURLToPath(new URL('../../bin/intervalkv', import.meta.url));
+const CONNECT_STRING = process.env.INTERVALKV_CONNECT;
+const TIMEOUT_MS = 60_000;
+let standby;
+
+async function listenOnFreePort(server) {
+  await once(server.listen(0, HOST), 'listening');
+  return server.address().port;
+}
+
+async function startGateway() {
+  const portProbe = createServer();
+  const port = await listenOnFreePort(portProbe);
+  await once(portProbe.close(), 'close');
+  const address = `${HOST}:${port}`;
+  const flags = [`--connect=${CONNECT_STRING}`, `--listen=${address}`, '--loops=1'];
+  const child = spawn(LAUNCHER, ['gateway', ...flags, `--parent-pid=${process.pid}`], {
+    stdio: ['ignore', 'pipe', 'inherit'],
+  });
+  const exit = once(child, 'exit');
+  await Promise.race([once(child.stdout, 'data'), exit]);
+  assert.equal(child.exitCode, null);
+  return { address, port, child, exit };
+}
+
+/** Returns a session that prefers `address`, and the outcomes that it had to resolve. */
+function openSession(context, address) {
+  const outcomes = [];
+  const session = new Session([address, standby.address], {
+    timeoutMs: TIMEOUT_MS,
+    onResolution: (transactionId, isCommitted) => outcomes.push({ transactionId, isCommitted }),
+  });
+  context.after(() => session.close());
+  return { session, outcomes };
+}
+
+function createNames(count) {
+  return Array.from({ length: count }, () => randomUUID());
+}
+
+async function readValues(session, keys) {
+  const values = await session.runTransaction((transaction) => transaction.getAllForUpdate(keys));
+  return values.map((value) => value?.toString());
+}
+
+before(async () => {
+  assert.ok(CONNECT_STRING, 'set INTERVALKV_CONNECT to the connect string of a test cluster');
+  standby = await startGateway();
+});
+
+after(async () => {
+  standby.child.kill('SIGTERM');
+  assert.deepEqual(await standby.exit, [0, null]);
+});
+
+test('main.js prints the documented output', async () => {
+  const script = fileURLToPath(new URL('main.js', import.meta.url));
+  const { stdout } = await promisify(execFile)(process.execPath, [script, standby.address]);
+  assert.equal(stdout, 'A: true\nB: false\nC: true\n');
+});
+
+test('a conflict runs the body again', async (context) => {
+  const { session } = openSession(context, standby.address);
+  const [resource] = createNames(1);
+  const seenValues = [];
+  await session.runTransaction(async (transaction) => {
+    seenValues.push(`${(await transaction.getAllForUpdate([resource]))[0]}`);
+    if (seenValues.length === 1) await setCapacity(session, [resource], 5);
+    transaction.put(resource, `after ${seenValues.at(-1)}`);
+  });
+  assert.deepEqual(await readValues(session, [resource]), ['after 5']);
+});
+
+for (const isCommitDelivered of [true, false]) {
+  test(`a lost commit ${isCommitDelivered ? 'response' : 'request'} books once`, async (context) => {
+    const [resource, shipment] = createNames(2);
+    const { session: directSession } = openSession(context, standby.address);
+    await setCapacity(directSession, [resource], 5);
+    // Only the commit request contains the shipment's name.
+    const proxy = createServer((downstream) => {
+      const upstream = connect(standby.port, HOST);
+      [downstream, upstream].forEach((socket) => socket.on('error', () => {}));
+      upstream.pipe(downstream);
+      downstream.on('close', () => upstream.destroy());
+      downstream.on('data', async (chunk) => {
+        if (!chunk.includes(shipment)) return upstream.write(chunk);
+        upstream.unpipe(downstream);
+        if (isCommitDelivered) {
+          upstream.write(chunk);
+          while ((await readValues(directSession, [resource]))[0] === '5');
+        }
+        return downstream.destroy();
+      });
+    });
+    context.after(() => proxy.close());
+    const { session, outcomes } = openSession(context, `${HOST}:${await listenOnFreePort(proxy)}`);
+
+    assert.equal(await reserveResources(session, shipment, [resource]), true);
+    assert.equal(outcomes.length, 1);
+    assert.equal(outcomes[0].isCommitted, isCommitDelivered);
+    assert.deepEqual(await readValues(session, [resource]), ['4']);
+  });
+}
+
+test('a gateway that is killed during commits loses and repeats no booking', async (context) => {
+  const [workerCount, bookingsPerWorker, capacity] = [32, 20, 40];
+  const gateway = await startGateway();
+  context.after(() => gateway.child.kill('SIGKILL'));
+  const { session, outcomes } = openSession(context, gateway.address);
+  const resources = createNames(24);
+  await setCapacity(session, resources, capacity);
+
+  // The kill follows a body, so at least that attempt's commit has no response.
+  let bodyCount = 0;
+  const killingSession = {
+    runTransaction: (body) =>
+      session.runTransaction(async (transaction) => {
+        const value = await body(transaction);
+        if (value && ++bodyCount === 200) gateway.child.kill('SIGKILL');
+        return value;
+      }),
+  };
+  const bookings = [];
+  await Promise.all(
+    Array.from({ length: workerCount }, async (_, workerIndex) => {
+      for (const [index, shipment] of createNames(bookingsPerWorker).entries()) {
+        const picks = [0, 7].map((offset) => resources[(workerIndex + index * 5 + offset) % 24]);
+        const isReserved = await reserveResources(killingSession, shipment, picks);
+        bookings.push({ shipment, picks, isReserved });
+      }
+    }),
+  );
+
+  assert.deepEqual(await gateway.exit, [null, 'SIGKILL']);
+  assert.ok(outcomes.length > 0);
+  const committedCount = outcomes.filter((outcome) => outcome.isCommitted).length;
+  context.diagnostic(`${outcomes.length} unknown outcomes, ${committedCount} of them committed`);
+  for (const { transactionId, isCommitted } of [...outcomes]) {
+    assert.equal(await session.resolveOutcome(transactionId), isCommitted);
+  }
+  const shipmentKeys = bookings.map(({ shipment }) => `shipment/${shipment}`);
+  assert.deepEqual(
+    await readValues(session, shipmentKeys),
+    bookings.map(({ picks, isReserved }) => (isReserved ? JSON.stringify(picks) : undefined)),
+  );
+  const takenUnits = bookings.flatMap(({ picks, isReserved }) => (isReserved ? picks : []));
+  const expectedCapacities = resources.map(
+    (resource) => capacity - takenUnits.filter((unit) => unit === resource).length,
+  );
+  assert.deepEqual((await readValues(session, resources)).map(Number), expectedCapacities);
+  assert.equal(Math.min(...expectedCapacities), 0);
+});

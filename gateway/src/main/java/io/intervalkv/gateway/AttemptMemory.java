@@ -1,0 +1,61 @@
+package io.intervalkv.gateway;
+
+import io.intervalkv.gateway.v1.Rows;
+import io.intervalkv.gateway.v1.TransactRequest;
+import io.intervalkv.protocol.Limits;
+
+/**
+ * The bytes that one attempt, or one request of a snapshot transaction, holds in its call's
+ * account. The methods that charge bytes throw if that exceeds a limit.
+ */
+final class AttemptMemory {
+  /** Leaves room for the id and the token. */
+  private static final int MAX_ROWS_BYTES = GatewaySettings.MAX_MESSAGE_BYTES - 1024;
+
+  /** Above the response's limit, because the client reads keys again to find a common version. */
+  private static final long MAX_REPLY_BYTES = 3L * GatewaySettings.MAX_MESSAGE_BYTES;
+
+  private final CallBudget.Account account;
+  private long retainedBytes;
+
+  /** The part of {@code retainedBytes} that belongs to the read in progress. */
+  private long replyBytes;
+
+  AttemptMemory(CallBudget.Account account) {
+    this.account = account;
+  }
+
+  /** Takes over the bytes that the account charged when {@code request} arrived. */
+  void retainRequest(TransactRequest request) {
+    retainedBytes += (long) request.getSerializedSize() + CallBudget.OBJECT_OVERHEAD_BYTES;
+  }
+
+  void chargeReply(long sizeBytes) {
+    replyBytes += sizeBytes;
+    Limits.checkLimit("size in bytes of the values of one read", replyBytes, MAX_REPLY_BYTES);
+    chargeBytes(sizeBytes);
+  }
+
+  /** Replaces the charges for the replies of a read with that for its result. */
+  void chargeRows(Rows rows) {
+    // The serialized size is an int, which overflows if a large value repeats.
+    long dataBytes = rows.getRowsList().stream().mapToLong(row -> row.getData().size()).sum();
+    long sizeBytes = dataBytes > MAX_ROWS_BYTES ? dataBytes : rows.getSerializedSize();
+    Limits.checkLimit("response size in bytes", sizeBytes, MAX_ROWS_BYTES);
+    chargeBytes(
+        sizeBytes + (long) rows.getRowsCount() * CallBudget.OBJECT_OVERHEAD_BYTES - replyBytes);
+    replyBytes = 0;
+  }
+
+  void releaseBytes() {
+    account.releaseBytes(retainedBytes);
+    retainedBytes = 0;
+    replyBytes = 0;
+  }
+
+  private void chargeBytes(long sizeBytes) {
+    retainedBytes += sizeBytes;
+    account.chargeBytes(sizeBytes);
+    account.checkAdmitted();
+  }
+}

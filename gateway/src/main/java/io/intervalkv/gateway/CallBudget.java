@@ -1,0 +1,139 @@
+package io.intervalkv.gateway;
+
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.intervalkv.gateway.v1.Error.Code;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the calls in progress and the bytes that they retain. It is a stream tracer, because only
+ * a tracer sees the bytes of a message that is still arriving.
+ */
+final class CallBudget extends ServerStreamTracer.Factory {
+  /** Charged for each request and row besides its bytes, for the objects that represent it. */
+  static final int OBJECT_OVERHEAD_BYTES = 128;
+
+  private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
+
+  private final int maxCallCount;
+  private final long maxBufferedBytes;
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+
+  CallBudget(GatewaySettings settings) {
+    this.maxCallCount = settings.maxCallCount();
+    this.maxBufferedBytes = settings.maxBufferedBytes();
+  }
+
+  /** Returns the account of the call whose handler runs on this thread. */
+  static Account getCurrentAccount() {
+    return Objects.requireNonNull(ACCOUNT_KEY.get());
+  }
+
+  int getCallCount() {
+    return callCount.get();
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes.get();
+  }
+
+  @Override
+  public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+    return new Account();
+  }
+
+  /** The share of one call. It is released when the stream and all retainers have finished. */
+  final class Account extends ServerStreamTracer {
+    private long chargedBytes;
+    private int referenceCount = 1;
+    private @Nullable RequestException refusal;
+    private Consumer<RequestException> refusalHandler = _ -> {};
+
+    private Account() {
+      if (callCount.incrementAndGet() > maxCallCount) {
+        refuseCall("the gateway has reached its limit of " + maxCallCount + " calls in progress");
+      }
+    }
+
+    /** Sets a handler that runs on any thread, at most once, and must not block. */
+    synchronized void setRefusalHandler(Consumer<RequestException> handler) {
+      refusalHandler = handler;
+      if (refusal != null) {
+        handler.accept(refusal);
+      }
+    }
+
+    /** Throws if the call has exceeded a limit, or has ended. */
+    synchronized void checkAdmitted() {
+      if (refusal != null) {
+        throw refusal;
+      }
+      if (referenceCount == 0) {
+        throw RequestException.createEndedException();
+      }
+    }
+
+    /** Refuses the call if the bytes of all calls now exceed the limit. */
+    synchronized void chargeBytes(long byteCount) {
+      if (referenceCount == 0 || refusal != null) {
+        return;
+      }
+      chargedBytes += byteCount;
+      if (bufferedBytes.addAndGet(byteCount) > maxBufferedBytes) {
+        refuseCall("the gateway has reached its limit of " + maxBufferedBytes + " buffered bytes");
+      }
+    }
+
+    synchronized void releaseBytes(long byteCount) {
+      long releasedBytes = Math.min(byteCount, chargedBytes);
+      chargedBytes -= releasedBytes;
+      bufferedBytes.addAndGet(-releasedBytes);
+    }
+
+    /** Keeps the share until {@link #releaseReference}, because a commit outlives its stream. */
+    synchronized void addReference() {
+      if (referenceCount++ == 0) {
+        callCount.incrementAndGet();
+      }
+    }
+
+    synchronized void releaseReference() {
+      if (--referenceCount == 0) {
+        releaseBytes(chargedBytes);
+        callCount.decrementAndGet();
+      }
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+      return context.withValue(ACCOUNT_KEY, this);
+    }
+
+    @Override
+    public void inboundMessage(int sequenceNumber) {
+      chargeBytes(OBJECT_OVERHEAD_BYTES);
+    }
+
+    @Override
+    public void inboundWireSize(long byteCount) {
+      chargeBytes(byteCount);
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+      releaseReference();
+    }
+
+    private synchronized void refuseCall(String message) {
+      refusal = new RequestException(Code.OVERLOADED, message);
+      refusalHandler.accept(refusal);
+    }
+  }
+}

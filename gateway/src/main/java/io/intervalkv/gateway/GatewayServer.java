@@ -1,0 +1,134 @@
+package io.intervalkv.gateway;
+
+import io.grpc.DecompressorRegistry;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.netty.NettyServerBuilder;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code gateway.proto} on one port. It has no durable state. */
+public final class GatewayServer implements AutoCloseable {
+  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DRAIN_TIMEOUT = Requests.DEFAULT_TIMEOUT.plusSeconds(1);
+
+  private final CallBudget budget;
+  private final List<SessionLoop> sessions = new ArrayList<>();
+  private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
+  private @Nullable Server server;
+
+  private GatewayServer(GatewaySettings settings) {
+    this.budget = new CallBudget(settings);
+  }
+
+  /**
+   * Connects to the cluster, and then listens.
+   *
+   * @throws IllegalArgumentException if the address is unknown, or is not allowed
+   * @throws IOException if the port is in use
+   */
+  public static GatewayServer start(GatewaySettings settings) throws IOException {
+    NodeAddress listenAddress = settings.listenAddress();
+    InetSocketAddress address = new InetSocketAddress(listenAddress.host(), listenAddress.port());
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve the listen address " + listenAddress);
+    }
+    ServerCredentials credentials = createCredentials(address, settings);
+    GatewayServer gateway = new GatewayServer(settings);
+    try {
+      gateway.connectSessions(settings);
+      gateway.listen(address, credentials);
+      return gateway;
+    } catch (IOException exception) {
+      gateway.close();
+      throw new IOException(
+          "cannot listen on %s: %s"
+              .formatted(
+                  listenAddress,
+                  Objects.requireNonNullElse(exception.getCause(), exception).getMessage()),
+          exception);
+    } catch (RuntimeException exception) {
+      gateway.close();
+      throw exception;
+    }
+  }
+
+  /** Selects the transport security of the listening socket. No other code depends on it. */
+  private static ServerCredentials createCredentials(
+      InetSocketAddress address, GatewaySettings settings) {
+    if (!address.getAddress().isLoopbackAddress() && !settings.isInsecure()) {
+      throw new IllegalArgumentException(
+          "%s is not a loopback address, and the gateway has no authentication or encryption; add --insecure to listen on it"
+              .formatted(settings.listenAddress()));
+    }
+    return InsecureServerCredentials.create();
+  }
+
+  private void connectSessions(GatewaySettings settings) {
+    for (int index = 0; index < settings.loopCount(); index++) {
+      sessions.add(
+          SessionLoop.connect(
+              "gateway-loop-" + index,
+              settings.seeds(),
+              failure -> termination.complete(Optional.of(failure))));
+    }
+  }
+
+  private void listen(InetSocketAddress address, ServerCredentials credentials) throws IOException {
+    server =
+        NettyServerBuilder.forAddress(address, credentials)
+            .addService(new GatewayService(sessions))
+            .directExecutor()
+            .addStreamTracerFactory(budget)
+            .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
+            // The budget counts bytes on the wire.
+            .decompressorRegistry(DecompressorRegistry.emptyInstance())
+            .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .build()
+            .start();
+  }
+
+  public int getPort() {
+    return Objects.requireNonNull(server).getPort();
+  }
+
+  CallBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns empty after {@link #close}, or a defect after which the process must exit. */
+  public Optional<Throwable> awaitTermination() {
+    return termination.join();
+  }
+
+  /** Refuses new calls, lets running ones finish for up to 11 s, and cancels the rest. */
+  @Override
+  public synchronized void close() {
+    if (server != null) {
+      try {
+        if (!termination.isDone()) {
+          server.shutdown().awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        }
+        server.shutdownNow().awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      } catch (InterruptedException _) {
+        server.shutdownNow();
+        Thread.currentThread().interrupt();
+      }
+    }
+    sessions.forEach(SessionLoop::close);
+    termination.complete(Optional.empty());
+  }
+}

@@ -1,0 +1,56 @@
+package io.intervalkv.gateway;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.util.List;
+
+/**
+ * The configuration of one gateway.
+ *
+ * @param listenAddress port 0 selects a free port
+ * @param seeds nodes of the cluster
+ * @param isInsecure allows a {@code listenAddress} other than loopback
+ * @param loopCount the count of event loops, each with one client session
+ * @param maxCallCount the most streams and outcome queries in progress
+ * @param maxBufferedBytes the most bytes of requests and responses that all calls retain together
+ */
+public record GatewaySettings(
+    NodeAddress listenAddress,
+    List<NodeAddress> seeds,
+    boolean isInsecure,
+    int loopCount,
+    int maxCallCount,
+    long maxBufferedBytes) {
+  public static final int DEFAULT_MAX_CALL_COUNT = 10_000;
+
+  /** Holds the largest transaction with its encoding overhead. */
+  public static final int MAX_MESSAGE_BYTES = Limits.MAX_FRAME_BYTES;
+
+  private static final int MAX_LOOP_COUNT = 256;
+
+  public GatewaySettings {
+    seeds = List.copyOf(seeds);
+    if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
+      throw new IllegalArgumentException(
+          "the loop count " + loopCount + " is outside 1 to " + MAX_LOOP_COUNT);
+    }
+    if (maxCallCount < 1) {
+      throw new IllegalArgumentException("the call limit " + maxCallCount + " is not positive");
+    }
+    if (maxBufferedBytes < MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "the buffer limit of %d bytes is below the message limit of %d bytes"
+              .formatted(maxBufferedBytes, MAX_MESSAGE_BYTES));
+    }
+  }
+
+  /** Returns one loop per 2 cores, and at most 8. */
+  public static int getDefaultLoopCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+  }
+
+  /** Returns an eighth of the heap, because the client and the codecs copy each value. */
+  public static long getDefaultMaxBufferedBytes() {
+    return Math.max(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  }
+}

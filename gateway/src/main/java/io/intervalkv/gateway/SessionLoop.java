@@ -1,0 +1,41 @@
+package io.intervalkv.gateway;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** A client session and its event loop. Each call of the gateway is confined to one such loop. */
+record SessionLoop(NettyEventLoop loop, Database database) implements AutoCloseable {
+  /** Blocks until a node has answered, or throws like {@link Database#connect}. */
+  static SessionLoop connect(
+      String threadName, List<NodeAddress> seeds, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop loop = new NettyEventLoop(threadName, /* isDaemon= */ true, fatalErrorHandler);
+    try {
+      return new SessionLoop(
+          loop,
+          CompletableFuture.completedFuture(seeds)
+              .thenComposeAsync(
+                  nodes -> Database.connectOnLoop(loop, loop, nodes, DatabaseOptions.DEFAULT),
+                  loop::execute)
+              .join());
+    } catch (CompletionException exception) {
+      loop.close();
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.execute(
+        () -> {
+          database.close();
+          loop.close();
+        });
+    loop.awaitTermination();
+  }
+}

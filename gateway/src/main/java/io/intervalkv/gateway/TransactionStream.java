@@ -1,0 +1,353 @@
+package io.intervalkv.gateway;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.TransactionResult;
+import io.intervalkv.gateway.v1.Committed;
+import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.Read;
+import io.intervalkv.gateway.v1.Rollback;
+import io.intervalkv.gateway.v1.Rows;
+import io.intervalkv.gateway.v1.TransactRequest;
+import io.intervalkv.gateway.v1.TransactResponse;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Transact} call. The remote caller is the body of {@link Database#runTransactionAsync},
+ * so its retries get the client's backoff, age and intents. Confined to the session's loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both results.
+final class TransactionStream {
+  private enum State {
+    /** Waits for the first request, which has the options. */
+    NEW,
+    /** Waits for a request. */
+    IDLE,
+    /** Waits for a read, or for the client to begin an attempt. */
+    BUSY,
+    /** The attempt may commit, so no error may claim that nothing was written. */
+    COMMITTING,
+    CLOSED
+  }
+
+  private final EventLoop loop;
+  private final Database database;
+  private final CallBudget.Account account;
+  private final AttemptMemory memory;
+  private final ServerCallStreamObserver<TransactResponse> observer;
+  private final ArrayDeque<TransactRequest> requests = new ArrayDeque<>();
+  private State state = State.NEW;
+  private boolean isInputClosed;
+  private boolean isProcessing;
+  private boolean hasIdempotencyKey;
+  private int retryCount;
+  private EventLoop.@Nullable Timer timer;
+
+  // The present attempt. `view` is a Transaction, unless this is a snapshot transaction.
+  private @Nullable ReadView view;
+  private CompletableFuture<byte[]> bodyResult = new CompletableFuture<>();
+  private CommitResult.@Nullable Aborted abort;
+  private String transactionId = "";
+
+  TransactionStream(
+      SessionLoop session,
+      CallBudget.Account account,
+      ServerCallStreamObserver<TransactResponse> observer) {
+    this.loop = session.loop();
+    this.database = session.database();
+    this.account = account;
+    this.memory = new AttemptMemory(account);
+    this.observer = observer;
+  }
+
+  void start() {
+    startTimer(Requests.DEFAULT_TIMEOUT, "before the first request");
+  }
+
+  void handleRequest(TransactRequest request) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (state != State.NEW && request.hasOptions()) {
+      failStream(new IllegalArgumentException("only the first request may have options"));
+      return;
+    }
+    requests.add(request);
+    if (state == State.NEW) {
+      try {
+        beginTransaction(request.getOptions());
+      } catch (RuntimeException exception) {
+        failStream(exception);
+      }
+    }
+    processRequests();
+  }
+
+  void handleInputEnd() {
+    isInputClosed = true;
+    if (state == State.NEW) {
+      closeStream(null);
+    }
+    processRequests();
+  }
+
+  /** A commit that has begun continues, and its outcome stays queryable. */
+  void handleCancellation() {
+    closeStream(null);
+  }
+
+  /** Ends the stream for a cause that is not the client's verdict on the transaction. */
+  void failStream(Throwable failure) {
+    if (state == State.COMMITTING) {
+      sendError(
+          new RequestException(
+              Code.OUTCOME_UNKNOWN, "the stream failed during the commit: " + failure));
+    } else {
+      sendError(failure);
+    }
+  }
+
+  /** Executes requests while the caller accepts responses, so that at most one is buffered. */
+  void processRequests() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    try {
+      while (state == State.IDLE && !requests.isEmpty() && observer.isReady()) {
+        executeRequest(requests.remove());
+      }
+      if (state == State.IDLE && requests.isEmpty() && isInputClosed) {
+        closeStream(null);
+      }
+    } catch (RuntimeException exception) {
+      failStream(exception);
+    } finally {
+      isProcessing = false;
+    }
+  }
+
+  private void beginTransaction(io.intervalkv.gateway.v1.TransactionOptions message) {
+    account.checkAdmitted();
+    TransactionOptions options =
+        Requests.decodeOptions(message).withReadSizeListener(memory::chargeReply);
+    if (message.getSnapshot()) {
+      view = database.beginSnapshotTransaction(options);
+      startTimer(Objects.requireNonNull(options.timeout()), "before the snapshot was closed");
+      state = State.IDLE;
+      return;
+    }
+    cancelTimer(); // The client enforces the timeout from here on.
+    state = State.BUSY;
+    hasIdempotencyKey = message.hasIdempotencyKey();
+    CompletableFuture<TransactionResult<byte[]>> result =
+        database.runTransactionForResultAsync(options, ResultCodec.BYTES, this::beginAttempt);
+    account.addReference();
+    result.whenComplete(this::finishTransaction);
+  }
+
+  private CompletionStage<byte[]> beginAttempt(Transaction transaction) {
+    if (state == State.CLOSED) {
+      return CompletableFuture.failedFuture(RequestException.createEndedException());
+    }
+    boolean isRetry = view != null;
+    view = transaction;
+    bodyResult = new CompletableFuture<>();
+    transactionId = "";
+    state = State.IDLE;
+    if (isRetry) {
+      retryCount++;
+      memory.releaseBytes();
+      sendResponse(
+          TransactResponse.newBuilder()
+              .setRetry(Responses.encodeAbort(Objects.requireNonNull(abort))));
+    }
+    transaction.setResultListener(
+        result -> {
+          if (result instanceof CommitResult.Aborted aborted) {
+            abort = aborted;
+          }
+        });
+    processRequests();
+    return bodyResult;
+  }
+
+  private void executeRequest(TransactRequest request) {
+    account.checkAdmitted();
+    if (request.getRetryCount() != retryCount) {
+      throw new IllegalArgumentException(
+          "retry_count is %s, but the stream has had %d retry responses"
+              .formatted(Integer.toUnsignedString(request.getRetryCount()), retryCount));
+    }
+    if (!(view instanceof Transaction)) {
+      memory.releaseBytes();
+    }
+    memory.retainRequest(request);
+    request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
+    switch (request.getOperationCase()) {
+      case READ -> awaitRows(readKeys(request.getRead()));
+      case SCAN ->
+          awaitRows(
+              Objects.requireNonNull(view)
+                  .scanAsync(Requests.decodeScan(request.getScan()))
+                  .thenApply(Responses::encodePage));
+      case COMMIT -> commitAttempt(request.getCommit().getResult().toByteArray());
+      case ROLLBACK ->
+          closeStream(TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()));
+      case OPERATION_NOT_SET -> {
+        assignId();
+        sendResponse(TransactResponse.newBuilder());
+      }
+    }
+  }
+
+  /** Reads each distinct key once, because the client copies the value for each occurrence. */
+  private CompletableFuture<Rows> readKeys(Read read) {
+    List<Key> updateKeys = Requests.decodeKeys(read.getUpdateKeysList());
+    List<Key> plainKeys = Requests.decodeKeys(read.getKeysList());
+    Set<Key> seenKeys = new HashSet<>();
+    List<Key> distinctUpdateKeys = updateKeys.stream().filter(seenKeys::add).toList();
+    List<Key> distinctPlainKeys = plainKeys.stream().filter(seenKeys::add).toList();
+    return (updateKeys.isEmpty()
+            ? Objects.requireNonNull(view).getAllVersionedAsync(distinctPlainKeys)
+            : getWriter("update_keys")
+                .getAllVersionedForUpdateAsync(distinctUpdateKeys, distinctPlainKeys))
+        .thenApply(
+            values ->
+                Responses.encodeValues(
+                    Stream.concat(updateKeys.stream(), plainKeys.stream()), values));
+  }
+
+  private void awaitRows(CompletableFuture<Rows> rows) {
+    state = State.BUSY;
+    rows.thenAccept(this::sendRows)
+        .exceptionally(
+            failure -> {
+              if (view instanceof Transaction) {
+                bodyResult.completeExceptionally(failure); // The client decides on a retry.
+              } else {
+                failStream(failure);
+              }
+              return null;
+            });
+  }
+
+  private void sendRows(Rows rows) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    memory.chargeRows(rows);
+    assignId();
+    state = State.IDLE;
+    sendResponse(TransactResponse.newBuilder().setRows(rows));
+    processRequests();
+  }
+
+  private void commitAttempt(byte[] result) {
+    if (result.length > 0 && !hasIdempotencyKey) {
+      throw new IllegalArgumentException("commit.result requires options.idempotency_key");
+    }
+    if (view instanceof Transaction) {
+      assignId();
+      state = State.COMMITTING;
+      bodyResult.complete(result);
+    } else {
+      closeStream(TransactResponse.newBuilder().setCommitted(Committed.getDefaultInstance()));
+    }
+  }
+
+  private void finishTransaction(
+      @Nullable TransactionResult<byte[]> result, @Nullable Throwable failure) {
+    if (result != null) {
+      if (result.isReplayed()) {
+        transactionId = "";
+      }
+      closeStream(TransactResponse.newBuilder().setCommitted(Responses.encodeCommit(result)));
+    } else if (Responses.encodeError(Objects.requireNonNull(failure)).getCode() == Code.FAILED) {
+      failStream(failure); // For example, a closed session says nothing about the commit.
+    } else {
+      sendError(failure);
+    }
+    account.releaseReference();
+  }
+
+  /** Called after the first access, whose key then selects the id's home shard. */
+  private void assignId() {
+    if (transactionId.isEmpty() && view instanceof Transaction transaction) {
+      transactionId = transaction.getId().toString();
+    }
+  }
+
+  private Transaction getWriter(String fieldName) {
+    if (view instanceof Transaction transaction) {
+      return transaction;
+    }
+    throw new IllegalArgumentException("a snapshot transaction cannot have " + fieldName);
+  }
+
+  private void sendError(Throwable failure) {
+    closeStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
+  }
+
+  private void sendResponse(TransactResponse.Builder response) {
+    observer.onNext(
+        response
+            .setTransactionId(transactionId)
+            .setSessionToken(database.getSessionToken().toString())
+            .build());
+  }
+
+  /** Rolls back an attempt that has not begun to commit. */
+  private void closeStream(TransactResponse.@Nullable Builder lastResponse) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    state = State.CLOSED;
+    cancelTimer();
+    requests.clear();
+    bodyResult.completeExceptionally(RequestException.createEndedException());
+    // After an oversized request, gRPC has sent trailers. Others would fail the whole connection.
+    if (!observer.isCancelled()) {
+      if (lastResponse != null) {
+        sendResponse(lastResponse);
+      }
+      observer.onCompleted();
+    }
+  }
+
+  private void startTimer(Duration timeout, String description) {
+    cancelTimer();
+    timer =
+        loop.schedule(
+            timeout.toNanos(),
+            () ->
+                failStream(
+                    new RequestException(
+                        Code.UNAVAILABLE,
+                        "the timeout of %d ms expired %s"
+                            .formatted(timeout.toMillis(), description))));
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.intervalkv.testkit;
+
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.runtime.NodeServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Production nodes inside this JVM, on free loopback ports and in a temporary directory.
+ *
+ * {@snippet :
+ * @AutoClose static final EmbeddedCluster CLUSTER = EmbeddedCluster.start();
+ * @AutoClose final Database database = CLUSTER.connect();
+ * }
+ */
+public final class EmbeddedCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final int DEFAULT_SHARD_COUNT = 4;
+  private static final int MAX_NODE_COUNT = 100;
+  private static final long NODE_MEMORY_BYTES = 64 << 20;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final Path directory;
+  private final List<NodeAddress> addresses;
+  private final ClusterSettings settings;
+  private final Map<Integer, NodeServer> serversByIndex = new TreeMap<>();
+
+  private EmbeddedCluster(List<NodeAddress> addresses, int shardCount) throws IOException {
+    this.addresses = addresses;
+    this.settings =
+        new ClusterSettings(addresses, shardCount, ClusterSettings.DEFAULT_REPLICATION_FACTOR);
+    this.directory = Files.createTempDirectory("intervalkv-embedded-");
+  }
+
+  /** Starts one node with 4 shards, and waits until they serve. */
+  public static EmbeddedCluster start() {
+    return start(1, DEFAULT_SHARD_COUNT);
+  }
+
+  /** Starts the nodes, with up to 3 replicas per shard, and waits until all replicas vote. */
+  public static EmbeddedCluster start(int nodeCount, int shardCount) {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new IllegalArgumentException(
+          "nodeCount=" + nodeCount + " is outside 1 to " + MAX_NODE_COUNT);
+    }
+    List<ServerSocket> sockets = new ArrayList<>();
+    try {
+      try {
+        for (int index = 0; index < nodeCount; index++) {
+          sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)));
+        }
+        return startNodes(sockets, shardCount);
+      } finally {
+        for (ServerSocket socket : sockets) {
+          socket.close();
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Each socket reserves a port until its node starts, so that no connection can take it. */
+  private static EmbeddedCluster startNodes(List<ServerSocket> sockets, int shardCount)
+      throws IOException {
+    EmbeddedCluster cluster =
+        new EmbeddedCluster(
+            sockets.stream().map(socket -> new NodeAddress(HOST, socket.getLocalPort())).toList(),
+            shardCount);
+    try {
+      for (int index = 0; index < sockets.size(); index++) {
+        sockets.get(index).close();
+        cluster.startNode(index);
+      }
+      cluster.waitUntilHealthy();
+      return cluster;
+    } catch (IOException | RuntimeException exception) {
+      try (cluster) {
+        throw exception;
+      }
+    }
+  }
+
+  /** Returns the argument for {@link Database#connect} and for {@code --connect}. */
+  public String getConnectString() {
+    return addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
+  }
+
+  /** Opens a session, which the caller closes. */
+  public Database connect() {
+    return Database.connect(getConnectString());
+  }
+
+  /**
+   * Stops the node with this index, from 0, if it runs. Its data stays.
+   *
+   * @throws IllegalStateException if the node had failed
+   */
+  public synchronized void stopNode(int nodeIndex) {
+    NodeServer server = serversByIndex.remove(Objects.checkIndex(nodeIndex, addresses.size()));
+    if (server != null) {
+      server.close();
+      server
+          .awaitTermination()
+          .ifPresent(
+              failure -> {
+                throw new IllegalStateException("node " + nodeIndex + " failed", failure);
+              });
+    }
+  }
+
+  /** Starts the node with this index, from 0, unless it runs. Does not wait until it serves. */
+  public synchronized void startNode(int nodeIndex) {
+    NodeAddress address = addresses.get(nodeIndex);
+    NodeConfig config =
+        new NodeConfig(
+            address, "zone" + nodeIndex, settings, 1, NODE_MEMORY_BYTES, NodeTuning.DEFAULT);
+    serversByIndex.computeIfAbsent(
+        nodeIndex, _ -> NodeServer.start(config, address, directory.resolve("node" + nodeIndex)));
+  }
+
+  /**
+   * Waits until every shard has a leader and all its replicas vote.
+   *
+   * @throws IllegalStateException after 60 s
+   */
+  public void waitUntilHealthy() {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    try (Database database = connect()) {
+      while (true) {
+        List<ClusterStatus.ShardHealth> unhealthyShards =
+            database.getClusterStatus().getShardHealth().stream()
+                .filter(
+                    shard ->
+                        shard.leaderNodeId().isEmpty()
+                            || shard.healthyReplicaCount() < shard.replicaCount())
+                .toList();
+        if (unhealthyShards.isEmpty()) {
+          return;
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IllegalStateException(
+              "these shards are unhealthy after %d s: %s"
+                  .formatted(START_TIMEOUT.toSeconds(), unhealthyShards));
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /**
+   * Stops all nodes and deletes their data.
+   *
+   * @throws IllegalStateException if a node had failed
+   */
+  @Override
+  public synchronized void close() {
+    serversByIndex.values().forEach(NodeServer::close);
+    try {
+      List.copyOf(serversByIndex.keySet()).forEach(this::stopNode);
+    } finally {
+      deleteDirectory();
+    }
+  }
+
+  private void deleteDirectory() {
+    if (Files.notExists(directory)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
