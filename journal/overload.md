@@ -56,3 +56,35 @@ elections throughout, and give no peak rate. The burst was a temporary edit of t
 
 Recovery aborted 4,332 attempts without admission, and 19 and 52 with it. Its delays therefore got no congestion term of
 their own; they already grow with the peers' round trip. The node's lower bound for reads was not measured by itself.
+
+## The backlog's cost to the collector
+
+With 2 client processes and 40,000 requests/s against a capacity of about 5,000 (a busy machine, single runs), each client held one
+second of waiting transactions, all of which were refused in the end. Its young collections took 90 to 240 ms, every 400 ms, and the
+delayed replies counted as congestion. A session now keeps 2,048 of them once its backlog has grown for 300 ms. The pauses then fell to 20 to
+100 ms after the first second, and goodput rose from 1,711/s to 2,081/s, which is within that machine's noise.
+
+## Slices of requests
+
+A loop read all its sockets before it ran a timer, so a burst could lengthen its iterations beyond the election timeout. `RequestScheduler`
+now serves 512 requests at a time. It counts requests instead of reading a clock, which keeps it deterministic. Its own gain was not measured.
+
+## Delays that throttling cannot remove
+
+On a machine that other work kept busy, sessions refused 40 to 90% of 1,000 requests/s in most seconds, although the cluster committed
+1,387 in a calm one. The latency probably came from the shared disk. Each report of congestion shrank the window again, down to 4, and the
+baseline never moved, because the delay was never continuous for 1 s. The simulator reproduces it with disks that are slow for 750 ms of
+every 850 ms, at 800/s for 4 s.
+
+The window now stays at or above the attempts that finish in 100 ms. While that bound applies, the baseline stays too, or else a real
+overload would raise it.
+
+| Disk latency | Refused of 3,200, before | After | Slowest transaction, after |
+|---|---|---|---|
+| 14 ms | 0 (170 still waited) | 0 | 148 ms |
+| 18 ms | 1,829 | 0 | 180 ms |
+| 40 ms | 2,110 | 0 | 676 ms |
+
+In the burst of the first table (4 seeds), goodput rose from 1,508 to 1,653 per second to 1,729 to 1,906, because batches are larger.
+The cost is latency: the slowest transaction of the first second after the burst took 249 to 405 ms instead of 148 to 178 ms. In the
+next second both stayed under 100 ms.

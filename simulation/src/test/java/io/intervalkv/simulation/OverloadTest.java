@@ -57,6 +57,23 @@ class OverloadTest {
     assertThat(stalled.committedCount).isEqualTo(stalled.startedCount);
   }
 
+  /** The latency of a group commit does not depend on the load, so throttling cannot lower it. */
+  @Test
+  void refusesNothingWhileTheLatencyOfAllDisksFluctuates() {
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
+    load.runPhase(BASE_RATE, 1);
+
+    Phase phase = load.startPhase(BASE_RATE, 4, _ -> true);
+    for (int step = 0; step < 5; step++) {
+      setDiskLatency(Duration.ofMillis(18));
+      cluster.getScheduler().advanceTime(Duration.ofMillis(750));
+      setDiskLatency(Duration.ofMillis(1));
+      cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+    }
+
+    assertThat(phase.committedCount).isEqualTo(phase.startedCount);
+  }
+
   @Test
   void servesOtherShardsWhileOneShardIsFlooded() {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
@@ -81,6 +98,10 @@ class OverloadTest {
     assertThat(flooded.committedCount).isGreaterThan(PEAK_RATE);
     assertThat(others.committedCount).isEqualTo(others.startedCount);
     assertThat(others.maxLatencyMillis).isLessThan(100);
+  }
+
+  private void setDiskLatency(Duration latency) {
+    cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyNanos(latency.toNanos()));
   }
 
   private OpenLoad startLimitedCluster(Duration timeout) {

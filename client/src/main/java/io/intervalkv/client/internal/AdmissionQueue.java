@@ -63,9 +63,9 @@ final class AdmissionQueue {
   }
 
   /** See {@link io.intervalkv.transport.routing.CongestionListener}. */
-  void handleCongestion(long latencyNanos, long targetNanos) {
+  boolean handleCongestion(long latencyNanos, long targetNanos) {
     lastCongestionNanos = loop.getMonotonicNanos();
-    window.decreaseSize(latencyNanos, targetNanos, lastCongestionNanos);
+    return window.decreaseSize(latencyNanos, targetNanos, lastCongestionNanos);
   }
 
   /** Returns whether the window is in use, and so must count congested attempts only. */
@@ -83,7 +83,7 @@ final class AdmissionQueue {
   }
 
   void releasePermit(long permit) {
-    window.releasePermit(permit);
+    window.releasePermit(permit, loop.getMonotonicNanos());
     if (!entries.isEmpty() && !isAdmitting) {
       // A task, because the caller is in the middle of ending its attempt.
       isAdmitting = true;

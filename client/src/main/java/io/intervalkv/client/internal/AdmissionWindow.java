@@ -16,7 +16,21 @@ final class AdmissionWindow {
   private static final double MAX_DECREASE_FACTOR = 0.85;
   private static final double GROWTH_PER_ATTEMPT = 0.1;
 
+  /**
+   * The window holds at least the attempts that finish in this time. A delay that does not depend
+   * on the load, such as that of a slow sync, therefore lowers the throughput only if it is longer.
+   */
+  private static final double TOLERATED_DURATION_NANOS = 100e6;
+
+  private static final double RATE_TIME_CONSTANT_NANOS = 400e6;
+
   private double size = MAX_SIZE;
+
+  /** The finished attempts, each weighted by its age at {@link #lastReleaseNanos}. */
+  private double recentReleaseCount;
+
+  private long lastReleaseNanos;
+  private boolean isAtLowerBound;
   private long lastDecreaseNanos;
   private long generation;
   private int currentCount;
@@ -45,7 +59,9 @@ final class AdmissionWindow {
     return generation;
   }
 
-  void releasePermit(long permitGeneration) {
+  void releasePermit(long permitGeneration, long nowNanos) {
+    recentReleaseCount = getRecentReleaseCount(nowNanos) + 1;
+    lastReleaseNanos = nowNanos;
     unreleasedCount--;
     if (permitGeneration == generation) {
       currentCount--;
@@ -56,17 +72,31 @@ final class AdmissionWindow {
     size = Math.min(size + GROWTH_PER_ATTEMPT + 1 / size, MAX_SIZE);
   }
 
-  /** Scales the window so that, by Little's law, the latency falls to {@code targetNanos}. */
-  void decreaseSize(long latencyNanos, long targetNanos, long nowNanos) {
+  /**
+   * Scales the window so that, by Little's law, the latency falls to {@code targetNanos}.
+   *
+   * @return false if the recent throughput has prevented that
+   */
+  boolean decreaseSize(long latencyNanos, long targetNanos, long nowNanos) {
     if (nowNanos - latencyNanos < lastDecreaseNanos) {
-      return; // The measured requests were sent before the last decrease.
+      return !isAtLowerBound; // The measured requests were sent before the last decrease.
     }
     lastDecreaseNanos = nowNanos;
     double factor =
         Math.min(
             Math.max((double) targetNanos / latencyNanos, MIN_DECREASE_FACTOR),
             MAX_DECREASE_FACTOR);
-    size = Math.max(Math.min(size, getRunningCount(nowNanos)) * factor, MIN_SIZE);
+    double scaledSize = Math.min(size, getRunningCount(nowNanos)) * factor;
+    double toleratedSize =
+        getRecentReleaseCount(nowNanos) * TOLERATED_DURATION_NANOS / RATE_TIME_CONSTANT_NANOS;
+    isAtLowerBound = scaledSize < toleratedSize && toleratedSize > MIN_SIZE;
+    size = Math.max(Math.max(scaledSize, toleratedSize), MIN_SIZE);
+    return !isAtLowerBound;
+  }
+
+  private double getRecentReleaseCount(long nowNanos) {
+    return recentReleaseCount
+        * StrictMath.exp((lastReleaseNanos - nowNanos) / RATE_TIME_CONSTANT_NANOS);
   }
 
   private void advanceGeneration(long nowNanos) {

@@ -77,12 +77,12 @@ class AdmissionQueueTest {
     assertThat(refusalWaitsMillis).isEmpty();
   }
 
-  /** Runs the admitted attempts for 10 ms under congestion, and returns their count. */
+  /** Runs for 10 ms on a congested cluster that completes 4 attempts, and returns their count. */
   private int completeAttempts() {
     reportCongestion();
     loop.advanceMillis(8);
-    int completedCount = permits.size();
-    while (!permits.isEmpty()) {
+    int completedCount = Math.min(permits.size(), 4);
+    for (int index = 0; index < completedCount; index++) {
       queue.releasePermit(permits.remove());
     }
     return completedCount;

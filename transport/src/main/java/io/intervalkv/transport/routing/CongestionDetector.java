@@ -24,6 +24,7 @@ final class CongestionDetector {
   private int sampleCount;
   private int delayedIntervalCount;
   private long delayStartNanos;
+  private long rebaseStartNanos;
   private long congestionEndNanos;
 
   boolean isCongested(long nowNanos) {
@@ -51,8 +52,9 @@ final class CongestionDetector {
     }
     if (delayedIntervalCount++ == 0) {
       delayStartNanos = intervalStartNanos;
+      rebaseStartNanos = intervalStartNanos;
     }
-    if (nowNanos - delayStartNanos
+    if (nowNanos - rebaseStartNanos
         > Math.max(MIN_REBASE_DELAY_NANOS, REBASE_ROUND_TRIP_COUNT * latencyNanos)) {
       // Throttling has not removed this delay, so its cause is a longer path and not a queue.
       baselineNanos = latencyNanos;
@@ -60,7 +62,10 @@ final class CongestionDetector {
     } else if ((delayedIntervalCount > 1 && nowNanos - delayStartNanos >= ONSET_DELAY_NANOS)
         || isCongested(nowNanos)) {
       congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
-      listener.handleCongestion(latencyNanos, targetNanos);
+      if (!listener.handleCongestion(latencyNanos, targetNanos)) {
+        // Without throttling, a lasting delay does not show that the path is longer.
+        rebaseStartNanos = nowNanos;
+      }
     }
   }
 }

@@ -13,6 +13,7 @@ public interface CongestionListener {
    * @param latencyNanos the lowest latency of recent requests
    * @param targetNanos the highest latency that does not count as congestion; below {@code
    *     latencyNanos}
+   * @return false if the listener tolerates this latency, and does not throttle for it
    */
-  void handleCongestion(long latencyNanos, long targetNanos);
+  boolean handleCongestion(long latencyNanos, long targetNanos);
 }

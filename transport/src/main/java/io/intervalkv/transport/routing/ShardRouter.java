@@ -45,7 +45,7 @@ public final class ShardRouter implements ShardRequester {
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
-  private CongestionListener congestionListener = (latencyNanos, targetNanos) -> {};
+  private CongestionListener congestionListener = (latencyNanos, targetNanos) -> true;
   private ClusterMap map;
   private @Nullable ClusterMapLoader mapLoader;
   private long nextReloadNanos;
