@@ -17,8 +17,8 @@ final class LargeRateLimit {
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.05;
 
-  /** Transfers may start this long before their turn, so that random arrivals need not wait. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** Transfers may be this far ahead of the rate, so that random arrivals need not wait. */
+  private static final double BURST_BYTES = 3 << 20;
 
   /** Fewer samples in an interval may all be waits for one key. */
   private static final int MIN_SLOW_SAMPLE_COUNT = 2;
@@ -51,7 +51,7 @@ final class LargeRateLimit {
   boolean mayStartTransfer() {
     long nowNanos = loop.getMonotonicNanos();
     updateRate(nowNanos);
-    return nextStartNanos - nowNanos <= BURST_NANOS;
+    return nextStartNanos - nowNanos <= 1e9 * BURST_BYTES / bytesPerSecond;
   }
 
   void startTransfer(long sizeBytes) {
