@@ -25,6 +25,7 @@
     <module>bench</module>
     <module>simulation</module>
     <module>verification</module>
+    <module>backup</module>
     <module>cli</module>
     <module>peers</module>
   </modules>

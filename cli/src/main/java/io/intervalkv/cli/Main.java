@@ -28,6 +28,10 @@ public final class Main {
           ScanCommand.class,
           OutcomeCommand.class,
           StatusCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           ClassPathCommand.class);

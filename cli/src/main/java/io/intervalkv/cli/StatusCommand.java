@@ -3,22 +3,28 @@ package io.intervalkv.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
+import io.intervalkv.backup.WriteJob;
 import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,8 +46,10 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ClusterStatus status;
     ReplicaComparison.Result comparison;
+    List<WriteJob> jobs;
     try (Database database = clientOptions.connect()) {
       status = database.getClusterStatus();
+      jobs = status.isServing() ? listJobs(database) : null;
       comparison =
           isComparisonRequested
               ? ReplicaComparison.compareReplicas(database, COMPARISON_TIMEOUT)
@@ -49,6 +57,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     if (clientOptions.isJson) {
       JsonObject fields = createJson(status);
+      fields.add("incomplete_operations", jobs == null ? null : createJobsJson(jobs));
       if (comparison != null) {
         fields.addProperty("equal_replica_shard_count", comparison.equalShardCount());
         fields.add("replica_mismatches", new Gson().toJsonTree(comparison.mismatches()));
@@ -59,6 +68,12 @@ final class StatusCommand implements Callable<Integer> {
       ClientOptions.printJson(fields);
     } else {
       printText(status);
+      if (jobs != null) {
+        jobs.forEach(
+            job ->
+                System.out.println(
+                    FieldEscaper.escapeBytes(job.describeJob().getBytes(StandardCharsets.UTF_8))));
+      }
       if (comparison != null) {
         System.out.printf("%d shards have equal replicas%n", comparison.equalShardCount());
       }
@@ -79,6 +94,28 @@ final class StatusCommand implements Callable<Integer> {
     }
     ErrorReporter.printError("the shards " + status.getLeaderlessShardIds() + " have no leader");
     return ExitCode.UNAVAILABLE;
+  }
+
+  /** Returns the unfinished restores and imports, or null if their shard does not answer. */
+  private static @Nullable List<WriteJob> listJobs(Database database) {
+    try {
+      return WriteJob.listJobs(
+          database.beginSnapshotTransaction(
+              TransactionOptions.DEFAULT.withTimeout(DatabaseOptions.DEFAULT.statusTimeout())));
+    } catch (DatabaseUnavailableException exception) {
+      return null;
+    }
+  }
+
+  private static JsonArray createJobsJson(List<WriteJob> jobs) {
+    JsonArray elements = new JsonArray();
+    for (WriteJob job : jobs) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("operation", job.operation());
+      fields.addProperty("path", job.path());
+      elements.add(fields);
+    }
+    return elements;
   }
 
   private static void printText(ClusterStatus status) {

@@ -1,0 +1,105 @@
+package io.intervalkv.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Groups the rows of an import into one sequence of batches per hash range. A batch therefore
+ * touches few shards, and the lines of one key commit in their order. Confined to one thread.
+ */
+final class ImportBatcher implements AutoCloseable {
+  /** Part of the stored progress, whose positions are line numbers. */
+  private static final int SEQUENCE_BITS = 6;
+
+  private static final int BATCH_ROW_COUNT = 1000;
+  private static final int BATCH_BYTES = 512 << 10;
+
+  private static final class Sequence {
+    List<Row> rows = new ArrayList<>();
+    int byteCount;
+    long submittedLineNumber;
+    long lastLineNumber;
+    Future<Boolean> pendingBatch = CompletableFuture.completedFuture(true);
+  }
+
+  private final JobWriter writer;
+  private final Progress progress;
+  private final List<Sequence> sequences = new ArrayList<>();
+  private final Semaphore batchPermits;
+  private final WorkerPool pool;
+
+  ImportBatcher(JobWriter writer, int parallelism, Progress progress) throws InterruptedException {
+    this.writer = writer;
+    this.progress = progress;
+    for (long position : writer.readPositions(1 << SEQUENCE_BITS)) {
+      Sequence sequence = new Sequence();
+      sequence.submittedLineNumber = position;
+      sequences.add(sequence);
+    }
+    this.batchPermits = new Semaphore(2 * parallelism);
+    this.pool = new WorkerPool(parallelism);
+  }
+
+  /** Ignores a row that an earlier run has written. */
+  void addRow(long lineNumber, Row row) throws IOException, InterruptedException {
+    int sequenceIndex = row.key().getHashPosition() >>> (Integer.SIZE - SEQUENCE_BITS);
+    Sequence sequence = sequences.get(sequenceIndex);
+    if (lineNumber > sequence.submittedLineNumber) {
+      sequence.rows.add(row);
+      sequence.byteCount += row.getSizeBytes();
+      sequence.lastLineNumber = lineNumber;
+      if (sequence.rows.size() >= BATCH_ROW_COUNT || sequence.byteCount >= BATCH_BYTES) {
+        submitBatch(sequenceIndex);
+      }
+    }
+  }
+
+  /** Returns when all rows have committed. */
+  void flushRows() throws IOException, InterruptedException {
+    for (int sequenceIndex = 0; sequenceIndex < sequences.size(); sequenceIndex++) {
+      if (!sequences.get(sequenceIndex).rows.isEmpty()) {
+        submitBatch(sequenceIndex);
+      }
+    }
+    for (Sequence sequence : sequences) {
+      WorkerPool.awaitResult(sequence.pendingBatch);
+    }
+  }
+
+  private void submitBatch(int sequenceIndex) throws IOException, InterruptedException {
+    Sequence sequence = sequences.get(sequenceIndex);
+    batchPermits.acquire();
+    for (Sequence other : sequences) {
+      // Orders the batches of this sequence, and reports the failure of any other one promptly.
+      if (other.equals(sequence) || other.pendingBatch.isDone()) {
+        WorkerPool.awaitResult(other.pendingBatch);
+      }
+    }
+    List<Row> rows = sequence.rows;
+    long start = sequence.submittedLineNumber;
+    long end = sequence.lastLineNumber;
+    sequence.pendingBatch =
+        pool.submitCall(
+            () -> {
+              try {
+                writer.writeBatch(sequenceIndex, start, end, rows);
+                progress.addWork(rows.size(), Row.sumSizeBytes(rows));
+                return true;
+              } finally {
+                batchPermits.release();
+              }
+            });
+    sequence.rows = new ArrayList<>();
+    sequence.byteCount = 0;
+    sequence.submittedLineNumber = end;
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,79 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.EnumerationCursor;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A file that grows by whole pages, with the cursors of the pages that it lacks. Thread-safe. */
+final class OutputFile {
+  record State(FileSummary summary, List<String> cursors) {}
+
+  private final Path path;
+  private final Set<EnumerationCursor> cursors = new LinkedHashSet<>();
+  private FileSummary summary;
+
+  /** Confined to the thread that writes checkpoints. */
+  private long syncedByteCount = -1;
+
+  /** Creates the file, or discards the bytes that were appended after {@code state}. */
+  OutputFile(Path path, State state) throws IOException {
+    this.path = path;
+    this.summary = state.summary();
+    state.cursors().forEach(text -> cursors.add(EnumerationCursor.parse(text)));
+    try (FileChannel channel =
+        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (channel.size() < summary.byteCount()) {
+        throw new TransferException(
+            "%s has %d bytes, but its checkpoint has %d; discard the progress with --abandon"
+                .formatted(path, channel.size(), summary.byteCount()));
+      }
+      channel.truncate(summary.byteCount());
+    }
+  }
+
+  synchronized List<EnumerationCursor> getCursors() {
+    return List.copyOf(cursors);
+  }
+
+  synchronized FileSummary getSummary() {
+    return summary;
+  }
+
+  /** Appends a page, and replaces its {@code cursor} with {@code nextCursor}, in one step. */
+  synchronized void appendPage(
+      EncodedPage page,
+      int rowCount,
+      EnumerationCursor cursor,
+      Optional<EnumerationCursor> nextCursor)
+      throws IOException {
+    long offset = summary.byteCount();
+    // Opened for each page, because a backup may have more files than a process has descriptors.
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      while (page.bytes().hasRemaining()) {
+        offset += channel.write(page.bytes(), offset);
+      }
+    }
+    summary = new FileSummary(summary.rowCount() + rowCount, offset, page.checksum());
+    cursors.remove(cursor);
+    nextCursor.ifPresent(cursors::add);
+  }
+
+  /** Returns a state whose bytes are durable. Appends continue meanwhile. */
+  State syncState() throws IOException {
+    State state;
+    synchronized (this) {
+      state = new State(summary, cursors.stream().map(EnumerationCursor::toString).toList());
+    }
+    if (state.summary().byteCount() != syncedByteCount) {
+      DurableFiles.syncPath(path);
+      syncedByteCount = state.summary().byteCount();
+    }
+    return state;
+  }
+}

@@ -1,0 +1,267 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.EnumerationCursor;
+import io.intervalkv.client.EnumerationPage;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.client.VersionedValue;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Copies a pinned snapshot into files, with periodic checkpoints. */
+final class SnapshotCopy {
+  private static final int PAGE_ROW_COUNT = 1000;
+  private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(30);
+
+  private final PinnedSnapshot snapshot;
+  private final CopyTarget target;
+  private final WorkDirectory workDirectory;
+  private final Duration pinDuration;
+  private final TransferSettings settings;
+  private final Throttle throttle;
+  private final List<OutputFile> files = new ArrayList<>();
+  private long renewalNanos = System.nanoTime();
+
+  private SnapshotCopy(
+      PinnedSnapshot snapshot,
+      CopyTarget target,
+      WorkDirectory workDirectory,
+      Duration pinDuration,
+      TransferSettings settings,
+      Throttle throttle) {
+    this.snapshot = snapshot;
+    this.target = target;
+    this.workDirectory = workDirectory;
+    this.pinDuration = pinDuration;
+    this.settings = settings;
+    this.throttle = throttle;
+  }
+
+  static TransferResult copySnapshot(
+      Database database, CopyTarget target, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException {
+    try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(target.getWorkDirectory())) {
+      boolean isResumed = workDirectory.hasCheckpoint();
+      target.checkDestination(isResumed);
+      WorkDirectory.Checkpoint checkpoint =
+          isResumed
+              ? loadCheckpoint(workDirectory, target, settings)
+              : pinSnapshot(database, workDirectory, target, pinDuration, settings);
+      PinnedSnapshot snapshot =
+          database.openSnapshot(SnapshotToken.parse(checkpoint.snapshotToken()));
+      SnapshotCopy copy =
+          new SnapshotCopy(
+              snapshot,
+              target,
+              workDirectory,
+              pinDuration,
+              settings,
+              Throttle.createForReads(database, settings));
+      try {
+        if (isResumed) {
+          copy.renewPin();
+          settings.log().accept("resuming at version " + snapshot.getToken().version());
+        }
+        return copy.copyRows(checkpoint.files());
+      } catch (SnapshotTooOldException exception) {
+        throw new TransferException(
+            "the snapshot of the incomplete %s has expired (%s); discard it with --abandon, and start again"
+                .formatted(target.getOperation(), exception.getMessage()),
+            exception);
+      } catch (IOException | DatabaseException exception) {
+        throw TransferException.createInterruption(target.getOperation(), exception);
+      }
+    }
+  }
+
+  /**
+   * Deletes the files of an unfinished copy, and releases its pin if the cluster is reachable.
+   *
+   * @param connector opens a session, which this method closes
+   */
+  static void abandonCopy(Supplier<Database> connector, CopyTarget target, Consumer<String> log)
+      throws IOException {
+    if (!Files.isDirectory(target.getWorkDirectory())) {
+      throw new TransferException(
+          "there is no incomplete %s: %s does not exist"
+              .formatted(target.getOperation(), target.getWorkDirectory()));
+    }
+    try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(target.getWorkDirectory())) {
+      if (workDirectory.hasCheckpoint()) {
+        WorkDirectory.Checkpoint checkpoint = workDirectory.readCheckpoint();
+        try (Database database = connector.get()) {
+          database.openSnapshot(SnapshotToken.parse(checkpoint.snapshotToken())).release();
+        } catch (DatabaseException | IllegalArgumentException exception) {
+          logRetainedPin(exception, log);
+        }
+        target.deleteUnpublishedFiles(checkpoint.files().size());
+        workDirectory.deleteCheckpoint();
+      }
+    }
+  }
+
+  private static WorkDirectory.Checkpoint loadCheckpoint(
+      WorkDirectory workDirectory, CopyTarget target, TransferSettings settings)
+      throws IOException {
+    if (!settings.isResumeAllowed()) {
+      throw TransferException.createUnfinishedRefusal(
+          target.getWorkDirectory() + " belongs to an incomplete " + target.getOperation());
+    }
+    WorkDirectory.Checkpoint checkpoint = workDirectory.readCheckpoint();
+    if (!checkpoint.selection().equals(target.getSelection())) {
+      throw new TransferException(
+          "the incomplete %s selects %s, not %s"
+              .formatted(target.getOperation(), checkpoint.selection(), target.getSelection()));
+    }
+    return checkpoint;
+  }
+
+  /** Pins a snapshot, and stores the first checkpoint before any output file exists. */
+  private static WorkDirectory.Checkpoint pinSnapshot(
+      Database database,
+      WorkDirectory workDirectory,
+      CopyTarget target,
+      Duration pinDuration,
+      TransferSettings settings)
+      throws IOException, InterruptedException {
+    PinnedSnapshot snapshot =
+        Retries.callWithRetries(settings, () -> database.pinSnapshot(pinDuration));
+    try {
+      for (WriteJob job : Retries.callWithRetries(settings, () -> WriteJob.listJobs(snapshot))) {
+        if (job.isRestore()) {
+          throw new TransferException("the cluster has an " + job.describeJob());
+        }
+        settings.log().accept("warning: the snapshot includes an " + job.describeJob());
+      }
+      WorkDirectory.Checkpoint checkpoint =
+          new WorkDirectory.Checkpoint(
+              snapshot.getToken().toString(),
+              target.getSelection(),
+              target.createCursors(snapshot).stream()
+                  .map(
+                      cursors ->
+                          new OutputFile.State(
+                              FileSummary.EMPTY, cursors.stream().map(Object::toString).toList()))
+                  .toList());
+      workDirectory.writeCheckpoint(checkpoint);
+      return checkpoint;
+    } finally {
+      if (!workDirectory.hasCheckpoint()) {
+        snapshot.close();
+      }
+    }
+  }
+
+  private TransferResult copyRows(List<OutputFile.State> states)
+      throws IOException, InterruptedException {
+    for (OutputFile.State state : states) {
+      files.add(new OutputFile(target.getOutputFile(files.size()), state));
+    }
+    DurableFiles.syncPath(DurableFiles.getParent(target.getOutputFile(0)));
+    try (Progress progress =
+        new Progress(target.getOperation(), this::describeCompletion, settings.log())) {
+      List<PageSequence> sequences = new ArrayList<>();
+      for (OutputFile file : files) {
+        file.getCursors()
+            .forEach(cursor -> sequences.add(new PageSequence(file, cursor, progress)));
+      }
+      WorkerPool.runSequences(sequences, settings.parallelism(), this::runMaintenance);
+    }
+    List<FileSummary> summaries = syncFiles().stream().map(OutputFile.State::summary).toList();
+    target.publishFiles(snapshot.getToken(), summaries, workDirectory.getTemporaryFile());
+    workDirectory.deleteCheckpoint();
+    try {
+      snapshot.release();
+    } catch (DatabaseException exception) {
+      logRetainedPin(exception, settings.log());
+    }
+    return FileSummary.createResult(summaries, snapshot.getToken());
+  }
+
+  private String describeCompletion() {
+    return files.stream().mapToInt(file -> file.getCursors().size()).sum() + " shard ranges remain";
+  }
+
+  private void runMaintenance() throws IOException {
+    workDirectory.writeCheckpoint(
+        new WorkDirectory.Checkpoint(
+            snapshot.getToken().toString(), target.getSelection(), syncFiles()));
+    if (System.nanoTime() - renewalNanos
+        >= Math.min(pinDuration.toNanos() / 4, MAX_RENEWAL_INTERVAL.toNanos())) {
+      renewPin();
+    }
+  }
+
+  private void renewPin() {
+    try {
+      snapshot.renew(pinDuration);
+      renewalNanos = System.nanoTime();
+    } catch (DatabaseUnavailableException exception) {
+      // The next maintenance repeats it. A read below an expired pin fails, and is never wrong.
+      settings.log().accept("the pin was not renewed: " + exception.getMessage());
+    }
+  }
+
+  private List<OutputFile.State> syncFiles() throws IOException {
+    List<OutputFile.State> states = new ArrayList<>();
+    for (OutputFile file : files) {
+      states.add(file.syncState());
+    }
+    return states;
+  }
+
+  private static void logRetainedPin(RuntimeException cause, Consumer<String> log) {
+    log.accept("warning: the pin was not released, and will expire: " + cause.getMessage());
+  }
+
+  private final class PageSequence implements WorkerPool.StepSequence {
+    private final OutputFile file;
+    private final Progress progress;
+    private EnumerationCursor cursor;
+
+    PageSequence(OutputFile file, EnumerationCursor cursor, Progress progress) {
+      this.file = file;
+      this.cursor = cursor;
+      this.progress = progress;
+    }
+
+    @Override
+    public boolean runStep() throws IOException, InterruptedException {
+      EnumerationPage page =
+          Retries.callWithRetries(settings, () -> snapshot.readPage(cursor, PAGE_ROW_COUNT));
+      List<Row> rows = new ArrayList<>(page.rows().size());
+      long readBytes = 0;
+      for (VersionedValue value : page.rows()) {
+        Row row = new Row(value.key(), Objects.requireNonNull(value.typedValue()));
+        readBytes += row.getSizeBytes();
+        if (target.isIncluded(row.key())) {
+          rows.add(row);
+        }
+      }
+      long checksum = file.getSummary().checksum();
+      EncodedPage encoded =
+          rows.isEmpty()
+              ? new EncodedPage(ByteBuffer.allocate(0), checksum)
+              : target.encodeRows(rows, checksum);
+      progress.addWork(rows.size(), encoded.bytes().remaining());
+      file.appendPage(encoded, rows.size(), cursor, page.nextCursor());
+      boolean hasNextPage = page.nextCursor().isPresent();
+      // A page of deleted keys has no rows, but costs the node as much as a full one.
+      throttle.waitForBatch(
+          hasNextPage && page.rows().isEmpty() ? PAGE_ROW_COUNT : page.rows().size(), readBytes);
+      cursor = page.nextCursor().orElse(cursor);
+      return hasNextPage;
+    }
+  }
+}

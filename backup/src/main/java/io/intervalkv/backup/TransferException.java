@@ -1,0 +1,28 @@
+package io.intervalkv.backup;
+
+import java.nio.file.FileSystemException;
+
+/** A backup, restore, export or import was refused or has stopped. The message says what to do. */
+public final class TransferException extends RuntimeException {
+  TransferException(String message) {
+    super(message);
+  }
+
+  TransferException(String message, Throwable cause) {
+    super(message, cause);
+  }
+
+  /** Describes the failure of an operation whose progress is stored. */
+  static TransferException createInterruption(String operation, Exception cause) {
+    return new TransferException(
+        "the %s is incomplete: %s; continue it with --resume"
+            .formatted(
+                operation, cause instanceof FileSystemException ? cause : cause.getMessage()),
+        cause);
+  }
+
+  static TransferException createUnfinishedRefusal(String description) {
+    return new TransferException(
+        description + "; continue it with --resume, or discard its progress with --abandon");
+  }
+}

@@ -1,0 +1,262 @@
+package io.intervalkv.cli;
+
+import static io.intervalkv.cli.TransferFixture.connect;
+import static io.intervalkv.cli.TransferFixture.hasCheckpointedRows;
+import static io.intervalkv.cli.TransferFixture.killProcess;
+import static io.intervalkv.cli.TransferFixture.readRows;
+import static io.intervalkv.cli.TransferFixture.runCommand;
+import static io.intervalkv.cli.TransferFixture.runSuccessfully;
+import static io.intervalkv.cli.TransferFixture.startCluster;
+import static io.intervalkv.cli.TransferFixture.startCommand;
+import static io.intervalkv.cli.TransferFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferCommandsTest {
+  private static final String[] NAMESPACES = {Key.DEFAULT_NAMESPACE, "bulk", "dépôt"};
+  private static final TransactionOptions IDEMPOTENT =
+      TransactionOptions.DEFAULT.withIdempotencyKey("order 1", new byte[] {1});
+  private static final Map<Key, Value> ROWS = new HashMap<>();
+
+  /** A page of 1,000 rows then takes 10 s, so the command cannot finish before it is killed. */
+  private static final String LOW_RATE = "--max-rows-per-second=100";
+
+  private static LocalCluster source;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void loadSource() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 6000; index++) {
+      byte[] value = new byte[index < 3 ? Limits.MAX_VALUE_BYTES : random.nextInt(20)];
+      random.nextBytes(value);
+      ROWS.put(
+          Key.of(
+              index < 3 ? "dépôt" : "bulk",
+              ByteBuffer.allocate(4).putInt(index).array(),
+              new byte[index % 3]),
+          new Value.Bytes(value));
+    }
+    ROWS.put(Key.of(""), new Value.Bytes(new byte[0]));
+    ROWS.put(Key.of("truck"), new Value.Counter(Long.MIN_VALUE + 1));
+    ROWS.put(Key.of("deleted"), new Value.Counter(0));
+    source = startCluster(1, 2);
+    try (Database database = connect(source)) {
+      database.runTransaction(
+          transaction -> {
+            ROWS.forEach(transaction::restoreRow);
+            return true;
+          });
+      database.runTransaction(
+          IDEMPOTENT,
+          ResultCodec.STRING,
+          transaction -> {
+            transaction.add(Key.of("truck"), -1, Long.MIN_VALUE, 0);
+            transaction.delete(Key.of("deleted"));
+            return "first result";
+          });
+    }
+    ROWS.put(Key.of("truck"), new Value.Counter(Long.MIN_VALUE));
+    ROWS.remove(Key.of("deleted"));
+  }
+
+  @AfterAll
+  static void stopSource() {
+    source.close();
+  }
+
+  @Test
+  void resumesKilledBackupAndKilledRestore() throws Exception {
+    killAfterCheckpoint(directory.resolve("incomplete"), "backup", directory, LOW_RATE);
+    runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "--resume");
+    runCommand(source, "restore", directory, "--verify-only")
+        .assertError(ExitCode.FAILURE, "incomplete");
+    Key lateKey = Key.of("late");
+    writeRow(source, lateKey, new Value.Counter(1));
+    runSuccessfully(source, "backup", directory, "--resume");
+    writeRow(source, lateKey, null);
+    runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "complete backup");
+    assertThat(directory.toFile().list())
+        .containsOnly("manifest.json", "rows-00000.bin", "rows-00001.bin");
+    assertThat(runSuccessfully(source, "restore", directory, "--verify-only"))
+        .startsWith("VALID row_count=" + (ROWS.size() + 1));
+
+    try (LocalCluster target = startCluster(1, 3);
+        Database database = connect(target)) {
+      Key writtenKey = killAfterFirstBatch(target, database, "restore", directory, LOW_RATE);
+      assertThat(runSuccessfully(target, "status")).contains("incomplete restore of " + directory);
+      runCommand(target, "restore", directory).assertError(ExitCode.FAILURE, "--resume");
+      runCommand(target, "export", directory.resolve("export"))
+          .assertError(ExitCode.FAILURE, "incomplete restore");
+      assertResumedOnce(target, database, writtenKey, "restore", directory);
+      assertThat(database.runTransaction(IDEMPOTENT, ResultCodec.STRING, _ -> "second result"))
+          .isEqualTo("first result");
+
+      runCommand(target, "restore", directory)
+          .assertError(ExitCode.FAILURE, "not empty", "--overwrite");
+      runSuccessfully(target, "restore", directory, "--overwrite", "--unthrottled");
+      assertRows(database, ROWS);
+    }
+  }
+
+  @Test
+  void resumesKilledExportAndKilledImport() throws Exception {
+    Path file = directory.resolve("rows.jsonl");
+    killAfterCheckpoint(directory.resolve("rows.jsonl.incomplete"), "export", file, LOW_RATE);
+    assertThat(file).doesNotExist();
+    runCommand(source, "export", file, "--resume", "--namespace=bulk")
+        .assertError(ExitCode.FAILURE, "all namespaces");
+    runSuccessfully(source, "export", file, "--resume");
+    runCommand(source, "export", file).assertError(ExitCode.FAILURE, "already exists");
+    assertThat(directory.toFile().list()).containsOnly("rows.jsonl");
+    assertThat(Files.readAllLines(file).size()).isEqualTo(ROWS.size());
+
+    try (LocalCluster target = startCluster(1, 3);
+        Database database = connect(target)) {
+      Key writtenKey = killAfterFirstBatch(target, database, "import", file, LOW_RATE);
+      byte[] content = Files.readAllBytes(file);
+      Files.writeString(file, "\n", StandardOpenOption.APPEND);
+      assertThat(runCommand(target, "import", file, "--resume").stderr())
+          .contains("whose input was");
+      Files.write(file, content);
+      assertResumedOnce(target, database, writtenKey, "import", file);
+    }
+  }
+
+  @Test
+  void writesNothingFromDamagedInput() throws Exception {
+    Path backup = directory.resolve("backup");
+    runSuccessfully(source, "backup", backup);
+    byte[] bytes = Files.readAllBytes(backup.resolve("rows-00001.bin"));
+    bytes[bytes.length - 10] ^= 1;
+    Files.write(backup.resolve("rows-00001.bin"), bytes);
+    Path file =
+        Files.writeString(
+            directory.resolve("rows"), "{\"partition\":\"k\",\"value\":\"\"}\n".repeat(5000) + "{");
+
+    try (LocalCluster target = startCluster(1, 1);
+        Database database = connect(target)) {
+      assertThat(runCommand(target, "restore", backup).stderr())
+          .contains("rows-00001.bin is damaged");
+      CommandResult result = runCommand(target, "import", file);
+
+      assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+      assertThat(result.stderr()).contains("line 5001: ");
+      assertRows(database, Map.of());
+      assertThat(runSuccessfully(target, "status", "--json"))
+          .contains("\"incomplete_operations\":[]");
+    }
+  }
+
+  @Test
+  void importsLastLineOfKeyAndAbandonsInterruptedRuns() throws Exception {
+    Path file =
+        Files.write(
+            directory.resolve("rows"),
+            IntStream.range(0, 20_000)
+                .mapToObj("{\"partition\":\"k\",\"counter\":%d}"::formatted)
+                .toList());
+    try (LocalCluster target = startCluster(1, 1);
+        Database database = connect(target)) {
+      killAfterFirstBatch(target, database, "import", file, LOW_RATE);
+      runSuccessfully(target, "import", file, "--abandon");
+      runCommand(target, "import", file, "--abandon")
+          .assertError(ExitCode.FAILURE, "no incomplete import");
+      runSuccessfully(target, "import", file, "--unthrottled");
+
+      assertRows(database, Map.of(Key.of("k"), new Value.Counter(19_999)));
+    }
+    Path backup = directory.resolve("backup");
+    killAfterCheckpoint(backup.resolve("incomplete"), "backup", backup, LOW_RATE);
+    runSuccessfully(source, "backup", backup, "--abandon");
+
+    assertThat(backup).isEmptyDirectory();
+  }
+
+  @Test
+  void exportsSelectedNamespaceAndRefusesInvalidArguments() throws IOException {
+    Path file = directory.resolve("rows");
+    assertThat(runCommand(source, "export", file, "--namespace=intervalkv.x").exitCode())
+        .isEqualTo(ExitCode.USAGE_ERROR);
+    runCommand(source, "export", file, "--parallelism=0")
+        .assertError(ExitCode.USAGE_ERROR, "--parallelism");
+    runSuccessfully(source, "export", file, "--namespace=default");
+    runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "not empty");
+
+    assertThat(directory.toFile().list()).containsOnly("rows");
+    assertThat(Files.readAllLines(file))
+        .containsExactlyInAnyOrder(
+            "{\"namespace\":\"default\",\"partition\":\"\",\"value\":\"\"}",
+            "{\"namespace\":\"default\",\"partition\":\"truck\",\"counter\":-9223372036854775808}");
+  }
+
+  /** A resumed run must not repeat a committed batch, which would undo a later write. */
+  private static void assertResumedOnce(
+      LocalCluster target, Database database, Key writtenKey, String command, Path input) {
+    Map<Key, Value> expectedRows = new HashMap<>(ROWS);
+    expectedRows.put(writtenKey, new Value.Counter(7));
+    writeRow(target, writtenKey, new Value.Counter(7));
+    runSuccessfully(target, command, input, "--resume", "--unthrottled");
+
+    assertRows(database, expectedRows);
+    assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");
+  }
+
+  private static void assertRows(Database database, Map<Key, Value> expectedRows) {
+    assertThat(readRows(database, NAMESPACES)).isEqualTo(expectedRows);
+  }
+
+  private static void killAfterCheckpoint(Path workDirectory, Object... arguments)
+      throws Exception {
+    Process process = startCommand(source, arguments);
+    try {
+      waitUntil(() -> hasCheckpointedRows(workDirectory));
+      runCommand(source, arguments).assertError(ExitCode.FAILURE, "another process");
+    } finally {
+      killProcess(process);
+    }
+  }
+
+  /** Returns a key that the command has written. */
+  private static Key killAfterFirstBatch(
+      LocalCluster target, Database database, Object... arguments) throws Exception {
+    Process process = startCommand(target, arguments);
+    try {
+      waitUntil(() -> !readRows(database, NAMESPACES).isEmpty());
+    } finally {
+      killProcess(process);
+    }
+    return readRows(database, NAMESPACES).keySet().iterator().next();
+  }
+
+  private static void writeRow(LocalCluster cluster, Key key, Value value) {
+    try (Database database = connect(cluster)) {
+      database.runTransaction(
+          transaction -> {
+            transaction.restoreRow(key, value);
+            return true;
+          });
+    }
+  }
+}
