@@ -15,14 +15,22 @@ public final class JavaCommand {
 
   private JavaCommand() {}
 
-  /** Returns a builder that runs {@code mainClass}. The caller sets the redirections. */
+  /**
+   * Returns a builder that runs {@code mainClass}. The caller sets the redirections.
+   *
+   * @param isHeapPretouched whether the process maps its whole heap at startup, as the {@code
+   *     server} command does, so that no collector pause includes page faults
+   */
   public static ProcessBuilder createProcessBuilder(
-      long maxHeapMebibytes, String mainClass, List<String> arguments) {
+      long maxHeapMebibytes, boolean isHeapPretouched, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common-jvm.options"));
     command.addAll(readOptions("node-jvm.options"));
     command.add("-Xmx" + maxHeapMebibytes + "m");
+    if (isHeapPretouched) {
+      command.addAll(readOptions("pretouched-heap.options"));
+    }
     String userOptions = System.getenv("INTERVALKV_JAVA_OPTIONS");
     if (userOptions != null && !userOptions.isBlank()) {
       command.addAll(List.of(userOptions.strip().split("\\s+")));

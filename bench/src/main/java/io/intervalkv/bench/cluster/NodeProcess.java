@@ -114,7 +114,10 @@ public final class NodeProcess {
     }
     ProcessBuilder builder =
         JavaCommand.createProcessBuilder(
-            settings.getHeapMebibytes(), JavaCommand.CLI_MAIN_CLASS, arguments);
+            settings.getHeapMebibytes(),
+            /* isHeapPretouched= */ !cpus.isInherited(),
+            JavaCommand.CLI_MAIN_CLASS,
+            arguments);
     // A new session receives no signals from the terminal. setsid keeps the pid, because a child
     // of the JVM does not lead a process group.
     builder.command().addFirst("setsid");

@@ -37,7 +37,10 @@ public final class WorkerProcess implements AutoCloseable {
     process =
         cpus.pinProcess(
                 JavaCommand.createProcessBuilder(
-                    MAX_HEAP_MEBIBYTES, WorkerMain.class.getName(), List.of(logFile.toString())))
+                    MAX_HEAP_MEBIBYTES,
+                    /* isHeapPretouched= */ settings.role() == WorkerSettings.Role.MEASURED,
+                    WorkerMain.class.getName(),
+                    List.of(logFile.toString())))
             .redirectError(Redirect.INHERIT)
             .start();
     protocol = new WorkerProtocol(process.getInputStream(), process.getOutputStream());

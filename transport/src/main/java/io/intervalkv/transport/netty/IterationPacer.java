@@ -10,12 +10,12 @@ import java.util.function.IntSupplier;
  * journal/pacing.md.
  */
 final class IterationPacer {
-  private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(70);
 
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
 
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(3000);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(6000);
 
   /** The default timer slack of Linux, by which a shorter pause would be exceeded. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);

@@ -102,7 +102,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return connection;
   }
 
-  /** Trades up to 3 ms per iteration for fewer packets, while many requests are pending. */
+  /** Trades up to 6 ms per iteration for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);
   }

@@ -56,6 +56,17 @@ final class PendingRequest {
     this.sizeBytes = estimateSizeBytes(request);
   }
 
+  /** Requests are compared by identity, but the first identity hash of an object is a slow call. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(requestId);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
   /** Returns how long a healthy leader may keep the request in the queue for an intent. */
   long getMaxQueueNanos() {
     return request instanceof Request.Read read && read.claim() != null

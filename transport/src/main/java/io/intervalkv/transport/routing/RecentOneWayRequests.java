@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.message.Request;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,22 +11,35 @@ final class RecentOneWayRequests {
 
   private final @Nullable Request[] requests = new Request[CAPACITY];
   private final long[] sendNanos = new long[CAPACITY];
-  private int nextIndex;
+  private int firstIndex;
+  private int count;
 
   void addRequest(Request request, long nowNanos) {
-    requests[nextIndex] = request;
-    sendNanos[nextIndex] = nowNanos;
-    nextIndex = (nextIndex + 1) % CAPACITY;
+    if (count == CAPACITY) {
+      removeFirst();
+    }
+    int index = (firstIndex + count++) % CAPACITY;
+    requests[index] = request;
+    sendNanos[index] = nowNanos;
   }
 
-  /** Visits the requests that were sent at or after {@code startNanos}, oldest first. */
-  void visitRequestsSince(long startNanos, Consumer<Request> visitor) {
-    for (int offset = 0; offset < CAPACITY; offset++) {
-      int index = (nextIndex + offset) % CAPACITY;
-      Request request = requests[index];
-      if (request != null && sendNanos[index] >= startNanos) {
-        visitor.accept(request);
-      }
+  /** With hundreds of shards, full buffers would be most of what a young collection copies. */
+  void removeRequestsBefore(long startNanos) {
+    while (count > 0 && sendNanos[firstIndex] < startNanos) {
+      removeFirst();
+    }
+  }
+
+  private void removeFirst() {
+    requests[firstIndex] = null;
+    firstIndex = (firstIndex + 1) % CAPACITY;
+    count--;
+  }
+
+  /** Visits the requests, oldest first. */
+  void visitRequests(Consumer<Request> visitor) {
+    for (int offset = 0; offset < count; offset++) {
+      visitor.accept(Objects.requireNonNull(requests[(firstIndex + offset) % CAPACITY]));
     }
   }
 }

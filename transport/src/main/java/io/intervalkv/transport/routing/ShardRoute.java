@@ -52,7 +52,6 @@ final class ShardRoute {
   private long leaderChangeNanos;
   private long lastReplyNanos;
   private long congestionEndNanos;
-  private long lastLeaderReplyNanos;
 
   /** Since when requests have been waiting without a reply from a leader, or 0. */
   private long silenceStartNanos;
@@ -163,7 +162,7 @@ final class ShardRoute {
       latency.addSample(nowNanos - copy.firstSendNanos);
     }
     if (source == leader) {
-      lastLeaderReplyNanos = nowNanos;
+      oneWayRequests.removeRequestsBefore(nowNanos - REPLICATION_DELAY_NANOS);
     }
     // A late reply of a former leader must not move the requests back to it.
     if (source != leader && (leader == null || copy.firstSendNanos >= leaderChangeNanos)) {
@@ -308,9 +307,7 @@ final class ShardRoute {
       }
       lastLeader = newLeader;
       // A lost decision would block its keys until the new leader's recovery resolves the vote.
-      oneWayRequests.visitRequestsSince(
-          lastLeaderReplyNanos - REPLICATION_DELAY_NANOS,
-          request -> transmitOneWay(request, nowNanos));
+      oneWayRequests.visitRequests(request -> transmitOneWay(request, nowNanos));
     }
     leaderChangeNanos = nowNanos;
     for (PendingRequest request : requests) {
