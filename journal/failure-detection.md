@@ -151,3 +151,10 @@ each replication connection. If all are 60 ms late, allowing for their bytes at 
 | The probe | 870 ms | 572 ms |
 | Late pings leave the replication connection; a leader that a vote request deposed waits | 312 ms | 991 ms |
 | Any deposed leader waits, until it has followed another | 153 ms | 145 ms |
+
+## A first failover on real processes
+
+One run on a saturated machine (load average 40; 3 nodes, 500/s, a node stopped with `SIGSTOP`): its five groups had new leaders after
+75 to 127 ms, and the longest time without a commit was 164 ms. Each survivor loaded about 15 classes and lambda forms in the next 200 ms, mostly
+for resolving inherited votes. Their share of the time was not isolated, and nothing loads them in advance. The changes of the last three
+sections have not been timed on a quiet machine.
