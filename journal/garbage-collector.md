@@ -30,3 +30,20 @@ limits. The stall itself was not traced.
 G1 with at most 128 MiB of young generation. A soft limit for ZGC has to be above the live data, which depends on the
 row cache, so it is no safe default. ZGC's heap is also shared memory, which gets no transparent huge pages under the
 kernel's default settings. G1's pauses on 2-core nodes with a full row cache are not measured yet.
+
+## A fixed heap, mapped at startup
+
+At 18,000/s on 8 cores, a run collapsed with 61 elections. The GC log showed pauses of up to 170 ms while G1 expanded the heap to
+30 GiB for 1.2 GiB of data: a long pause makes it expand, and each new region takes page faults inside the next pause. This is
+probably the stall that ended earlier runs near their highest rate. Single runs on a busy machine, the last two with 3 GC threads:
+
+| Heap | Commits/s | Elections | Pauses |
+|---|---|---|---|
+| Growing | 8,734 | 61 | 3 to 170 ms |
+| Fixed at 3 GiB | 16,796 | 0 | 1 to 42 ms |
+| Fixed and pre-touched | 17,785 | 0 | 2 to 20 ms |
+
+On separate machines, a client's pauses fell from 14 to 27 ms to 6 to 16 ms. `server` now pre-touches a fixed heap. The unpinned nodes of
+`cluster start` do not, because several share a developer's machine.
+
+The parallel collector has cheaper write barriers, but a loop cost the same with it (86 against 88 µs per commit and node).
