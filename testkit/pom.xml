@@ -9,6 +9,10 @@
   <artifactId>intervalkv-testkit</artifactId>
   <description>An in-process cluster for the tests of applications.</description>
 
+  <properties>
+    <maven.javadoc.skip>false</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>

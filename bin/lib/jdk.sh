@@ -1,10 +1,13 @@
 # shellcheck shell=bash
 # Sourced by the scripts in bin/ and .ci/.
 
+# A script that compiles nothing may set this to java, which a runtime without a compiler has.
+required_java_tool=javac
+
 # Succeeds if the directory $1 is a JDK 25. It reads the release file, because starting a JVM for
 # each candidate would slow down every command.
 is_jdk_25() {
-  [[ -x "$1/bin/java" && -x "$1/bin/javac" ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
+  [[ -x "$1/bin/java" && -x "$1/bin/$required_java_tool" ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
 }
 
 # Prints the home directory of the first JDK 25 that it finds, or fails.

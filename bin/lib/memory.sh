@@ -19,8 +19,8 @@ find_memory_mebibytes() {
   done
   # A pipe can be read only once.
   if [[ -z "$value" && -f "$config_file" && -r "$config_file" ]]; then
-    value=$(LC_ALL=C sed -n -E 's/^[^[:graph:]]*memory-mib[[:space:]:=]+([0-9]+)[[:space:]]*$/\1/p' \
-      <"$config_file" | tail -n 1)
+    value=$(LC_ALL=C tr '\r' '\n' <"$config_file" |
+      LC_ALL=C sed -n -E 's/^[^[:graph:]]*memory-mib[[:space:]:=]+([0-9]+)[[:space:]]*$/\1/p' | tail -n 1)
   fi
   if [[ "$value" =~ ^[1-9][0-9]{2,6}$ ]]; then printf '%s\n' "$value"; fi
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 
 /** A properties file whose keys are the names of a command's flags, without the dashes. */
@@ -41,7 +42,16 @@ final class ConfigFile {
   }
 
   private static Properties readProperties(Path file) {
-    Properties properties = new Properties();
+    Properties properties =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            if (containsKey(key)) {
+              throw new IllegalArgumentException("the key \"" + key + "\" appears twice");
+            }
+            return super.put(key, value);
+          }
+        };
     try {
       String text = Files.readString(file);
       properties.load(

@@ -1,6 +1,7 @@
 package io.intervalkv.cli;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ final class ServerCommand implements Callable<Integer> {
       description = "Properties file whose keys are flag names without '--'. Flags override it.")
   @Nullable Path configFile;
 
+  @Option(
+      names = "--check",
+      description = "Validate the settings and print them, without opening a port or a directory.")
+  boolean isCheckOnly;
+
   @Mixin ServerOptions flagOptions;
 
   @Option(
@@ -40,13 +46,27 @@ final class ServerCommand implements Callable<Integer> {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "info");
     ServerOptions options = configFile == null ? flagOptions : mergeOptions(configFile);
     NodeAddress listenAddress = NodeAddress.parse(options.listenAddress);
-    NodeServer server =
-        NodeServer.start(options.createNodeConfig(), listenAddress, options.getDataDirectory());
+    NodeConfig config = options.createNodeConfig();
+    Path dataDirectory = options.getDataDirectory();
+    if (isCheckOnly) {
+      printSettings(options);
+      return ExitCode.SUCCESS;
+    }
+    NodeServer server = NodeServer.start(config, listenAddress, dataDirectory);
     return ForegroundService.runService(
         server::close,
         server::awaitTermination,
         parentPid,
         () -> LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress));
+  }
+
+  private static void printSettings(ServerOptions options) {
+    for (OptionSpec option : CommandSpec.forAnnotatedObject(options).options()) {
+      Object value = option.getValue();
+      if (value != null) {
+        System.out.println(option.longestName().substring("--".length()) + "=" + value);
+      }
+    }
   }
 
   private ServerOptions mergeOptions(Path file) {

@@ -48,6 +48,13 @@ class ConfigFileTest {
         .withMessageContainingAll("node.properties", "Malformed");
   }
 
+  @Test
+  void refusesARepeatedKey() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("shards=12\nzone=a\nshards=300", StandardCharsets.UTF_8))
+        .withMessageContaining("\"shards\" appears twice");
+  }
+
   private List<String> readFlags(String text, Charset charset) throws IOException {
     Path file = Files.writeString(directory.resolve("node.properties"), text, charset);
     return ConfigFile.readFlags(file, new CommandLine(new ServerOptions()).getCommandSpec());

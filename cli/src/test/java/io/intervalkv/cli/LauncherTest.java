@@ -88,6 +88,15 @@ class LauncherTest {
   }
 
   @Test
+  void runsTheJarsOfAReleaseWithoutACompiler() throws IOException {
+    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    Files.delete(jdk.resolve("bin/javac"));
+    assertThat(runLauncher(project.resolve("bin/intervalkv")).assertSuccess())
+        .startsWith("release[@" + project.toRealPath().resolve("config/common-jvm.options"));
+    assertThat(project.resolve("builds.txt")).doesNotExist();
+  }
+
+  @Test
   void reportsAFailedBuild() throws IOException {
     Files.writeString(sourceFile, "invalid syntax");
     CommandResult result = runLauncher(project.resolve("bin/intervalkv"));

@@ -82,6 +82,17 @@ class ServerCommandTest {
     assertThat(dataDirectory).doesNotExist();
   }
 
+  @Test
+  void checksAFileWithoutStartingTheNode() throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    String configFlag = "--config=" + writeConfig("data-directory=" + dataDirectory, "shards=7");
+    assertThat(runCommand("server", configFlag, "--zone=b", "--check").assertSuccess())
+        .contains("shards=7\n", "zone=b\n", "replicas=3\n");
+    runCommand("server", configFlag, "--zone=", "--check")
+        .assertError(ExitCode.USAGE_ERROR, "zone");
+    assertThat(dataDirectory).doesNotExist();
+  }
+
   private Path writeConfig(String... lines) throws IOException {
     return Files.write(directory.resolve("node.properties"), List.of(lines));
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.ScanPage;
@@ -19,16 +18,7 @@ import io.intervalkv.client.Value;
 import io.intervalkv.client.ValueTypeException;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.server.formation.ClusterSettings;
-import io.intervalkv.server.node.NodeConfig;
-import io.intervalkv.server.node.NodeTuning;
-import io.intervalkv.server.runtime.NodeServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Path;
-import java.time.Duration;
+import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,46 +36,19 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the client's transaction API against three nodes in this process. */
 class TransactionApiTest {
   private static final byte[] VALUE = {1};
-  private static final List<NodeServer> SERVERS = new ArrayList<>();
-  private static final List<NodeAddress> ADDRESSES = new ArrayList<>();
+  @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start(3, 4);
 
-  private final Database database = connectSession();
-
-  @BeforeAll
-  static void startNodes(@TempDir Path directory) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      ADDRESSES.add(new NodeAddress("127.0.0.1", sockets.getLast().getLocalPort()));
-    }
-    ClusterSettings settings = new ClusterSettings(List.copyOf(ADDRESSES), 4, 3);
-    for (int index = 0; index < 3; index++) {
-      sockets.get(index).close();
-      NodeAddress address = ADDRESSES.get(index);
-      NodeConfig config =
-          new NodeConfig(address, "zone" + index, settings, 1, 64 << 20, NodeTuning.DEFAULT);
-      SERVERS.add(NodeServer.start(config, address, directory.resolve("node" + index)));
-    }
-  }
-
-  @AfterAll
-  static void stopNodes() {
-    SERVERS.forEach(NodeServer::close);
-    SERVERS.forEach(server -> assertThat(server.awaitTermination()).isEmpty());
-  }
+  private final Database database = CLUSTER.connect();
 
   @AfterEach
   void closeSession() {
@@ -324,7 +287,7 @@ class TransactionApiTest {
   /** Runs each client on its own thread and session, and rethrows a failure. */
   private static void runClients(int clientCount, BiConsumer<Integer, Database> client) {
     List<Database> sessions =
-        IntStream.range(0, clientCount).mapToObj(_ -> connectSession()).toList();
+        IntStream.range(0, clientCount).mapToObj(_ -> CLUSTER.connect()).toList();
     try {
       CompletableFuture.allOf(
               IntStream.range(0, clientCount)
@@ -338,11 +301,5 @@ class TransactionApiTest {
     } finally {
       sessions.forEach(Database::close);
     }
-  }
-
-  private static Database connectSession() {
-    return Database.connect(
-        ADDRESSES.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
-        DatabaseOptions.DEFAULT.withTimeout(Duration.ofSeconds(30)));
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * see the transaction's earlier writes, are repeatable, and are all valid at one common version.
  *
  * <p>A read that aborts, times out or is refused ends the attempt: later reads fail in the same
- * way, and {@link #commit} returns {@code ABORTED}. A {@link LimitExceededException} leaves the
- * transaction unchanged.
+ * way, and {@link #commit} returns {@code ABORTED}. A {@link
+ * io.intervalkv.protocol.LimitExceededException} leaves the transaction unchanged.
  */
 public interface Transaction extends ReadView {
   /**
