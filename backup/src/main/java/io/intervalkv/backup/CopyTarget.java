@@ -30,7 +30,7 @@ interface CopyTarget {
   boolean isIncluded(Key key);
 
   /** {@code previousChecksum} is valid only for a file with one cursor. */
-  EncodedPage encodeRows(List<Row> rows, long previousChecksum) throws IOException;
+  EncodedPage encodeRows(List<Row> rows, long previousChecksum);
 
   /** Makes the synced output files appear as complete, atomically and durably. */
   void publishFiles(SnapshotToken token, List<FileSummary> files, Path temporaryFile)

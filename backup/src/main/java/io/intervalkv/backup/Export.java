@@ -87,7 +87,7 @@ public final class Export {
     }
 
     @Override
-    public EncodedPage encodeRows(List<Row> rows, long previousChecksum) throws IOException {
+    public EncodedPage encodeRows(List<Row> rows, long previousChecksum) {
       return new EncodedPage(JsonLineEncoder.encodeRows(rows), 0);
     }
 

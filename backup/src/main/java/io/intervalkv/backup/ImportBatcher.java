@@ -17,6 +17,7 @@ final class ImportBatcher implements AutoCloseable {
 
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int BATCH_BYTES = 512 << 10;
+  private static final int QUEUED_BATCH_COUNT = 8;
 
   private static final class Sequence {
     List<Row> rows = new ArrayList<>();
@@ -40,7 +41,7 @@ final class ImportBatcher implements AutoCloseable {
       sequence.submittedLineNumber = position;
       sequences.add(sequence);
     }
-    this.batchPermits = new Semaphore(2 * parallelism);
+    this.batchPermits = new Semaphore(parallelism + QUEUED_BATCH_COUNT);
     this.pool = new WorkerPool(parallelism);
   }
 

@@ -1,9 +1,8 @@
 package io.intervalkv.backup;
 
-import com.google.gson.stream.JsonWriter;
+import com.google.gson.JsonPrimitive;
 import io.intervalkv.client.Value;
-import java.io.IOException;
-import java.io.StringWriter;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -11,36 +10,54 @@ import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes rows as JSON Lines. A byte string is text if it is printable UTF-8, or else Base64. */
+/**
+ * Encodes rows as JSON Lines. A byte string is text if it is printable UTF-8, or else Base64. The
+ * output is built as bytes, because a page in a {@code StringWriter} needs three more copies.
+ */
 final class JsonLineEncoder {
+  private static final int LINE_OVERHEAD_BYTES = 80;
+
   private JsonLineEncoder() {}
 
-  static ByteBuffer encodeRows(List<Row> rows) throws IOException {
-    StringWriter text = new StringWriter();
+  static ByteBuffer encodeRows(List<Row> rows) {
+    BinaryWriter output =
+        new BinaryWriter((int) Row.sumSizeBytes(rows) / 3 * 4 + LINE_OVERHEAD_BYTES * rows.size());
     for (Row row : rows) {
-      JsonWriter writer = new JsonWriter(text).beginObject();
-      writer.name("namespace").value(row.key().getNamespace());
-      writeBytes(writer, "partition", row.key().getPartition());
-      if (row.key().getSort().length > 0) {
-        writeBytes(writer, "sort", row.key().getSort());
+      writeRawText(output, "{\"namespace\":");
+      writeString(output, row.key().getNamespace());
+      writeField(output, "partition", row.key().getPartition());
+      byte[] sort = row.key().getSort();
+      if (sort.length > 0) {
+        writeField(output, "sort", sort);
       }
       switch (row.value()) {
-        case Value.Bytes(byte[] bytes) -> writeBytes(writer, "value", bytes);
-        case Value.Counter(long counter) -> writer.name("counter").value(counter);
+        case Value.Bytes(byte[] bytes) -> writeField(output, "value", bytes);
+        case Value.Counter(long counter) -> writeRawText(output, ",\"counter\":" + counter);
       }
-      writer.endObject();
-      text.write('\n');
+      writeRawText(output, "}\n");
     }
-    return ByteBuffer.wrap(text.toString().getBytes(StandardCharsets.UTF_8));
+    return ByteBuffer.wrap(output.getBuffer(), 0, output.getSize());
   }
 
-  private static void writeBytes(JsonWriter writer, String name, byte[] bytes) throws IOException {
+  private static void writeField(BinaryWriter output, String name, byte[] bytes) {
     String text = decodeText(bytes);
+    writeRawText(output, ",\"" + name + (text != null ? "\":" : "_base64\":\""));
     if (text != null) {
-      writer.name(name).value(text);
+      writeString(output, text);
     } else {
-      writer.name(name + "_base64").value(Base64.getEncoder().encodeToString(bytes));
+      byte[] base64 = Base64.getEncoder().encode(bytes);
+      output.writeRawBytes(base64, 0, base64.length);
+      output.writeByte('"');
     }
+  }
+
+  private static void writeString(BinaryWriter output, String text) {
+    writeRawText(output, new JsonPrimitive(text).toString());
+  }
+
+  private static void writeRawText(BinaryWriter output, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    output.writeRawBytes(bytes, 0, bytes.length);
   }
 
   /** Returns null unless {@code bytes} are UTF-8 without unusual control characters. */
