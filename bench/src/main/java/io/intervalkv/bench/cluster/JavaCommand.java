@@ -28,9 +28,8 @@ public final class JavaCommand {
     command.addAll(readOptions("common-jvm.options"));
     command.addAll(readOptions("node-jvm.options"));
     command.add("-Xmx" + maxHeapMebibytes + "m");
-    if (isHeapPretouched) {
-      command.addAll(readOptions("pretouched-heap.options"));
-    }
+    command.addAll(
+        readOptions(isHeapPretouched ? "pretouched-heap.options" : "growing-heap.options"));
     String userOptions = System.getenv("INTERVALKV_JAVA_OPTIONS");
     if (userOptions != null && !userOptions.isBlank()) {
       command.addAll(List.of(userOptions.strip().split("\\s+")));

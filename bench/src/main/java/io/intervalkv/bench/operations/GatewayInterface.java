@@ -40,6 +40,7 @@ record GatewayInterface(Process process, ManagedChannel channel)
     Process process =
         JavaCommand.createProcessBuilder(
                 HEAP_MEBIBYTES,
+                /* isHeapPretouched= */ false,
                 JavaCommand.CLI_MAIN_CLASS,
                 List.of(
                     "gateway",
