@@ -209,6 +209,24 @@ the queues of hot keys filled them for 250 to 500 ms each. They now leave the wi
 links that are 12 ms slower for 400 ms, the unaffected requests had 3.1%, 0% and 2.3% failures and a p99 of 811 to 934 ms
 before, and at most 0.02% and 380 to 429 ms after.
 
+### Real processes
+
+Alternating runs of 10 s on a 32-core machine at 2.0 ms. The later commit also has other changes, to storage above all.
+The host withheld 80, 8 and 5 core-seconds during the three rounds of the earlier commit, and 45, 15 and 46 during those
+of the later one. Each round took about 90 s.
+
+| Load | `0cdd0ac` | `689e028` |
+|---|---|---|
+| Skew 0.99: p99 of unaffected, ms | 1,360, 705; 120, 934; 126, 147 | 178, 97; 84, 47; 59, 255 |
+| The same: aborts of unaffected | 1.9 to 2.9% | 0.5 to 1.0% |
+| 10,000/s on 200,000 keys: aborts | 15.7%; 2.4%; 1.9% | 1.1%; 0.8%; 1.2% |
+| The same: commit p99, ms | 73; 23; 20 | 36; 34; 35 |
+| The same: end-to-end p99, ms | 1,024; 65; 56 | 95; 82; 93 |
+| One key, 8 clients: commits/s | 136; 156; 153 | 152; 132; 139 |
+
+Both misses at skew 0.99 were in the rounds with the most withheld CPU. A stall stops the handovers of a key that is 60%
+busy, and its backlog then drains slowly. The higher commit p99 of the uniform load was not traced.
+
 ## Late releases
 
 The limits apply to requests that avoid keys offered over 60 writes/s. `64ac2ea` applies that to the key, not to the
