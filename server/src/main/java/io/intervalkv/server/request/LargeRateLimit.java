@@ -23,6 +23,13 @@ final class LargeRateLimit {
   /** Fewer samples in an interval may all be waits for one key. */
   private static final int MIN_SLOW_SAMPLE_COUNT = 2;
 
+  /**
+   * A delay that this many slow intervals near the minimum rate have not removed has another cause.
+   */
+  private static final int REBASE_INTERVAL_COUNT = 10;
+
+  private static final double BASELINE_DECAY_FACTOR = 0.998;
+
   private final EventLoop loop;
   private final double minBytesPerSecond;
   private double bytesPerSecond = MAX_BYTES_PER_SECOND;
@@ -32,6 +39,10 @@ final class LargeRateLimit {
 
   private int fastSampleCount;
   private int slowSampleCount;
+  private double baselineNanos;
+  private int minRateIntervalCount;
+  private long minRateDelaySumNanos;
+  private long slowDelaySumNanos;
 
   LargeRateLimit(EventLoop loop, double minBytesPerSecond) {
     this.loop = loop;
@@ -40,7 +51,8 @@ final class LargeRateLimit {
 
   /** Reports how much longer than a round trip to a follower a small prepare has taken. */
   void addSample(long delayNanos) {
-    if (delayNanos > TARGET_DELAY_NANOS) {
+    if (delayNanos > baselineNanos + TARGET_DELAY_NANOS) {
+      slowDelaySumNanos += delayNanos;
       slowSampleCount++;
     } else {
       fastSampleCount++;
@@ -68,12 +80,15 @@ final class LargeRateLimit {
     }
     // Samples run one after the other, so a slow one stands for several times as many prepares.
     if (slowSampleCount >= MIN_SLOW_SAMPLE_COUNT && 4 * slowSampleCount > fastSampleCount) {
+      updateBaseline();
       double actualBytesPerSecond = 1e9 * startedBytes / elapsedNanos;
       // Without transfers in this interval, they are not the cause, or are already being limited.
       if (startedBytes > 0) {
         bytesPerSecond = Math.min(bytesPerSecond, actualBytesPerSecond) * DECREASE_FACTOR;
       }
     } else {
+      baselineNanos *=
+          StrictMath.pow(BASELINE_DECAY_FACTOR, (double) elapsedNanos / INTERVAL_NANOS);
       bytesPerSecond *= StrictMath.pow(INCREASE_FACTOR, (double) elapsedNanos / INTERVAL_NANOS);
     }
     bytesPerSecond = Math.clamp(bytesPerSecond, minBytesPerSecond, MAX_BYTES_PER_SECOND);
@@ -81,5 +96,21 @@ final class LargeRateLimit {
     startedBytes = 0;
     fastSampleCount = 0;
     slowSampleCount = 0;
+    slowDelaySumNanos = 0;
+  }
+
+  private void updateBaseline() {
+    if (bytesPerSecond > 2 * minBytesPerSecond) {
+      minRateIntervalCount = 0;
+      minRateDelaySumNanos = 0;
+      return;
+    }
+    minRateDelaySumNanos += slowDelaySumNanos / slowSampleCount;
+    if (++minRateIntervalCount == REBASE_INTERVAL_COUNT) {
+      baselineNanos =
+          (double) minRateDelaySumNanos / REBASE_INTERVAL_COUNT - TARGET_DELAY_NANOS / 2.0;
+      minRateIntervalCount = 0;
+      minRateDelaySumNanos = 0;
+    }
   }
 }

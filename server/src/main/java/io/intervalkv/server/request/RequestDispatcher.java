@@ -142,7 +142,8 @@ public final class RequestDispatcher {
           request, request.getFrameBytes(), () -> replica.handleRequest(request));
       return;
     }
-    if (frame.request() instanceof Request.Prepare) {
+    if (frame.request() instanceof Request.Prepare prepare
+        && prepare.transactionBytes() < limits.minLargeBytes()) {
       transfers.startLatencySample(request);
     } else if (frame.request() instanceof Request.Decide decide
         && decide.decision() instanceof ParticipantState.Aborted) {

@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RequestDispatcherTest {
@@ -197,20 +196,22 @@ class RequestDispatcherTest {
   }
 
   @Test
-  void slowsLargeLookupsWhileSmallPreparesAreSlowAndRecovers() {
+  void slowsLargeLookupsOnlyWhileThatMayHelpSmallPrepares() {
     dispatcher.startServing(new SingleShardHost());
-    assertThat(countLargeLookups(5)).isEqualTo(200);
-    countLargeLookups(20);
+    assertThat(countLargeLookups(200, 5)).isEqualTo(200);
+    countLargeLookups(30, 20);
     // The minimum rate of 32 MB/s allows one lookup of 4 MiB in 131 ms.
-    assertThat(countLargeLookups(20)).isBetween(25, 35);
-    IntStream.range(0, 10).forEach(_ -> countLargeLookups(5));
-    assertThat(countLargeLookups(5)).isEqualTo(200);
+    assertThat(countLargeLookups(30, 20)).isBetween(3, 10);
+    countLargeLookups(400, 20);
+    assertThat(countLargeLookups(50, 20)).as("after 20 ms became the baseline").isEqualTo(50);
+    countLargeLookups(15, 40);
+    assertThat(countLargeLookups(15, 40)).isLessThan(10);
   }
 
-  /** Runs 200 small prepares of that latency, each beside a lookup, and counts the started ones. */
-  private int countLargeLookups(int prepareMillis) {
+  /** Runs small prepares of that latency, each beside a lookup, and counts the started ones. */
+  private int countLargeLookups(int prepareCount, int prepareMillis) {
     int[] startedCount = {0};
-    for (int index = 0; index < 200; index++) {
+    for (int index = 0; index < prepareCount; index++) {
       servedRequests.clear();
       sendRequest(SHARD_ID, PREPARE);
       sendRequest(SHARD_ID, READ);
