@@ -224,8 +224,10 @@ of the later one. Each round took about 90 s.
 | The same: end-to-end p99, ms | 1,024; 65; 56 | 95; 82; 93 |
 | One key, 8 clients: commits/s | 136; 156; 153 | 152; 132; 139 |
 
-Both misses at skew 0.99 were in the rounds with the most withheld CPU. A stall stops the handovers of a key that is 60%
-busy, and its backlog then drains slowly. The higher commit p99 of the uniform load was not traced.
+Both misses at skew 0.99 were in the rounds with the most withheld CPU, the probable cause: a stall stops the handovers of a key that is 60%
+busy, and its backlog then drains slowly. The higher commit p99 of the uniform load was not traced. The
+simulator does not reproduce it: with two stalls of up to 20 ms per loop and second, that p99 is 19 and 22 ms before, and
+20 and 21 ms after.
 
 ## Late releases
 
