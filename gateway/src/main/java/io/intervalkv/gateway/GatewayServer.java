@@ -91,8 +91,6 @@ public final class GatewayServer implements AutoCloseable {
             .directExecutor()
             .addStreamTracerFactory(budget)
             .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
-            // A message needs no window update. The budget, not the window, bounds the memory.
-            .flowControlWindow(GatewaySettings.MAX_MESSAGE_BYTES)
             // The budget counts bytes on the wire.
             .decompressorRegistry(DecompressorRegistry.emptyInstance())
             .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)

@@ -57,7 +57,6 @@ record GatewayInterface(Process process, ManagedChannel channel)
         NettyChannelBuilder.forAddress(
                 new InetSocketAddress(InetAddress.ofLiteral(LoopbackPorts.HOST), port))
             .usePlaintext()
-            .flowControlWindow(GatewaySettings.MAX_MESSAGE_BYTES)
             .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
             .build());
   }
