@@ -27,6 +27,7 @@ class AdmissionTest extends ScriptedSessionFixture {
   void fillWindow() {
     moveShard2ToNode2();
     readWithDelay(0, 20);
+    cluster.areNodesSaturated = true;
     readWithDelay(30, 20);
     for (int index = 0; index < 20; index++) {
       database.beginTransaction().getAsync(KEY_1);

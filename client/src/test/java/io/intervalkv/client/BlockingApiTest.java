@@ -125,7 +125,8 @@ class BlockingApiTest {
         if (frame.request() instanceof Request.Decide) {
           decisions.add(frame.request());
         } else {
-          connection.send(new ReplyFrame(frame.requestId(), 0, createReply(frame.request())));
+          connection.send(
+              new ReplyFrame(frame.requestId(), 0, false, createReply(frame.request())));
         }
       }
 

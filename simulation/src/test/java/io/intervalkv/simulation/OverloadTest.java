@@ -8,6 +8,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Admission control on nodes of limited capacity. All times are simulated. */
@@ -98,6 +99,50 @@ class OverloadTest {
     assertThat(flooded.committedCount).isGreaterThan(PEAK_RATE);
     assertThat(others.committedCount).isEqualTo(others.startedCount);
     assertThat(others.maxLatencyMillis).isLessThan(100);
+  }
+
+  @Test
+  void doesNotThrottleForDelayThatLoadDoesNotCause() {
+    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
+    load.runPhase(BASE_RATE, 1);
+
+    varyNetworkDelays(cluster.getScheduler().createRandom());
+    load.runPhase(BASE_RATE, 1);
+    Phase delayed = load.runPhase(BASE_RATE, 2);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    assertThat(delayed.committedCount).isEqualTo(delayed.startedCount);
+    assertThat(delayed.goodputCount).isGreaterThan(delayed.startedCount * 95 / 100);
+  }
+
+  @Test
+  void refusesOnlyExcessOfOneSaturatedEndpoint() {
+    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
+    load.runPhase(PEAK_RATE, 1);
+
+    varyNetworkDelays(cluster.getScheduler().createRandom());
+    cluster
+        .findLeader(1)
+        .orElseThrow()
+        .getLoops()
+        .getFirst()
+        .setFrameCost(FRAME_COST.multipliedBy(2));
+    load.runPhase(PEAK_RATE, 1);
+    Phase saturated = load.runPhase(PEAK_RATE, 2);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    // 23% of the transactions touch the slow node, which can serve most of them.
+    assertThat(saturated.goodputCount).isGreaterThan(saturated.startedCount * 85 / 100);
+  }
+
+  /** Every 200 ms, adds up to 12 ms each way to the links of each node. */
+  private void varyNetworkDelays(RandomGenerator random) {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setNetworkDelayNanos(random.nextLong(12_000_000)));
+    cluster.getScheduler().schedule(200_000_000, () -> varyNetworkDelays(random));
   }
 
   private void setDiskLatency(Duration latency) {

@@ -1,15 +1,15 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.transport.routing.CongestionListener;
+import io.intervalkv.transport.routing.ShardCapacity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Holds back a session's new transactions while its {@link AdmissionWindow} is full. Confined to
- * the session's loop. See docs/overload.md.
+ * Holds back a session's new transactions while the window of one of their endpoints is full.
+ * Confined to the session's loop. See docs/overload.md.
  *
  * <p>The newest transaction starts first, because it has the most time left. Transactions are
  * refused only if the backlog keeps growing, so a bulk load of fixed concurrency merely slows down.
@@ -35,19 +35,22 @@ final class AdmissionQueue {
   /** After its timeout divided by this, a transaction precedes newer ones, so that none starves. */
   private static final int STARVATION_DIVISOR = 4;
 
+  /** Bounds the blocked waiters that one released permit examines. A sweep examines all. */
+  private static final int MAX_SKIPPED_COUNT = 32;
+
   /** A waiting transaction. It gets at most one of the two results. */
   interface Waiter {
     boolean isWaiting();
 
-    void handleAdmission(long permit);
+    void handleAdmission(AdmissionPermit permit);
 
     void handleRefusal(long waitNanos);
   }
 
-  private record Entry(Waiter waiter, long arrivalNanos, long deadlineNanos) {}
+  private record Entry(
+      Waiter waiter, List<ShardCapacity> shards, long arrivalNanos, long deadlineNanos) {}
 
   private final EventLoop loop;
-  private final AdmissionWindow window = new AdmissionWindow();
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long periodEndNanos;
   private long periodBacklog;
@@ -56,75 +59,93 @@ final class AdmissionQueue {
   private boolean isShedding;
   private boolean isSweepScheduled;
   private boolean isAdmitting;
-  private long lastCongestionNanos;
+
+  /** Includes the expired permits. */
+  private long unreleasedCount;
 
   AdmissionQueue(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** See {@link io.intervalkv.transport.routing.CongestionListener}. */
-  boolean handleCongestion(long latencyNanos, long targetNanos) {
-    lastCongestionNanos = loop.getMonotonicNanos();
-    return window.decreaseSize(latencyNanos, targetNanos, lastCongestionNanos);
+  AdmissionPermit acquirePermit(List<ShardCapacity> shards, long nowNanos) {
+    unreleasedCount++;
+    return new AdmissionPermit(shards, nowNanos);
   }
 
-  /** Returns whether the window is in use, and so must count congested attempts only. */
-  boolean isThrottling(long nowNanos) {
-    return lastCongestionNanos != 0
-        && nowNanos - lastCongestionNanos < CongestionListener.CONGESTION_DURATION_NANOS;
-  }
-
-  boolean hasCapacity(long nowNanos) {
-    return entries.isEmpty() && window.hasCapacity(nowNanos);
-  }
-
-  long acquirePermit(long nowNanos) {
-    return window.acquirePermit(nowNanos);
-  }
-
-  void releasePermit(long permit) {
-    window.releasePermit(permit, loop.getMonotonicNanos());
-    if (!entries.isEmpty() && !isAdmitting) {
+  void releasePermit(AdmissionPermit permit) {
+    unreleasedCount--;
+    if (permit.releaseWindows(loop.getMonotonicNanos()) && !entries.isEmpty() && !isAdmitting) {
       // A task, because the caller is in the middle of ending its attempt.
       isAdmitting = true;
-      loop.execute(this::admitWaiters);
+      loop.execute(
+          () -> {
+            isAdmitting = false;
+            admitWaiters(MAX_SKIPPED_COUNT);
+          });
     }
   }
 
   /** Never calls {@code waiter} before it returns. */
-  void addWaiter(Waiter waiter, long deadlineNanos) {
+  void addWaiter(Waiter waiter, List<ShardCapacity> shards, long deadlineNanos) {
     long nowNanos = loop.getMonotonicNanos();
     if (entries.size() >= MAX_WAITING_COUNT) {
       Entry oldest = entries.removeFirst();
       loop.execute(() -> refuseEntry(oldest, nowNanos));
     }
-    entries.addLast(new Entry(waiter, nowNanos, deadlineNanos));
+    entries.addLast(new Entry(waiter, shards, nowNanos, deadlineNanos));
     scheduleSweep();
   }
 
   /** Admits all waiters, whose requests then fail on the closed router. */
   void close() {
     for (Entry entry; (entry = entries.pollFirst()) != null; ) {
-      admitEntry(entry, loop.getMonotonicNanos());
+      admitEntry(entry, acquirePermit(entry.shards, loop.getMonotonicNanos()));
     }
   }
 
-  private void admitWaiters() {
-    isAdmitting = false;
+  private void admitWaiters(int maxSkippedCount) {
     long nowNanos = loop.getMonotonicNanos();
-    while (!entries.isEmpty() && window.hasCapacity(nowNanos)) {
-      Entry oldest = entries.getFirst();
-      long starvationNanos =
-          Math.max(
-              MAX_WAIT_NANOS, (oldest.deadlineNanos - oldest.arrivalNanos) / STARVATION_DIVISOR);
-      boolean isStarving = !isShedding && nowNanos - oldest.arrivalNanos > starvationNanos;
+    if (!isShedding) {
+      admitFromEnd(true, maxSkippedCount, nowNanos);
+    }
+    admitFromEnd(false, maxSkippedCount, nowNanos);
+  }
+
+  /** Admits the starving waiters, oldest first, or else any waiters, newest first. */
+  private void admitFromEnd(boolean isStarving, int maxSkippedCount, long nowNanos) {
+    ArrayDeque<Entry> skippedEntries = new ArrayDeque<>();
+    // Deferred until the queue is whole again, because waiters run application code.
+    List<Runnable> results = new ArrayList<>();
+    while (!entries.isEmpty()
+        && skippedEntries.size() < maxSkippedCount
+        && (!isStarving || isStarving(entries.getFirst(), nowNanos))) {
       Entry entry = isStarving ? entries.removeFirst() : entries.removeLast();
       if (isExpired(entry, nowNanos)) {
-        refuseEntry(entry, nowNanos);
+        results.add(() -> refuseEntry(entry, nowNanos));
+      } else if (hasCapacity(entry.shards, isStarving, nowNanos)) {
+        AdmissionPermit permit = acquirePermit(entry.shards, nowNanos);
+        results.add(() -> admitEntry(entry, permit));
       } else {
-        admitEntry(entry, nowNanos);
+        skippedEntries.push(entry);
       }
     }
+    skippedEntries.forEach(isStarving ? entries::addFirst : entries::addLast);
+    results.forEach(Runnable::run);
+  }
+
+  private static boolean isStarving(Entry entry, long nowNanos) {
+    return nowNanos - entry.arrivalNanos
+        > Math.max(MAX_WAIT_NANOS, (entry.deadlineNanos - entry.arrivalNanos) / STARVATION_DIVISOR);
+  }
+
+  static boolean hasCapacity(List<ShardCapacity> shards, boolean isStarving, long nowNanos) {
+    for (ShardCapacity shard : shards) {
+      if (!shard.getWindow().hasCapacity(isStarving, nowNanos)
+          || shard.hasSilentBacklog(nowNanos)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void scheduleSweep() {
@@ -148,7 +169,7 @@ final class AdmissionQueue {
     for (Entry entry : removedEntries) {
       refuseEntry(entry, nowNanos);
     }
-    admitWaiters();
+    admitWaiters(Integer.MAX_VALUE);
     if (entries.isEmpty()) {
       updateShedding(nowNanos);
     }
@@ -168,7 +189,7 @@ final class AdmissionQueue {
       return;
     }
     // With the running attempts, the backlog of a closed loop is constant whatever the window.
-    long backlog = entries.size() + window.getUnreleasedCount();
+    long backlog = entries.size() + unreleasedCount;
     if (periodEndNanos == 0) {
       initialBacklog = backlog;
     }
@@ -185,9 +206,11 @@ final class AdmissionQueue {
         || (isShedding && nowNanos - entry.arrivalNanos >= MAX_WAIT_NANOS);
   }
 
-  private void admitEntry(Entry entry, long nowNanos) {
+  private void admitEntry(Entry entry, AdmissionPermit permit) {
     if (entry.waiter.isWaiting()) {
-      entry.waiter.handleAdmission(window.acquirePermit(nowNanos));
+      entry.waiter.handleAdmission(permit);
+    } else {
+      releasePermit(permit);
     }
   }
 

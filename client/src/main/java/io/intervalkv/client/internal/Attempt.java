@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,7 @@ final class Attempt implements Transaction {
     long deadlineNanos = context.getDeadlineNanos();
     submitCall(
         call,
-        Arrays.asList(call.entries),
+        () -> admission.tryAdmit(Arrays.asList(call.entries)),
         deadlineNanos,
         () -> reader.startRead(call, deadlineNanos));
     return call.result;
@@ -118,23 +119,27 @@ final class Attempt implements Transaction {
       return CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty()));
     }
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(call, List.of(), deadlineNanos, () -> reader.startScan(call, deadlineNanos));
+    submitCall(
+        call,
+        () -> admission.tryAdmitScan(query.range().partition().getHashPosition()),
+        deadlineNanos,
+        () -> reader.startScan(call, deadlineNanos));
     return call.result;
   }
 
   private void submitCall(
-      PendingCall<?> call, List<KeyEntry> entries, long deadlineNanos, Runnable start) {
+      PendingCall<?> call, BooleanSupplier admissionCheck, long deadlineNanos, Runnable start) {
     session.submit(
         call.result,
         () -> {
           if (!admitCall(call)) {
             return;
           }
-          if (admission.tryAdmit(entries)) {
+          if (admissionCheck.getAsBoolean()) {
             start.run();
           } else {
             admission.runAfterWait(
-                deadlineNanos, () -> submitCall(call, entries, deadlineNanos, start));
+                deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
           }
         });
   }

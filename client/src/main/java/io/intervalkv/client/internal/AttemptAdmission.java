@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.transport.routing.ShardCapacity;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,13 +13,12 @@ import org.jspecify.annotations.Nullable;
  * would waste the work of the attempt's other shards. Confined to the session's loop.
  */
 final class AttemptAdmission implements AdmissionQueue.Waiter {
-  private static final long NO_PERMIT = -1;
-
   private final Session session;
   private final boolean isRetry;
   private final ConsistentReader reader;
   private boolean isDecided;
-  private long permit = NO_PERMIT;
+  private List<ShardCapacity> shards = List.of();
+  private @Nullable AdmissionPermit permit;
   private @Nullable List<Runnable> waitingTasks;
 
   /**
@@ -30,14 +30,23 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
     this.isRetry = isRetry;
   }
 
-  /**
-   * Returns false if the attempt has to wait.
-   *
-   * @param entries the keys of the access; empty if it may touch any shard
-   */
+  /** Returns false if the attempt has to wait before it accesses {@code entries}. */
   boolean tryAdmit(Collection<KeyEntry> entries) {
     if (!isDecided && waitingTasks == null) {
-      isDecided = tryAcquirePermit(entries);
+      shards = new ArrayList<>(entries.size());
+      for (KeyEntry entry : entries) {
+        shards.add(findShard(entry.key.getHashPosition()));
+      }
+      isDecided = tryAcquirePermit();
+    }
+    return isDecided;
+  }
+
+  /** Returns false if the attempt has to wait before it scans at {@code hashPosition}. */
+  boolean tryAdmitScan(int hashPosition) {
+    if (!isDecided && waitingTasks == null) {
+      shards = List.of(findShard(hashPosition));
+      isDecided = tryAcquirePermit();
     }
     return isDecided;
   }
@@ -46,7 +55,7 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
   void runAfterWait(long deadlineNanos, Runnable task) {
     if (waitingTasks == null) {
       waitingTasks = new ArrayList<>(1);
-      session.getAdmissionQueue().addWaiter(this, deadlineNanos);
+      session.getAdmissionQueue().addWaiter(this, shards, deadlineNanos);
     }
     waitingTasks.add(task);
   }
@@ -58,9 +67,9 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
 
   /** Releases the attempt's share of the window. May be called repeatedly. */
   void releasePermit() {
-    if (permit != NO_PERMIT) {
+    if (permit != null) {
       session.getAdmissionQueue().releasePermit(permit);
-      permit = NO_PERMIT;
+      permit = null;
     }
   }
 
@@ -70,7 +79,7 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
   }
 
   @Override
-  public void handleAdmission(long newPermit) {
+  public void handleAdmission(AdmissionPermit newPermit) {
     permit = newPermit;
     isDecided = true;
     runWaitingTasks();
@@ -87,30 +96,18 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
     runWaitingTasks();
   }
 
-  private boolean tryAcquirePermit(Collection<KeyEntry> entries) {
-    AdmissionQueue queue = session.getAdmissionQueue();
+  private boolean tryAcquirePermit() {
     long nowNanos = session.getLoop().getMonotonicNanos();
-    if (queue.isThrottling(nowNanos) && !session.isClosed()) {
-      if (!isAnyShardCongested(entries, nowNanos)) {
-        return true;
-      }
-      if (!isRetry && !queue.hasCapacity(nowNanos)) {
-        return false;
-      }
+    if (!isRetry && !session.isClosed() && !AdmissionQueue.hasCapacity(shards, false, nowNanos)) {
+      return false;
     }
-    // Without congestion, the permits only provide the initial size of the window.
-    permit = queue.acquirePermit(nowNanos);
+    // Without congestion, the permits only provide the initial sizes of the windows.
+    permit = session.getAdmissionQueue().acquirePermit(shards, nowNanos);
     return true;
   }
 
-  private boolean isAnyShardCongested(Collection<KeyEntry> entries, long nowNanos) {
-    for (KeyEntry entry : entries) {
-      int shardId = session.findShardId(entry.key.getHashPosition());
-      if (session.getRouter().isShardCongested(shardId, nowNanos)) {
-        return true;
-      }
-    }
-    return entries.isEmpty();
+  private ShardCapacity findShard(int hashPosition) {
+    return session.getRouter().getShardCapacity(session.findShardId(hashPosition));
   }
 
   private void runWaitingTasks() {

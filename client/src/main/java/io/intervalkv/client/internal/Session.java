@@ -42,7 +42,6 @@ final class Session {
     this.router = router;
     this.options = options;
     this.admissionQueue = new AdmissionQueue(loop);
-    router.setCongestionListener(admissionQueue::handleCongestion);
     this.publishedMap = router.getClusterMap();
     this.clusterId = publishedMap.getClusterId();
     this.conflictBudget = new RetryBudget(this);

@@ -2,6 +2,8 @@ package io.intervalkv.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.transport.routing.CongestionWindow;
+import io.intervalkv.transport.routing.ShardCapacity;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.util.ArrayDeque;
@@ -16,15 +18,16 @@ class AdmissionQueueTest {
 
   private final ManualEventLoop loop = new ScriptedCluster().loop;
   private final AdmissionQueue queue = new AdmissionQueue(loop);
-  private final ArrayDeque<Long> permits = new ArrayDeque<>();
+  private final ArrayDeque<AdmissionPermit> permits = new ArrayDeque<>();
   private final List<Integer> admittedIndexes = new ArrayList<>();
   private final List<Long> refusalWaitsMillis = new ArrayList<>();
+  private final FixedShard shard = new FixedShard(new CongestionWindow());
   private int waiterCount;
 
   @Test
   void admitsNewestFirstAndReclaimsPermitsThatAreNeverReleased() {
     reportCongestion();
-    addWaiters(2 * AdmissionWindow.MIN_SIZE);
+    addWaiters(2 * CongestionWindow.MIN_SIZE);
 
     loop.advanceMillis(100);
     assertThat(admittedIndexes).containsExactly(7, 6, 5, 4);
@@ -90,12 +93,28 @@ class AdmissionQueueTest {
 
   private void reportCongestion() {
     loop.advanceMillis(2);
-    queue.handleCongestion(LATENCY_NANOS, LATENCY_NANOS / 2);
+    shard.window.setSaturated(true);
+    shard.window.decreaseSize(LATENCY_NANOS, LATENCY_NANOS / 2, loop.getMonotonicNanos());
   }
 
   private void addWaiters(int count) {
     for (int index = 0; index < count; index++) {
-      queue.addWaiter(new RecordingWaiter(waiterCount++), loop.getMonotonicNanos() + TIMEOUT_NANOS);
+      queue.addWaiter(
+          new RecordingWaiter(waiterCount++),
+          List.of(shard),
+          loop.getMonotonicNanos() + TIMEOUT_NANOS);
+    }
+  }
+
+  private record FixedShard(CongestionWindow window) implements ShardCapacity {
+    @Override
+    public CongestionWindow getWindow() {
+      return window;
+    }
+
+    @Override
+    public boolean hasSilentBacklog(long nowNanos) {
+      return false;
     }
   }
 
@@ -112,7 +131,7 @@ class AdmissionQueueTest {
     }
 
     @Override
-    public void handleAdmission(long permit) {
+    public void handleAdmission(AdmissionPermit permit) {
       admittedIndexes.add(index);
       permits.add(permit);
     }

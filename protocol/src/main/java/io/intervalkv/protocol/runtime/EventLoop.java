@@ -24,6 +24,14 @@ public interface EventLoop {
     return 0;
   }
 
+  /**
+   * Returns for how long the loop has not been waiting for work, or 0 if that is not measured.
+   * Unlike the CPU time, it includes the time for which other threads have preempted the loop.
+   */
+  default long getBusyNanos() {
+    return 0;
+  }
+
   RandomGenerator getRandom();
 
   /**

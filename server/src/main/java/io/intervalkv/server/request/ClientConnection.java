@@ -62,7 +62,8 @@ final class ClientConnection implements ConnectionListener {
       closeUnreadConnection();
       return;
     }
-    connection.send(new ReplyFrame(requestId, dispatcher.getServerMicros(), reply));
+    connection.send(
+        new ReplyFrame(requestId, dispatcher.getServerMicros(), dispatcher.isSaturated(), reply));
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.Collection;
@@ -58,6 +59,7 @@ public final class RequestDispatcher {
   private final EventLoop loop;
   private final RequestLimits limits;
   private final RequestScheduler scheduler;
+  private final SaturationMeter saturation;
   final LargeTransfers transfers;
   private @Nullable Host host;
   private long lastConnectionId;
@@ -67,6 +69,7 @@ public final class RequestDispatcher {
   public RequestDispatcher(EventLoop loop, RequestLimits limits) {
     this.loop = loop;
     this.limits = limits;
+    this.saturation = new SaturationMeter(loop);
     this.scheduler = new RequestScheduler(loop, this::serveRequest);
     this.transfers =
         new LargeTransfers(
@@ -176,6 +179,10 @@ public final class RequestDispatcher {
 
   long getServerMicros() {
     return host == null ? 0 : host.getServerMicros();
+  }
+
+  boolean isSaturated() {
+    return saturation.isSaturated(loop.getMonotonicNanos());
   }
 
   void reportConnectionClosed(long connectionId) {

@@ -31,6 +31,11 @@ final class GuardedEventLoop implements EventLoop {
   }
 
   @Override
+  public long getBusyNanos() {
+    return delegate.getBusyNanos();
+  }
+
+  @Override
   public long getCpuNanos() {
     return THREADS.isCurrentThreadCpuTimeSupported() ? THREADS.getCurrentThreadCpuTime() : 0;
   }

@@ -50,6 +50,11 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
+  public long getBusyNanos() {
+    return getCpuNanos();
+  }
+
+  @Override
   public long getCpuNanos() {
     // A charge counts while the loop is busy with it, and not before.
     return cpuNanos - Math.clamp(busyUntilNanos - scheduler.getNowNanos(), 0, cpuNanos);

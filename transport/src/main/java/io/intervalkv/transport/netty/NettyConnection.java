@@ -155,6 +155,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    loop.startBusyPeriod();
     try {
       if (state != State.CLOSED) {
         decoder.appendBytes(input);

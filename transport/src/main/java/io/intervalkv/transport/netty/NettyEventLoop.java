@@ -50,6 +50,10 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
   private boolean isClosing;
+  private long finishedBusyNanos;
+
+  /** When the present iteration began its work, or 0 between iterations. */
+  private long busyStartNanos;
 
   /**
    * @param fatalErrorHandler receives, on the loop's thread, whatever a task, a timer, an acceptor
@@ -69,6 +73,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   @Override
   public long getWallClockMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return finishedBusyNanos + (busyStartNanos == 0 ? 0 : getMonotonicNanos() - busyStartNanos);
   }
 
   @Override
@@ -159,6 +168,13 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     stopIfDrained();
   }
 
+  /** Records that the present iteration has stopped waiting for input. */
+  void startBusyPeriod() {
+    if (busyStartNanos == 0) {
+      busyStartNanos = getMonotonicNanos();
+    }
+  }
+
   void requestFlush(NettyConnection connection) {
     unflushedConnections.add(connection);
   }
@@ -195,6 +211,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
+      startBusyPeriod();
       long startNanos = ticker().nanoTime();
       for (Runnable timer; (timer = pollScheduledTask(startNanos)) != null; ) {
         timer.run();
@@ -213,6 +230,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         connection.flushFrames();
       }
       afterRunningAllTasks();
+      finishedBusyNanos = getBusyNanos();
+      busyStartNanos = 0;
       if (pacer != null) {
         pacer.finishIteration(writeCount);
       }

@@ -5,33 +5,71 @@ import java.util.concurrent.TimeUnit;
 /**
  * Detects a standing queue in the latencies of one kind of request to one endpoint. Like CoDel, it
  * uses the minimum of each interval, which waits for single keys and single stalls do not raise.
- * Measured at the sender, the latency includes socket buffers, which the node cannot observe.
+ *
+ * <p>Throttling removes a delay only if a saturated resource causes it. So a short delay counts
+ * only while the endpoint's or the session's event loop is saturated. For all other resources, such
+ * as disks, links and followers, a long delay counts, and counts again only after it has doubled.
  */
 final class CongestionDetector {
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int MIN_SAMPLE_COUNT = 4;
 
-  /** How long the latency must stay above the target, over at least two intervals. */
-  private static final long ONSET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SATURATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long SATURATED_ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long UNSATURATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long UNSATURATED_ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MIN_REBASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int REBASE_ROUND_TRIP_COUNT = 10;
+  private static final int BASELINE_RISE_DIVISOR = 16;
+  private static final int BASELINE_FALL_DIVISOR = 4;
 
-  private long baselineNanos = Long.MAX_VALUE;
+  /** Learns that requests wait in a standing queue. */
+  interface Listener {
+    /**
+     * @param latencyNanos the lowest latency of recent requests
+     * @param targetNanos the latency to aim for; below {@code latencyNanos}
+     */
+    void handleCongestion(long latencyNanos, long targetNanos, long nowNanos);
+  }
+
+  /** A run of consecutive intervals whose latency exceeded a threshold. */
+  private static final class DelayRun {
+    private int intervalCount;
+    private long startNanos;
+
+    /** Returns the duration of the run, or 0 if it has fewer than two intervals. */
+    long addInterval(boolean isDelayed, long intervalStartNanos, long nowNanos) {
+      intervalCount = isDelayed ? intervalCount + 1 : 0;
+      if (intervalCount == 1) {
+        startNanos = intervalStartNanos;
+      }
+      return intervalCount > 1 ? nowNanos - startNanos : 0;
+    }
+  }
+
+  private final Listener listener;
+  private final DelayRun shortDelayRun = new DelayRun();
+  private final DelayRun longDelayRun = new DelayRun();
+
+  /** The smoothed latency without a queue at a loop, or -1 before the first interval. */
+  private long baselineNanos = -1;
+
+  /** The lowest latency since a long delay was last reported, including that delay. */
+  private long minLatencyNanos = Long.MAX_VALUE;
+
   private long intervalStartNanos;
   private long intervalMinNanos;
   private int sampleCount;
-  private int delayedIntervalCount;
-  private long delayStartNanos;
-  private long rebaseStartNanos;
-  private long congestionEndNanos;
 
-  boolean isCongested(long nowNanos) {
-    return nowNanos < congestionEndNanos;
+  CongestionDetector(Listener listener) {
+    this.listener = listener;
   }
 
-  void addSample(long latencyNanos, long nowNanos, CongestionListener listener) {
+  /**
+   * @param isLimited whether the window is limited; a short delay is then reported without an onset
+   */
+  void addSample(long latencyNanos, boolean isSaturated, boolean isLimited, long nowNanos) {
     if (sampleCount++ == 0) {
       intervalStartNanos = nowNanos;
       intervalMinNanos = latencyNanos;
@@ -39,33 +77,44 @@ final class CongestionDetector {
     intervalMinNanos = Math.min(intervalMinNanos, latencyNanos);
     if (sampleCount >= MIN_SAMPLE_COUNT && nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
       sampleCount = 0;
-      endInterval(intervalMinNanos, nowNanos, listener);
+      updateBaseline(intervalMinNanos, isSaturated);
+      detectShortDelay(intervalMinNanos, isSaturated, isLimited, nowNanos);
+      detectLongDelay(intervalMinNanos, nowNanos);
     }
   }
 
-  private void endInterval(long latencyNanos, long nowNanos, CongestionListener listener) {
-    baselineNanos = Math.min(baselineNanos, latencyNanos);
-    long targetNanos = baselineNanos + TARGET_DELAY_NANOS;
-    if (latencyNanos <= targetNanos) {
-      delayedIntervalCount = 0;
-      return;
-    }
-    if (delayedIntervalCount++ == 0) {
-      delayStartNanos = intervalStartNanos;
-      rebaseStartNanos = intervalStartNanos;
-    }
-    if (nowNanos - rebaseStartNanos
-        > Math.max(MIN_REBASE_DELAY_NANOS, REBASE_ROUND_TRIP_COUNT * latencyNanos)) {
-      // Throttling has not removed this delay, so its cause is a longer path and not a queue.
+  private void updateBaseline(long latencyNanos, boolean isSaturated) {
+    if (baselineNanos < 0) {
       baselineNanos = latencyNanos;
-      delayedIntervalCount = 0;
-    } else if ((delayedIntervalCount > 1 && nowNanos - delayStartNanos >= ONSET_DELAY_NANOS)
-        || isCongested(nowNanos)) {
-      congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
-      if (!listener.handleCongestion(latencyNanos, targetNanos)) {
-        // Without throttling, a lasting delay does not show that the path is longer.
-        rebaseStartNanos = nowNanos;
-      }
+    } else if (latencyNanos < baselineNanos) {
+      baselineNanos -= (baselineNanos - latencyNanos) / BASELINE_FALL_DIVISOR;
+    } else if (!isSaturated) {
+      baselineNanos +=
+          Math.min(latencyNanos - baselineNanos, SATURATED_DELAY_NANOS) / BASELINE_RISE_DIVISOR;
+    }
+  }
+
+  private void detectShortDelay(
+      long latencyNanos, boolean isSaturated, boolean isLimited, long nowNanos) {
+    long targetNanos = baselineNanos + SATURATED_DELAY_NANOS;
+    boolean isDelayed = isSaturated && latencyNanos > targetNanos;
+    long runNanos = shortDelayRun.addInterval(isDelayed, intervalStartNanos, nowNanos);
+    if (runNanos > Math.max(MIN_REBASE_DELAY_NANOS, REBASE_ROUND_TRIP_COUNT * latencyNanos)) {
+      // Throttling has not removed this delay, so other work saturates the loop.
+      baselineNanos = latencyNanos;
+    } else if (isDelayed && (isLimited || runNanos >= SATURATED_ONSET_NANOS)) {
+      listener.handleCongestion(latencyNanos, targetNanos, nowNanos);
+    }
+  }
+
+  private void detectLongDelay(long latencyNanos, long nowNanos) {
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    long thresholdNanos = minLatencyNanos + Math.max(minLatencyNanos, UNSATURATED_DELAY_NANOS);
+    if (longDelayRun.addInterval(latencyNanos > thresholdNanos, intervalStartNanos, nowNanos)
+        >= UNSATURATED_ONSET_NANOS) {
+      // If the decrease lowers the latency, the threshold follows it down. Otherwise it stays high.
+      minLatencyNanos = latencyNanos;
+      listener.handleCongestion(latencyNanos, thresholdNanos / 2, nowNanos);
     }
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * round</em> periodically sends one request to the other replicas too. Their hints or their reply
  * move all pending requests. So a failure costs one extra request per round, whatever the load.
  */
-final class ShardRoute {
+final class ShardRoute implements ShardCapacity {
   private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -36,7 +36,6 @@ final class ShardRoute {
   private static final long MAX_QUEUED_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   private static final int MIN_BACKLOG_COUNT = 128;
-  private static final long MAX_BACKLOG_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int shardId;
   private final LatencyEstimator latency;
@@ -51,7 +50,7 @@ final class ShardRoute {
   private RequestChannel lastLeader;
   private long leaderChangeNanos;
   private long lastReplyNanos;
-  private long congestionEndNanos;
+  private long limitedSilenceStartNanos;
 
   /** Since when requests have been waiting without a reply from a leader, or 0. */
   private long silenceStartNanos;
@@ -85,19 +84,22 @@ final class ShardRoute {
     return shardId;
   }
 
-  boolean isCongested(long nowNanos) {
-    return nowNanos < congestionEndNanos || lastLeader.getCongestion().isCongested(nowNanos);
+  @Override
+  public CongestionWindow getWindow() {
+    return lastLeader.getCongestion().getWindow();
   }
 
-  /** Reports a backlog without replies, because a flooded leader provides no latency samples. */
-  void reportSilentBacklog(long nowNanos, CongestionListener listener) {
-    long silenceNanos = getSilenceNanos(nowNanos);
-    if (requests.size() >= MIN_BACKLOG_COUNT && silenceNanos > 2 * getExpectedDelayNanos()) {
-      congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
-      // The limit repeats the decrease while the silence lasts. Otherwise the backlog keeps
-      // growing.
-      long latencyNanos = Math.min(silenceNanos, MAX_BACKLOG_LATENCY_NANOS);
-      listener.handleCongestion(latencyNanos, latencyNanos / 4);
+  @Override
+  public boolean hasSilentBacklog(long nowNanos) {
+    return requests.size() >= MIN_BACKLOG_COUNT
+        && getSilenceNanos(nowNanos) > 2 * getExpectedDelayNanos();
+  }
+
+  /** Keeps the attempts that wait for the end of a silent backlog from starting all at once. */
+  void limitWindowIfSilent(long nowNanos) {
+    if (hasSilentBacklog(nowNanos) && limitedSilenceStartNanos != silenceStartNanos) {
+      limitedSilenceStartNanos = silenceStartNanos;
+      getWindow().decreaseForSilentBacklog(nowNanos);
     }
   }
 
@@ -301,10 +303,7 @@ final class ShardRoute {
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
     if (newLeader != lastLeader) {
-      if (lastLeader.getCongestion().isCongested(nowNanos)) {
-        // The load moves with the leadership, and would flood the successor before its first reply.
-        congestionEndNanos = nowNanos + CongestionListener.CONGESTION_DURATION_NANOS;
-      }
+      newLeader.getCongestion().getWindow().inheritLimit(getWindow(), nowNanos);
       lastLeader = newLeader;
       // A lost decision would block its keys until the new leader's recovery resolves the vote.
       oneWayRequests.visitRequests(request -> transmitOneWay(request, nowNanos));

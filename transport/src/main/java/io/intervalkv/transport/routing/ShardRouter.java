@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class ShardRouter implements ShardRequester {
   private final int sourceEndpoint;
   private final List<NodeAddress> seeds;
   private final ServerClock clock;
+  private final SaturationMeter saturation;
   private final LatencyEstimator latency = new LatencyEstimator();
   private final RequestTable requests = new RequestTable();
   private final RequestChannel.Listener channelListener = new ChannelListener();
@@ -45,7 +47,6 @@ public final class ShardRouter implements ShardRequester {
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
-  private CongestionListener congestionListener = (latencyNanos, targetNanos) -> true;
   private ClusterMap map;
   private @Nullable ClusterMapLoader mapLoader;
   private long nextReloadNanos;
@@ -73,6 +74,7 @@ public final class ShardRouter implements ShardRequester {
     this.sourceEndpoint = sourceEndpoint;
     this.seeds = List.copyOf(seeds);
     this.clock = new ServerClock(loop);
+    this.saturation = new SaturationMeter(loop);
   }
 
   /**
@@ -156,13 +158,8 @@ public final class ShardRouter implements ShardRequester {
     return latency.getMeanNanos();
   }
 
-  public void setCongestionListener(CongestionListener listener) {
-    congestionListener = listener;
-  }
-
-  /** Returns whether requests to the endpoint of the shard's leader met a standing queue lately. */
-  public boolean isShardCongested(int shardId, long nowNanos) {
-    return getRoute(shardId).isCongested(nowNanos);
+  public ShardCapacity getShardCapacity(int shardId) {
+    return getRoute(shardId);
   }
 
   public int getPendingRequestCount() {
@@ -273,7 +270,7 @@ public final class ShardRouter implements ShardRequester {
     for (ShardRoute route : routes) {
       if (route.hasRequests()) {
         probeIfSilent(route, nowNanos);
-        route.reportSilentBacklog(nowNanos, congestionListener);
+        route.limitWindowIfSilent(nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
       }
     }
@@ -357,9 +354,8 @@ public final class ShardRouter implements ShardRequester {
       PendingRequest.Copy copy = request.findCopy(channel);
       if (copy != null && !(reply instanceof Reply.Failure)) {
         long latencyNanos = nowNanos - copy.firstSendNanos + request.overloadBackoffNanos;
-        channel
-            .getCongestion()
-            .addSample(request.request, latencyNanos, nowNanos, congestionListener);
+        boolean isSaturated = saturation.isSaturated(nowNanos) || frame.isSaturated();
+        channel.getCongestion().addSample(request.request, latencyNanos, isSaturated, nowNanos);
       }
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);

@@ -10,8 +10,12 @@ import org.junit.jupiter.api.Test;
 class CongestionDetectorTest {
   private static final long MILLISECOND_NANOS = 1_000_000;
 
-  private final CongestionDetector detector = new CongestionDetector();
   private final List<Long> targetsMillis = new ArrayList<>();
+  private final CongestionDetector detector =
+      new CongestionDetector(
+          (latencyNanos, targetNanos, reportNanos) ->
+              targetsMillis.add(targetNanos / MILLISECOND_NANOS));
+  private boolean isSaturated = true;
   private long nowNanos = 1;
 
   @Test
@@ -38,15 +42,36 @@ class CongestionDetectorTest {
   }
 
   @Test
-  void reportsStandingQueueAndForgetsItLater() {
+  void reportsStandingQueueAtSaturatedLoop() {
     addSamples(100, index -> 2);
     addSamples(150, index -> 60);
     assertThat(targetsMillis).isNotEmpty().containsOnly(22L);
+  }
 
-    addSamples(2000, index -> 2);
-    assertThat(detector.isCongested(nowNanos)).isTrue();
-    addSamples(1100, index -> 2);
-    assertThat(detector.isCongested(nowNanos)).isFalse();
+  @Test
+  void ignoresShortDelayWithoutSaturationAndAddsItToBaseline() {
+    isSaturated = false;
+    addSamples(100, index -> 2);
+    addSamples(3000, index -> 60);
+    isSaturated = true;
+    addSamples(500, index -> 70);
+
+    assertThat(targetsMillis).isEmpty();
+  }
+
+  @Test
+  void reportsLongDelayWithoutSaturationAgainOnlyIfItDoublesOrReturns() {
+    isSaturated = false;
+    addSamples(100, index -> 2);
+    addSamples(3000, index -> 150 + index / 30);
+    assertThat(targetsMillis).containsExactly(51L);
+
+    addSamples(400, index -> 400);
+    assertThat(targetsMillis).hasSize(2);
+
+    addSamples(100, index -> 2);
+    addSamples(400, index -> 150);
+    assertThat(targetsMillis).hasSize(3).endsWith(51L);
   }
 
   @Test
@@ -58,7 +83,7 @@ class CongestionDetectorTest {
     addSamples(1000, index -> 60);
     assertThat(targetsMillis).isEmpty();
 
-    addSamples(100, index -> 2);
+    addSamples(500, index -> 2);
     addSamples(150, index -> 60);
     assertThat(targetsMillis).isNotEmpty().containsOnly(22L);
   }
@@ -68,9 +93,7 @@ class CongestionDetectorTest {
     for (int index = 0; index < sampleCount; index++) {
       nowNanos += MILLISECOND_NANOS;
       detector.addSample(
-          latencyMillis.applyAsInt(index) * MILLISECOND_NANOS,
-          nowNanos,
-          (latencyNanos, targetNanos) -> targetsMillis.add(targetNanos / MILLISECOND_NANOS));
+          latencyMillis.applyAsInt(index) * MILLISECOND_NANOS, isSaturated, false, nowNanos);
     }
   }
 }

@@ -53,6 +53,7 @@ public final class ScriptedCluster implements Connector {
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
+  public boolean areNodesSaturated;
   public int connectCount;
 
   private final List<ScriptedConnection> connections = new ArrayList<>();
@@ -152,7 +153,8 @@ public final class ScriptedCluster implements Connector {
     private void sendReply(long requestId, Reply reply) {
       long serverMicros =
           loop.getWallClockMicros() + clockOffsetMicrosByNodeId.getOrDefault(nodeId, 0L);
-      byte[] bytes = new ReplyFrame(requestId, serverMicros, reply).encodeToBytes();
+      byte[] bytes =
+          new ReplyFrame(requestId, serverMicros, areNodesSaturated, reply).encodeToBytes();
       loop.schedule(
           ONE_WAY_NANOS,
           () -> {
