@@ -5,6 +5,7 @@ import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 /** Measures the CPU time of a peer's process trees. It counts no packets, syncs or elections. */
 public final class ProcessMonitor implements StoreMonitor {
   private static final int NODE_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 1000;
 
   /** {@code USER_HZ} is 100 on Linux. */
   private static final long MICROS_PER_TICK = 10_000;
@@ -54,26 +56,35 @@ public final class ProcessMonitor implements StoreMonitor {
   public void close() {}
 
   private long sampleCpuMicros() {
-    return pids.stream()
-        .map(ProcessMonitor::findServer)
-        .flatMap(server -> Stream.concat(Stream.of(server), server.descendants()))
-        .mapToLong(ProcessMonitor::readCpuMicros)
-        .sum();
+    return pids.stream().mapToLong(ProcessMonitor::readTreeCpuMicros).sum();
   }
 
-  private static ProcessHandle findServer(long pid) {
-    return ProcessHandle.of(pid)
-        .orElseThrow(() -> new LocalClusterException("the server with pid " + pid + " has exited"));
-  }
-
-  private static long readCpuMicros(ProcessHandle process) {
-    String line;
-    try {
-      line = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
-    } catch (IOException processExited) {
-      // The parent's cutime and cstime include this process from now on.
-      return 0;
+  /** Returns the CPU time of a server and of its children, running or exited. */
+  static long readTreeCpuMicros(long pid) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      ProcessHandle server =
+          ProcessHandle.of(pid)
+              .orElseThrow(
+                  () -> new LocalClusterException("the server with pid " + pid + " has exited"));
+      List<ProcessHandle> children = server.children().toList();
+      try {
+        // Reaping moves a child's time to its parent. In this order, a child that is reaped
+        // meanwhile makes a read fail, and so is neither missed nor counted twice.
+        long cpuMicros = readCpuMicros(server);
+        for (ProcessHandle child : children) {
+          cpuMicros += readCpuMicros(child);
+        }
+        return cpuMicros;
+      } catch (IOException exception) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw new UncheckedIOException("cannot read the CPU time of pid " + pid, exception);
+        }
+      }
     }
+  }
+
+  private static long readCpuMicros(ProcessHandle process) throws IOException {
+    String line = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
     return Stream.of(line.substring(line.lastIndexOf(')') + 2).split(" "))
             .skip(FIRST_TIME_FIELD_INDEX)
             .limit(TIME_FIELD_COUNT)
