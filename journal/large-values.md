@@ -55,7 +55,14 @@ at 300/s then throttled themselves to exactly the minimum rates, and 40% failed.
 are timed, and a delay that 10 intervals near the minimum rate do not remove becomes the baseline. With that, a shorter run on
 less data had no failure.
 
-Its gain has not been measured on an idle machine.
+Its gain has not been measured on an idle machine. One run each on a busy one (load average 35 to 40), with 3 nodes,
+1,000 reservations/s and 150 requests/s of 4 MiB values, is weak evidence, and neither run keeps the limits:
+
+| | Without (`c940ef2`) | With |
+|---|---|---|
+| Reservations: commit p50; p99 | 20; 165 ms | 24; 114 ms |
+| End-to-end p99; failures; elections | 1,040 ms; 0.16%; 6 | 537 ms; 0; 1 |
+| Reads and updates of documents | 14/s | 5/s |
 
 ## Disk use
 
