@@ -116,11 +116,11 @@ for (const isCommitDelivered of [true, false]) {
 }
 
 test('a gateway that is killed during commits loses and repeats no booking', async (context) => {
-  const [workerCount, bookingsPerWorker, capacity] = [32, 20, 40];
+  const [workerCount, bookingsPerWorker, capacity] = [32, 20, 4];
   const gateway = await startGateway();
   context.after(() => gateway.child.kill('SIGKILL'));
   const { session, outcomes } = openSession(context, gateway.address);
-  const resources = createNames(24);
+  const resources = createNames(256);
   await setCapacity(session, resources, capacity);
 
   // The kill follows a body, so at least that attempt's commit has no response.
@@ -137,7 +137,8 @@ test('a gateway that is killed during commits loses and repeats no booking', asy
   await Promise.all(
     Array.from({ length: workerCount }, async (_, workerIndex) => {
       for (const [index, shipment] of createNames(bookingsPerWorker).entries()) {
-        const picks = [0, 7].map((offset) => resources[(workerIndex + index * 5 + offset) % 24]);
+        const number = workerIndex * bookingsPerWorker + index;
+        const picks = [number, number * 7 + 1].map((pick) => resources[pick % resources.length]);
         const isReserved = await reserveResources(killingSession, shipment, picks);
         bookings.push({ shipment, picks, isReserved });
       }

@@ -1,0 +1,74 @@
+# The gateway: who retries a transaction
+
+## Problem
+
+A caller in another language needs the promises of the Java client. Three of them are hard across one more hop:
+
+- Retries keep their age, claim the keys that they wrote, and share a budget. That policy lives in `runTransaction`.
+- After a crash of the gateway in mid-commit, the caller needs the id of the only attempt that may have committed.
+- The gateway holds other processes' transactions in its heap, so it needs a bound that no caller can pass.
+
+## Options
+
+Only the third was built. The first two were rejected by reasoning, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Unary calls with a transaction handle | Needs a table with leases and sticky routing, and notices a dead caller only by a timer |
+| One stream per attempt, on `beginTransaction` | Each retry is a new transaction. It loses its age and intents, and every language needs its own backoff |
+| One stream per transaction, as the body of `runTransactionAsync` | Chosen. An abort becomes a `retry` response, and the client's policy applies unchanged |
+
+The gateway never commits an attempt by itself: after `retry` it waits for the caller. So the caller's last id is the only one
+that can be undecided. Three details follow:
+
+- `retry` has no id. An id that is created before the first access gets a random home shard, which adds a participant. The
+  id comes with the first read instead, so a reservation takes two round trips.
+- A caller may pipeline a read and a commit. If the read aborts, that commit would apply to the next attempt, without the
+  earlier writes. Each request therefore carries `retry_count`.
+- Errors are messages, not gRPC statuses. Proxies and libraries also create statuses, so a status cannot mean "nothing was
+  written". A 4 KiB key and a message that quotes it would also exceed the usual 8 KiB of trailers.
+
+## Memory
+
+A limit on calls bounds nothing useful: 10,000 calls of 20 MiB are 200 GiB. A stream tracer charges request bytes as they
+arrive. Reads were the larger gap: the store limits written bytes only, so one read of 10,000 keys can return 40 GiB. Splitting
+it would weaken the freshness of a snapshot's first read. The client got `withReadSizeListener` instead, which charges each
+reply of a shard. Repeated keys are read once, because the client copies the value for each occurrence.
+
+Not charged: the objects of a request with millions of empty keys, between its parsing and its refusal.
+
+## What failed
+
+- An oversized request closed the caller's whole connection. gRPC had sent trailers, the gateway's cancellation handler
+  completed the call again, and Netty treats second trailers as a connection error. A cancelled call is now left alone.
+- The first kill test used 24 resources. Callers queued for intents, so only 2 of 32 were committing at the kill.
+  With 256 resources, three runs had 15 to 17 unknown outcomes, of which 5 to 8 had committed.
+
+## Latency
+
+Medians in ms, with the two interfaces called in turn for 4 s per case, on a machine with a load average of 48 on 32 cores.
+One run each. The second pair has a fixed flow control window of 20 MiB on both sides (commit 726910a).
+
+| Call | Client | Gateway | Client | Gateway, fixed window |
+|---|---|---|---|---|
+| Get, 256 bytes | 5.7 | 9.3 | 4.4 | 7.4 |
+| Add | 1.4 | 2.6 | 1.3 | 2.2 |
+| Get, 1 MiB | 10.8 | 16.9 | 11.9 | 22.0 |
+| Put, 1 MiB | 9.2 | 13.5 | 9.2 | 13.8 |
+| Multi-get, 10 MiB | 70 | 128 | 62 | 115 |
+
+The worst gap is the multi-get. The guess that it waits for window updates was wrong, or the noise hid the gain, so the window
+was reverted. A likelier cause is that the gateway receives all values before it sends one. Not tried: a response in several
+messages, and running gRPC on the sessions' loops, which would save two thread hand-offs per request.
+
+## Build time
+
+First start with downloaded dependencies, on 8 cores of the same busy machine, two runs each:
+
+| Build | Wall time, s | User CPU, s |
+|---|---|---|
+| Before the gateway | 26.7, 25.5 | 72, 72 |
+| With it, on protobuf's lite runtime | 26.6, 33.9 | 77, 81 |
+| With it, and modules in parallel | 20.2, 24.6 | 70, 75 |
+
+gRPC 1.85 uses Netty 4.2, so the unshaded transport and the client share one version.
