@@ -1,0 +1,78 @@
+# Backup, restore, export and import
+
+The only backup was to stop all nodes and copy their directories, which ties the copy to one shard map. The options below
+were decided by reasoning, unless they have figures.
+
+## Rows through the client, not RocksDB checkpoints
+
+Checkpoints would copy at disk speed, but they hold undecided votes and three replicas, belong to different log positions,
+and fit one shard count. A pinned snapshot is already one consistent version, and its reads already survive failovers. The
+cost is that a restore runs at the speed of transactions.
+
+## One cursor for all namespaces, not a list of namespaces
+
+A list needs its own consistency argument (undecided writers that create a namespace), its own paging, and a cursor per
+namespace and shard, which is unbounded. A flag on the enumeration reuses the wait for undecided writers, and leaves one
+cursor per shard. Storage orders by namespace first, so such a cursor is a position in exactly one shard, and the client
+refuses it for any other range. The simulator uses these cursors in a quarter of its enumerations.
+
+## The progress of writes is stored in the cluster
+
+A local progress file cannot be atomic with a commit, so a resumed run would repeat batches and undo later writes. It also
+cannot tell another machine that the data is partial. Each batch therefore reads a job row and advances a position row in its
+own transaction. That gives exactly-once batches, fences a second process and late attempts, and lets `status` list what is
+incomplete. It costs one read round and one more participant per 1,000 rows.
+
+An import has 64 sequences by hash position. Splitting the file by offset would have lost the order of a key's lines, and
+spread every batch over all shards.
+
+## Refusals
+
+- Both writers read their whole input first. Skipping bad lines would leave a partial import that exits with success.
+- `--resume` is explicit. An automatic resume would hand a scheduled backup an old version without notice.
+- A restore refuses a cluster with rows. Deleting them for the user would make a wrong `--connect` destructive.
+- Idempotency rows expire by their write version, so a restore extends them. Keeping the old age would need a new row format,
+  and the promise is only a minimum.
+
+## Checksums and throttling
+
+Each block's CRC includes the previous one, and the manifest holds the last. That detects reordered blocks and foreign files
+like a whole-file digest, but its state fits in a checkpoint. The test changes and truncates a file at every offset.
+
+Workers take one page of each shard in turn. Reading shards to their end, 8 at a time, would put a limit that is sized for 90
+nodes on 8 of them. The limits are fixed rates; nothing measures the application's latency.
+
+## Measurements
+
+One run each, on 12 cores of a machine with a load average of 20 to 75 from other work; 3 nodes with one loop each, 12 source
+shards and 5 target shards. Seconds of wall time with `--unthrottled`, and the command's CPU seconds in parentheses, before
+the changes below:
+
+| Input | `import` | `backup` | `export` | `restore` | `restore --verify-only` |
+|---|---|---|---|---|---|
+| 100 rows | 2.9 | 1.3 | 1.5 | 3.5 | 1.2 |
+| 2 million rows of 256 bytes | 45.7 (38.7) | 9.4 (10.6) | 9.0 (15.0) | 29.6 (16.5) | 1.4 |
+| 256 rows of 4 MiB | 30.5 (33.4) | 9.0 (10.0) | 11.7 (16.3) | 20.4 (11.4) | 1.2 |
+
+- An import of 4 MiB values reached 2.7 GB of resident memory, with the JVM's default heap of a quarter of the machine. The
+  launcher now caps the heap at 2 GiB, which suffices at parallelism 64 (2.1 GB resident for an import, 2.5 GB for an export).
+- An export built each page in a `StringWriter`. Building bytes took 1 GiB of 4 MiB values from 19.1 to 14.8 CPU seconds at
+  parallelism 8, with no gain in wall time (10.8 and 11.1 s), and from 21.8 to 14.5 at parallelism 64 (14.4 and 10.5 s).
+- An import takes 1.5 times as long as a restore of the same rows. Its checking pass explains only 3 to 6 s. The rest is not
+  profiled; a restore's batches are sorted by hash, and an import's are not.
+- A backup of 87 s with `--pin-seconds 10` completed, past the 40 s for which an unpinned version stays readable.
+
+### Under load
+
+`bench reservation --keys 1000000` ran for 100 s. Meanwhile a backup, an export, an import of 200,000 rows and a second backup
+ran with the default limits, and node 1 was killed 5 s into the second backup. That backup was restored into 5 shards and
+exported, and a script compared each resource's capacity with the shipments: no violation, at 2,500 requests/s (22,626 live
+shipments) and at 1,000 (4,566).
+
+These runs do not show that the default limits keep the latency limits, because the load missed them without any transfer.
+Median of the per-second commit p99 in ms, at 1,000 requests/s:
+
+| Data on | Before | Backup | Export | Import | Backup and kill | After |
+|---|---|---|---|---|---|---|
+| A shared disk | 76 | 49 | 46 | 44 | 71 | 53 |
+| tmpfs | 42 | 80 | 31 | 34 | 90 | 24 |
