@@ -15,10 +15,18 @@ final class ReadScheduler {
     Runnable executeRead(EngineCursor rowCursor);
   }
 
+  private static final int MAX_MISS_EXCESS = 32;
+  private static final int SAMPLE_PERIOD = 16;
+
   private final EventLoop loop;
   private final StorageEngine engine;
   private final BlockingExecutor executor;
   private EngineCursor cachedCursor;
+
+  /** The recent failures of {@link #searchCache}, less its successes. */
+  private int missExcess;
+
+  private long skippedCount;
   private List<Read> queuedReads = new ArrayList<>();
 
   ReadScheduler(EventLoop loop, StorageEngine engine, BlockingExecutor executor) {
@@ -33,8 +41,15 @@ final class ReadScheduler {
     cachedCursor = engine.refreshCachedCursor();
   }
 
-  EngineCursor getCachedCursor() {
-    return cachedCursor;
+  /**
+   * Tries to complete {@code lookup} on the loop. A failed attempt costs as much as a lookup, so
+   * while most of them fail, only a sample is made.
+   */
+  void searchCache(RowLookup lookup) {
+    if (missExcess < MAX_MISS_EXCESS / 2 || ++skippedCount % SAMPLE_PERIOD == 0) {
+      lookup.searchCache(cachedCursor);
+      missExcess = Math.clamp(missExcess + (lookup.isComplete() ? -1L : 1L), 0, MAX_MISS_EXCESS);
+    }
   }
 
   void scheduleRead(Read read) {

@@ -59,8 +59,8 @@ final class ReplicaReader {
 
   void readRows(RowLookup lookup, Consumer<List<StoredRow>> callback) {
     boolean areBuffersSearched = lookup.searchBuffers(buffers);
-    if (areBuffersSearched) {
-      lookup.searchCache(store.getReadScheduler().getCachedCursor());
+    if (areBuffersSearched && lookup.hasFewMissingRows()) {
+      store.getReadScheduler().searchCache(lookup);
     }
     if (lookup.isComplete()) {
       deliverLater(lookup.getRows(), callback);

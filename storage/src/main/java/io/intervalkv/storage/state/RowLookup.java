@@ -57,14 +57,16 @@ final class RowLookup {
     return true;
   }
 
-  /** Answers the remaining queries, if they are few and {@code cachedCursor} has their rows. */
+  boolean hasFewMissingRows() {
+    return missingCount > 0 && missingCount <= MAX_CACHED_QUERY_COUNT;
+  }
+
+  /** Answers the remaining queries, if {@code cachedCursor} has their rows. */
   void searchCache(EngineCursor cachedCursor) {
-    if (missingCount > 0 && missingCount <= MAX_CACHED_QUERY_COUNT) {
-      try {
-        searchCursor(cachedCursor, null);
-      } catch (CacheMissException _) {
-        // The lookup stays incomplete, and continues with searchEngine.
-      }
+    try {
+      searchCursor(cachedCursor, null);
+    } catch (CacheMissException _) {
+      // The lookup stays incomplete, and continues with searchEngine.
     }
   }
 
