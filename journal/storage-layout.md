@@ -2,6 +2,8 @@
 
 The resulting format is in [docs/state-format.md](../docs/state-format.md).
 
+The first layout comes first. [Write buffers and version chains](#write-buffers-and-version-chains) then replaced its 50 ms batches.
+
 ## Problem
 
 Figures from the initial design notes, not measured here: at 150,000 transactions/s the cluster stores 1.1 million
@@ -70,11 +72,98 @@ RocksDB's `options.h` says that automatic flushes then cover all column families
 `RocksDbEngineTest` checks the result after automatic flushes, and fails with `atomic_flush` off.
 
 **Partitioned indexes and filters.** The suspicion that they cause the slow hits was wrong: without them, hits took 17 to
-18 µs at 32 per task (two runs). They stay, so that a cache miss does not load the index of a whole table.
+18 µs at 32 per task (two runs). They stayed until lookups moved to the event loop.
+
+## Write buffers and version chains
+
+### Problem and limit
+
+At 25,000 reservations/s, storage threads used 225 to 256 µs of a reservation's 383 to 434 µs. The goal was 50 µs. A reservation
+writes 4.5 rows on 3 replicas, so that leaves under 4 µs per row. Estimated limit per row: one cache miss (0.3 to 0.6 µs on these
+virtual machines) and about five copies of 300 bytes, near 1 µs, or 14 µs per reservation. RocksDB cost 13 µs per row: a random
+insert, a random delete 40 s later, and the flush and compactions of both. Tuning cannot close that gap: fewer entries have to reach it.
+
+| Option | Assessment |
+|---|---|
+| One unversioned row per key, newer versions only in memory | 40 s of versions are 5 GB per node at 100,000/s, and as much log to replay. Not built. |
+| The same, with the versions in a packed log and an index in memory | Fewest entries, and point gets. But it writes every byte once more, and pins need a third layer. Not built. |
+| One unversioned row, with an undo log | Followers would read each row before they overwrite it. Not built. |
+| RocksDB's user-defined timestamps | Saves the deletes, but still writes every version; a snapshot install would write below a range deletion. Not built. |
+| Buffer for seconds; one entry per key and batch, with older versions as differences | Chosen. Pins, snapshots and the queue work as before, and memory does not depend on the retention. |
+
+The gain depends on locality in time (hot keys; a release within 1 s of its booking) and on updates that change a part of a value.
+
+### End to end
+
+Three nodes on 16 cores of an otherwise idle 32-core machine, clients on the rest: `bench reservation --keys 1000000 --skew 0
+--rate 25000 --seconds 70`. Three alternating runs of `0ad7b21` and `43f4138`. Thread times cover 25 s after garbage collection began.
+
+| µs per reservation, all nodes | Before | After |
+|---|---|---|
+| Writer threads | 84 to 87 | 17 |
+| Reader threads | 29 to 37 | 1.2 to 1.4 |
+| Flushes | 20 to 26 | 3.8 to 4.3 |
+| Compactions | 89 to 109 | none in those 25 s; the long driver run below suggests 10 to 20 |
+| Event loops | 154 to 159 | 163 to 168 |
+| Log threads, which did not change | 21 to 23 | 29 to 31 |
+| Garbage collector | 14 to 25 | 6 to 7 |
+| **Whole server, whole run** | **383 to 434** | **226 to 235** |
+| Commit p99 | 55 to 67 ms | 13 to 21 ms |
+| Young pauses, median / longest | 5.4 to 6.6 / 29 to 88 ms | 3.7 / 13 to 17 ms |
+| Bytes written per node, log and sockets included | 13 to 14 GB | 7.8 GB |
+| Load of 1M keys | 2.8 to 6.2 s | 2.3 to 2.4 s |
+
+Neither side logged a RocksDB write stall.
+
+### Each change
+
+A throwaway driver ran one loop's store on a virtual clock: 500,000 keys, 6 replicas, 30,000 reservations/s with their votes and
+outcomes, 25 to 60 s after 45 s of warm-up. Figures are µs per reservation and replica, and include 2 to 4 µs of the driver's own.
+The machine had a load average of 25 to 70, and equal runs differed by up to 60%, so only large differences count. Most pairs ran
+side by side, once.
+
+| Change | Before | After |
+|---|---|---|
+| Buffers, sorted batches and chains | 64.5; 8.0 KB written | 18.6; 2.0 KB |
+| Lookups on the loop with `BLOCK_CACHE_TIER`; loop plus reader, with 0.5 lookups of absent keys | 29.1 | 15.1 |
+| Compaction at 8 or 16 tables instead of 4, base level 1 GiB; bytes written without compression | 3.0 KB | 1.7 KB |
+| The same with 16 KiB blocks, whole filters and no LZ4; compaction time, not side by side | 8.2 to 10 | 3.1 to 3.4 |
+| Outcomes and indexes in reused arrays, keys copied as they are, prefetch; total / garbage collector | 16.6 / 0.6 to 1.1 | 14.5 to 15.3 / 0.3 |
+| 16 bloom bits instead of 10; reader tasks / loop plus reader | 10,834 / 17.7 | 1,374 / 11.3 |
+| Only a sample of lookups on the loop while most miss; loop, with 2M keys, a 128 MiB cache and one cold row each | 54.7 | 29.5 |
+
+| Other runs of the result | Total | Written | Directory |
+|---|---|---|---|
+| 300 s after 100 s of warm-up; compaction took 6.5 | 21.6 | 1.9 KB | 1.3 to 2.2 GB, without a trend |
+| Every update replaces all 256 bytes, so differences save nothing | 33.3 | 3.9 KB | 5.4 GB at the end |
+
+Loading cost 3.6 to 5.4 µs per row and replica, against 6.1 to 8.2 µs.
+
+**Cold rows.** With cold CPU caches, a lookup of a present row cost about 45 µs on the loop, or 90 to 170 µs with its thread
+changes, in the driver. A scan costs 2.5 µs per row, so a new leader preloads its shard into the row cache, at 25,000 rows/s per loop.
+The first pace, 64,000 rows/s, took a fifth of a node's CPU in an overloaded run with 65 elections. The effect of the preload
+on latency has not been isolated. Caches on followers would triple the memory.
+
+### What did not work, or was not confirmed
+
+- Universal compaction: 5.3 against 5.7 µs for leveled, within the noise. `HyperClockCache`: 22.5 against 23.4 µs, likewise.
+- The first driver took its values from a shared 1 MiB pool, so LZ4 halved them and seemed to pay. With independent values it was a
+  sixth of the compaction time. Users whose small values compress well now need more disk.
+- Reads see an entry as soon as it is applied, so a leader forgets a decided attempt after milliseconds instead of 50 ms. By
+  calculation, 1% of new ids would then need a lookup at 60,000 decisions/s per shard. The filter now keeps two times per slot.
+- Flushing for log truncation only every 10 s kept an idle loop's log long, which `ReplicaFaultTest` caught. It now depends on the load.
+- Adapting RocksDB's blob cutoff to the garbage ratio cut a load's written bytes from 44.9 to 33.2 KB per 33 KB value. A column family
+  of its own for large values has since replaced it.
+- Disk writes of 256 KiB, and a flush size drawn per loop, should keep compaction from delaying a quorum's `fdatasync`. **Not
+  confirmed:** a probe's p99 was 14 ms without the driver, and 16 and 11 ms beside it with 1 MiB and 256 KiB, on a shared disk.
+- `SCHED_IDLE` for compaction was not tried: the loop now takes the block cache's locks, which a starved thread could hold.
+- The stall of seconds that was once seen at 20,000/s was not reproduced. The driver provoked write stalls only while it wrote
+  as fast as it could: in a bulk load, and with 33 KB values.
 
 ## Open costs
 
-- Hits take about twice the seek time of the initial design notes. The tables still held the overwritten rows and their tombstones,
-  but that cause is not confirmed.
-- A lookup that needs only the version still reads the value, also from a blob file. A separate entry for large values
-  would avoid that, at the price of a second deletion or a lookup during garbage collection.
+- With compaction, the three replicas need about 45 to 55 µs per reservation on their loops and threads, by the driver; the limit is 14.
+- A lookup of a stored row is still an iterator seek in each table that has a version of it.
+- The first scan of a recently written partition waits for its replica's whole buffer. Frequent scans keep the buffers small, and so
+  give up the gain of chains.
+- Garbage in fewer than 8 new tables is not compacted while a loop has no writes.
