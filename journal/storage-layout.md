@@ -158,7 +158,8 @@ on latency has not been isolated. Caches on followers would triple the memory.
   confirmed:** a probe's p99 was 14 ms without the driver, and 16 and 11 ms beside it with 1 MiB and 256 KiB, on a shared disk.
 - `SCHED_IDLE` for compaction was not tried: the loop now takes the block cache's locks, which a starved thread could hold.
 - The stall of seconds that was once seen at 20,000/s was not reproduced. The driver provoked write stalls only while it wrote
-  as fast as it could: in a bulk load, and with 33 KB values.
+  as fast as it could: in a bulk load, and with 33 KB values. RocksDB then logged a write rate of 13 to 16 MiB/s, because three
+  memtables awaited their flush. That is 2 s for a full batch, and a possible cause. The delayed rate now starts at 512 MiB/s.
 
 ## Open costs
 

@@ -96,6 +96,9 @@ public final class RocksDbResources implements AutoCloseable {
         .setBytesPerSync(WRITEBACK_BYTES)
         .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
+        // When flushes lag, the default of 16 MiB/s makes the writer sleep for seconds after one
+        // batch.
+        .setDelayedWriteRate(512L << 20)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(32L << 20)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
