@@ -31,7 +31,9 @@ final class TestCluster implements AutoCloseable {
   private static final NodeTuning TUNING =
       new NodeTuning(
           new RaftSettings(15_000_000, 100_000_000, 64 << 10, 1 << 20, 64 << 10, 32 << 20),
-          new LogSettings(128 << 10, 128 << 10),
+          // With one retained segment, the latest entry could be dropped as soon as the next
+          // segment starts.
+          new LogSettings(128 << 10, 256 << 10),
           StateStoreSettings.DEFAULT,
           new FailureDetectionSettings(
               Duration.ofMillis(15),
