@@ -229,6 +229,17 @@ busy, and its backlog then drains slowly. The higher commit p99 of the uniform l
 simulator does not reproduce it: with two stalls of up to 20 ms per loop and second, that p99 is 19 and 22 ms before, and
 20 and 21 ms after.
 
+A second series isolated A to D, on a host that withheld 1 to 6 core-seconds in each round of 50 s. It does not show the
+higher commit p99 either, which leaves the host or the later commits as its cause.
+
+| Load | `0cdd0ac` | `208187f` |
+|---|---|---|
+| Skew 0.99: p99 of unaffected, ms | 256, 215, 223 | 73, 50, 60 |
+| The same: aborts of unaffected | 2.0 to 2.5% | 0.3 to 0.5% |
+| 10,000/s on 200,000 keys: aborts | 3.2%, 2.5%, 2.2% | 0.7%, 0.7%, 0.6% |
+| The same: commit p99, ms | 34, 24, 23 | 22, 24, 19 |
+| The same: end-to-end p99, ms | 83, 67, 61 | 49, 56, 42 |
+
 ## Late releases
 
 The limits apply to requests that avoid keys offered over 60 writes/s. `64ac2ea` applies that to the key, not to the
