@@ -88,3 +88,45 @@ overload would raise it.
 In the burst of the first table (4 seeds), goodput rose from 1,508 to 1,653 per second to 1,729 to 1,906, because batches are larger.
 The cost is latency: the slowest transaction of the first second after the burst took 249 to 405 ms instead of 148 to 178 ms. In the
 next second both stayed under 100 ms.
+
+## A window for each endpoint, and saturation in replies
+
+This replaces the single window, the lower bound of the previous section, and the decision to send no marks. On 90 virtual machines,
+sessions refused 40% of 150,000/s while the loops were 50% busy. The baseline was 4 ms, jitter and pacing made the usual latency 15 to
+30 ms, some endpoint was always flagged, and each flag cut the one window. Latency alone cannot tell such a delay from a queue. A loop
+that has idle time has no standing queue, so replies now say whether it has. Busy time is wall-clock time: a preempted loop is saturated too.
+
+Simulated, seed 1. "Before" is the single window without the lower bound; "after" is `a00ff1b`. The gains of the two changes were not
+measured apart.
+
+| `OverloadTest` | Before | After |
+|---|---|---|
+| 12 nodes whose links gain 0 to 12 ms, redrawn every 200 ms: refused of 1,600 | 1,463 | 0 |
+| The same with one node of 400 µs per frame, which 23% of the transactions touch: refused of 3,200 | 3,066 | 81 |
+| Burst of 3x: commits/s | 1,556 | 1,907 |
+| One flooded shard: commits in 3 s | 3,821 | 3,899 |
+
+Real processes: 3 nodes, a client and 2 spinning processes on 5 cores of a machine with a load average of 60 to 80, at 1,500/s, which
+these cores could not serve. The variants ran at the same time, on rotating cores.
+
+| Variant | Commits/s, 3 seeds | Commit p99, ms |
+|---|---|---|
+| No admission | 461, 352, 613 | 1,360, 1,303, 946 |
+| One window with the lower bound | 586, 668, 740 | 176, 231, 161 |
+| `a00ff1b` | 1,016, 766, 814 | 313, 334, 258 |
+| `a00ff1b` with a target of at least 3 baselines (not kept) | 964, 734, 1,095 | 309, 281, 238 |
+
+What failed:
+
+- Closing a silent shard and only capping its window at the running attempts: the flooded shard committed 675. The window must shrink.
+- In `a00ff1b`, a delay without saturation counted from 100 ms after an onset of 250 ms, and again only once it had doubled. With replication
+  links that carry about 900/s and 3,000/s offered, latency reached 8.6 s and did not recover in 4 s: permits expire, so one decrease
+  is not enough, and the fast growth undid it. Decreases now repeat while the latency changes, and a raised latency selects the slow growth.
+
+| Delay over twice the baseline, onset | Slow links: commits/s at 1,500 and 3,000/s offered | Jittery links, 2,400 transactions: refused, slowest |
+|---|---|---|
+| 30 ms, 100 ms | 635, 634 | 140, 1,193 ms |
+| 40 ms, 50 ms | 492, 1,100 | 0, 1,626 ms |
+| 60 ms, 50 ms (chosen) | 570, 692 | 0, 436 ms |
+
+The single window committed 904/s on the slow links at 3,000/s, and 638/s at 6,000/s, so this case has become worse. These are single runs.

@@ -137,6 +137,24 @@ class OverloadTest {
     assertThat(saturated.goodputCount).isGreaterThan(saturated.startedCount * 85 / 100);
   }
 
+  /** No loop is saturated, so only the length of the delay shows this overload. */
+  @Test
+  void shedsAndRecoversIfReplicationLinksAreTheBottleneck() {
+    cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(12_000));
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
+    load.runPhase(300, 1);
+
+    Phase burst = load.runPhase(3000, 5);
+    load.runPhase(300, 2);
+    Phase recovered = load.runPhase(300, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    // The links carry about 900 transactions per second.
+    assertThat(burst.goodputCount).isGreaterThan(5 * 900 / 2);
+    assertThat(recovered.committedCount).isEqualTo(recovered.startedCount);
+    assertThat(recovered.maxLatencyMillis).isLessThan(100);
+  }
+
   /** Every 200 ms, adds up to 12 ms each way to the links of each node. */
   private void varyNetworkDelays(RandomGenerator random) {
     cluster

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Throttling removes a delay only if a saturated resource causes it. So a short delay counts
  * only while the endpoint's or the session's event loop is saturated. For all other resources, such
- * as disks, links and followers, a long delay counts, and counts again only after it has doubled.
+ * as disks, links and followers, a long delay counts, until a decrease fails to change it.
  */
 final class CongestionDetector {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -16,13 +16,16 @@ final class CongestionDetector {
 
   private static final long SATURATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long SATURATED_ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long UNSATURATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long UNSATURATED_ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long UNSATURATED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+  private static final long UNSATURATED_ONSET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long MIN_REBASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int REBASE_ROUND_TRIP_COUNT = 10;
   private static final int BASELINE_RISE_DIVISOR = 16;
   private static final int BASELINE_FALL_DIVISOR = 4;
+
+  /** A latency that changes by less than its value divided by this counts as unchanged. */
+  private static final int UNCHANGED_LATENCY_DIVISOR = 8;
 
   /** Learns that requests wait in a standing queue. */
   interface Listener {
@@ -55,9 +58,14 @@ final class CongestionDetector {
   /** The smoothed latency without a queue at a loop, or -1 before the first interval. */
   private long baselineNanos = -1;
 
-  /** The lowest latency since a long delay was last reported, including that delay. */
+  /** The lowest latency since a long delay was last accepted, including that delay. */
   private long minLatencyNanos = Long.MAX_VALUE;
 
+  /** The last reported latency of the present long delay, or 0. */
+  private long reportedLatencyNanos;
+
+  private long reportNanos;
+  private long lastLatencyNanos;
   private long intervalStartNanos;
   private long intervalMinNanos;
   private int sampleCount;
@@ -66,8 +74,13 @@ final class CongestionDetector {
     this.listener = listener;
   }
 
+  /** Returns whether the latency is at least halfway to a long delay. */
+  boolean isLatencyRaised() {
+    return lastLatencyNanos > computeLongThresholdNanos() - UNSATURATED_DELAY_NANOS / 2;
+  }
+
   /**
-   * @param isLimited whether the window is limited; a short delay is then reported without an onset
+   * @param isLimited whether the window is limited; a delay is then reported without an onset
    */
   void addSample(long latencyNanos, boolean isSaturated, boolean isLimited, long nowNanos) {
     if (sampleCount++ == 0) {
@@ -77,18 +90,18 @@ final class CongestionDetector {
     intervalMinNanos = Math.min(intervalMinNanos, latencyNanos);
     if (sampleCount >= MIN_SAMPLE_COUNT && nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
       sampleCount = 0;
-      updateBaseline(intervalMinNanos, isSaturated);
+      updateBaseline(intervalMinNanos, isSaturated || isLimited);
       detectShortDelay(intervalMinNanos, isSaturated, isLimited, nowNanos);
-      detectLongDelay(intervalMinNanos, nowNanos);
+      detectLongDelay(intervalMinNanos, isLimited, nowNanos);
     }
   }
 
-  private void updateBaseline(long latencyNanos, boolean isSaturated) {
+  private void updateBaseline(long latencyNanos, boolean isQueueLikely) {
     if (baselineNanos < 0) {
       baselineNanos = latencyNanos;
     } else if (latencyNanos < baselineNanos) {
       baselineNanos -= (baselineNanos - latencyNanos) / BASELINE_FALL_DIVISOR;
-    } else if (!isSaturated) {
+    } else if (!isQueueLikely) {
       baselineNanos +=
           Math.min(latencyNanos - baselineNanos, SATURATED_DELAY_NANOS) / BASELINE_RISE_DIVISOR;
     }
@@ -107,13 +120,32 @@ final class CongestionDetector {
     }
   }
 
-  private void detectLongDelay(long latencyNanos, long nowNanos) {
+  private long computeLongThresholdNanos() {
+    return baselineNanos < 0
+        ? Long.MAX_VALUE
+        : 2 * Math.max(baselineNanos, minLatencyNanos) + UNSATURATED_DELAY_NANOS;
+  }
+
+  private void detectLongDelay(long latencyNanos, boolean isLimited, long nowNanos) {
+    lastLatencyNanos = latencyNanos;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-    long thresholdNanos = minLatencyNanos + Math.max(minLatencyNanos, UNSATURATED_DELAY_NANOS);
-    if (longDelayRun.addInterval(latencyNanos > thresholdNanos, intervalStartNanos, nowNanos)
-        >= UNSATURATED_ONSET_NANOS) {
-      // If the decrease lowers the latency, the threshold follows it down. Otherwise it stays high.
+    long thresholdNanos = computeLongThresholdNanos();
+    boolean isDelayed = latencyNanos > thresholdNanos;
+    long runNanos = longDelayRun.addInterval(isDelayed, intervalStartNanos, nowNanos);
+    if (!isDelayed) {
+      reportedLatencyNanos = 0;
+      return;
+    }
+    // A decrease shows only after the queue of its time has drained, and in later requests.
+    if (runNanos < (isLimited ? INTERVAL_NANOS : UNSATURATED_ONSET_NANOS)
+        || nowNanos - latencyNanos < reportNanos + reportedLatencyNanos) {
+      return;
+    }
+    if (Math.abs(latencyNanos - reportedLatencyNanos) < latencyNanos / UNCHANGED_LATENCY_DIVISOR) {
       minLatencyNanos = latencyNanos;
+    } else {
+      reportedLatencyNanos = latencyNanos;
+      reportNanos = nowNanos;
       listener.handleCongestion(latencyNanos, thresholdNanos / 2, nowNanos);
     }
   }

@@ -88,7 +88,10 @@ public final class CongestionWindow {
     }
   }
 
-  /** Selects slow growth while the endpoint has no idle time, and fast growth otherwise. */
+  /**
+   * Selects slow growth while the endpoint has no idle time or a raised latency, and fast growth
+   * otherwise.
+   */
   public void setSaturated(boolean isSaturated) {
     this.isSaturated = isSaturated;
   }

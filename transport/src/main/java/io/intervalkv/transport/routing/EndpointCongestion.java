@@ -18,7 +18,7 @@ final class EndpointCongestion {
    * @param isSaturated whether the loop at either end is saturated
    */
   void addSample(Request request, long latencyNanos, boolean isSaturated, long nowNanos) {
-    window.setSaturated(isSaturated);
+    window.setSaturated(isSaturated || reads.isLatencyRaised() || prepares.isLatencyRaised());
     if (request instanceof Request.Prepare) {
       prepares.addSample(latencyNanos, isSaturated, window.isLimited(nowNanos), nowNanos);
     } else if (request instanceof Request.Read read && read.claim() == null) {

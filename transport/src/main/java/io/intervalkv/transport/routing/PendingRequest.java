@@ -40,6 +40,10 @@ final class PendingRequest {
 
   long overloadBackoffNanos;
 
+  // The links of its route's PendingRequestList.
+  @Nullable PendingRequest previous;
+  @Nullable PendingRequest next;
+
   private @Nullable Copy firstCopy;
 
   PendingRequest(

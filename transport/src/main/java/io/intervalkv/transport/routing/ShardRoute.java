@@ -7,10 +7,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.routing.PendingRequest.Copy;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +36,7 @@ final class ShardRoute implements ShardCapacity {
 
   private final int shardId;
   private final LatencyEstimator latency;
-  private final Set<PendingRequest> requests = new LinkedHashSet<>();
+  private final PendingRequestList requests = new PendingRequestList();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
   private final LeaderBypass bypass;
   private List<RequestChannel> replicas;
@@ -91,7 +88,7 @@ final class ShardRoute implements ShardCapacity {
 
   @Override
   public boolean hasSilentBacklog(long nowNanos) {
-    return requests.size() >= MIN_BACKLOG_COUNT
+    return requests.getRequestCount() >= MIN_BACKLOG_COUNT
         && getSilenceNanos(nowNanos) > 2 * getExpectedDelayNanos();
   }
 
@@ -130,7 +127,7 @@ final class ShardRoute implements ShardCapacity {
     if (silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
-    requests.add(request);
+    requests.addRequest(request);
     pendingBytes += request.sizeBytes;
     nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
     if (leader != null) {
@@ -153,7 +150,7 @@ final class ShardRoute implements ShardCapacity {
   /** Removes {@code request}, which {@code source} answered with a final reply. */
   void completeRequest(
       PendingRequest request, RequestChannel source, boolean isFromLeader, long nowNanos) {
-    requests.remove(request);
+    requests.removeRequest(request);
     pendingBytes -= request.sizeBytes;
     recordReply(nowNanos);
     Copy copy = request.findCopy(source);
@@ -191,7 +188,8 @@ final class ShardRoute implements ShardCapacity {
     if (canFollowHint
         && hinted != null
         && hinted != source
-        && bypass.startIfUnreachable(hinted, getExpectedDelayNanos(), requests.size(), nowNanos)) {
+        && bypass.startIfUnreachable(
+            hinted, getExpectedDelayNanos(), requests.getRequestCount(), nowNanos)) {
       canFollowHint = false;
       changeLeader(source, nowNanos);
     } else if (canFollowHint
@@ -239,10 +237,9 @@ final class ShardRoute implements ShardCapacity {
   void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
     if (nowNanos >= nextScanNanos) {
       nextScanNanos = Long.MAX_VALUE;
-      for (Iterator<PendingRequest> iterator = requests.iterator(); iterator.hasNext(); ) {
-        PendingRequest request = iterator.next();
+      for (PendingRequest request : requests) {
         if (nowNanos >= request.deadlineNanos) {
-          iterator.remove();
+          requests.removeRequest(request);
           pendingBytes -= request.sizeBytes;
           expiredRequests.add(request);
           continue;
@@ -262,8 +259,9 @@ final class ShardRoute implements ShardCapacity {
   }
 
   List<PendingRequest> removeAllRequests() {
-    List<PendingRequest> removed = List.copyOf(requests);
-    requests.clear();
+    List<PendingRequest> removed = new ArrayList<>();
+    requests.forEach(removed::add);
+    removed.forEach(requests::removeRequest);
     pendingBytes = 0;
     return removed;
   }

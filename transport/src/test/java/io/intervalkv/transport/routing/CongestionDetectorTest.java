@@ -60,18 +60,15 @@ class CongestionDetectorTest {
   }
 
   @Test
-  void reportsLongDelayWithoutSaturationAgainOnlyIfItDoublesOrReturns() {
+  void reportsLongDelayWithoutSaturationOnlyWhileItChanges() {
     isSaturated = false;
     addSamples(100, index -> 2);
-    addSamples(3000, index -> 150 + index / 30);
-    assertThat(targetsMillis).containsExactly(51L);
+    addSamples(3000, index -> 150);
+    assertThat(targetsMillis).hasSize(1);
 
-    addSamples(400, index -> 400);
-    assertThat(targetsMillis).hasSize(2);
-
-    addSamples(100, index -> 2);
-    addSamples(400, index -> 150);
-    assertThat(targetsMillis).hasSize(3).endsWith(51L);
+    addSamples(1000, index -> 2);
+    addSamples(3000, index -> 150 + index / 3);
+    assertThat(targetsMillis).hasSizeGreaterThan(2);
   }
 
   @Test
