@@ -76,3 +76,6 @@ Median of the per-second commit p99 in ms, at 1,000 requests/s:
 |---|---|---|---|---|---|---|
 | A shared disk | 76 | 49 | 46 | 44 | 71 | 53 |
 | tmpfs | 42 | 80 | 31 | 34 | 90 | 24 |
+
+CPU time is less sensitive to that noise. With 256-byte rows and the default limits, a node used 0.25 cores during a backup
+and 0.37 during an import, against 0.04 when idle.
