@@ -130,3 +130,7 @@ What failed:
 | 60 ms, 50 ms (chosen) | 570, 692 | 0, 436 ms |
 
 The single window committed 904/s on the slow links at 3,000/s, and 638/s at 6,000/s, so this case has become worse. These are single runs.
+
+A burst of 40,000/s for 5 s on real processes (3,000/s around it, 12 shared cores, one run each, one after the other) committed 2,082, 736,
+2,313, 4,552 and 10,187 in its seconds with `37ebe99`, and 2,068, 2,302, 4,066, 10,205 and 12,398 with the single window. Both were back
+within the limits after 1 s. The cause of the slow first seconds is not known, and a comparison on a quiet machine is missing.
