@@ -27,33 +27,21 @@ final class TestCluster implements AutoCloseable {
   static final int SHARD_COUNT = 4;
   static final int LOOP_COUNT = 2;
 
-  /** Has a short log, so that a node that misses a few megabytes needs snapshots. */
-  private static final NodeTuning TUNING =
-      new NodeTuning(
-          new RaftSettings(15_000_000, 100_000_000, 64 << 10, 1 << 20, 64 << 10, 32 << 20),
-          // With one retained segment, the latest entry could be dropped as soon as the next
-          // segment starts.
-          new LogSettings(128 << 10, 256 << 10),
-          StateStoreSettings.DEFAULT,
-          new FailureDetectionSettings(
-              Duration.ofMillis(15),
-              Duration.ofMillis(100),
-              Duration.ofSeconds(3),
-              Duration.ofMillis(400),
-              Duration.ofSeconds(5),
-              Duration.ofSeconds(4),
-              Duration.ofMillis(500)),
-          ShardSettings.DEFAULT,
-          SnapshotSettings.DEFAULT,
-          RequestLimits.DEFAULT,
-          1 << 20);
+  private static final int SEGMENT_BYTES = 128 << 10;
 
   private final Path directory;
+  private final NodeTuning tuning;
   private final ClusterSettings settings;
   private final Map<Integer, NodeServer> servers = new TreeMap<>();
 
+  /** Has a short log, so that a node that misses a few megabytes needs snapshots. */
   TestCluster(Path directory, int nodeCount) throws IOException {
+    this(directory, nodeCount, 1);
+  }
+
+  TestCluster(Path directory, int nodeCount, int retainedSegmentCount) throws IOException {
     this.directory = directory;
+    this.tuning = createTuning(retainedSegmentCount);
     List<ServerSocket> sockets = new ArrayList<>();
     List<NodeAddress> addresses = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
@@ -64,6 +52,25 @@ final class TestCluster implements AutoCloseable {
       socket.close();
     }
     settings = new ClusterSettings(addresses, SHARD_COUNT, 3);
+  }
+
+  private static NodeTuning createTuning(int retainedSegmentCount) {
+    return new NodeTuning(
+        new RaftSettings(15_000_000, 100_000_000, 64 << 10, 1 << 20, 64 << 10, 32 << 20),
+        new LogSettings(SEGMENT_BYTES, (long) retainedSegmentCount * SEGMENT_BYTES),
+        StateStoreSettings.DEFAULT,
+        new FailureDetectionSettings(
+            Duration.ofMillis(15),
+            Duration.ofMillis(100),
+            Duration.ofSeconds(3),
+            Duration.ofMillis(400),
+            Duration.ofSeconds(5),
+            Duration.ofSeconds(4),
+            Duration.ofMillis(500)),
+        ShardSettings.DEFAULT,
+        SnapshotSettings.DEFAULT,
+        RequestLimits.DEFAULT,
+        1 << 20);
   }
 
   ClusterSettings getSettings() {
@@ -80,7 +87,7 @@ final class TestCluster implements AutoCloseable {
 
   NodeConfig createConfig(int nodeId, ClusterSettings cluster, int loopCount) {
     return new NodeConfig(
-        getAddress(nodeId), "zone" + nodeId, cluster, loopCount, 64 << 20, TUNING);
+        getAddress(nodeId), "zone" + nodeId, cluster, loopCount, 64 << 20, tuning);
   }
 
   TestClient connectClient() {

@@ -45,7 +45,11 @@ class ThreeNodeClusterTest {
 
   @BeforeEach
   void startCluster() throws IOException {
-    cluster = new TestCluster(directory, 3);
+    startCluster(new TestCluster(directory, 3));
+  }
+
+  private void startCluster(TestCluster newCluster) {
+    cluster = newCluster;
     cluster.startNodes(1, 2, 3);
     client = cluster.connectClient();
     commitTransactions(5, 100);
@@ -156,6 +160,13 @@ class ThreeNodeClusterTest {
 
   @Test
   void rebuildsRunningNodeThatReadsCorruptLogEntry() throws IOException, InterruptedException {
+    // With one retained segment, node 1 may truncate the entry, and send a snapshot instead.
+    stopCluster();
+    startCluster(
+        new TestCluster(
+            Files.createDirectory(directory.resolve("longer-log")),
+            3,
+            /* retainedSegmentCount= */ 2));
     cluster.stopNodes(3);
     // The entry exceeds the memory for applied entries, so a leader reads it from its log.
     byte[] value = new byte[80 << 10];

@@ -77,7 +77,8 @@ public interface ShardState {
   /**
    * Looks up rows. The result has one element per query. A value is loaded if it is at most {@code
    * maxValueBytes} long and fits into what earlier values left of {@code maxTotalBytes}. A value of
-   * the size of a counter is always loaded.
+   * the size of a counter is always loaded. The rows are not one snapshot: each reflects an entry
+   * that was applied between the call and {@code callback}.
    */
   void readRows(
       List<RowQuery> queries,

@@ -96,9 +96,7 @@ class StateStoreTest {
     state.setGcVersion(3);
     markApplied();
     runtime.runUntil(() -> countEntries(KeySpace.ROWS) < 2 * keyCount);
-    assertThat(countEntries(KeySpace.ROWS))
-        .as("after one bounded step")
-        .isGreaterThan(keyCount / 2);
+    assertThat(countEntries(KeySpace.ROWS)).as("after one bounded step").isGreaterThan(keyCount);
     runtime.runUntilIdle();
     assertThat(countEntries(KeySpace.ROWS)).isEqualTo(keyCount / 2);
     assertThat(countEntries(KeySpace.METADATA)).as("format, position and bounds").isEqualTo(3);
@@ -163,6 +161,8 @@ class StateStoreTest {
     SeededRuntime readExecutor = new SeededRuntime(random);
     openReplica(readExecutor);
     state.putRow(KEY, 5, new byte[1], 0);
+    // A version in the newest entry would be read on the loop, before the bounds advance.
+    writeEntry();
     state.putRow(KEY, 9, null, 5);
     state.putOutcome(OutcomeClass.HOME, ID, 5);
     writeEntry();
