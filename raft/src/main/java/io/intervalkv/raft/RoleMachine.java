@@ -87,7 +87,6 @@ final class RoleMachine {
   }
 
   void handleMessage(int senderId, RaftMessage message) {
-
     if (message.term() > context.getTerm() && !isProspectiveTerm(message)) {
       enterTerm(message.term(), 0);
     }

@@ -33,13 +33,6 @@ public final class BinaryReader {
     return buffer[advance(1)] & 0xFF;
   }
 
-  /** Returns the next byte, unsigned, without consuming it. */
-  public int peekByte() {
-    int value = readByte();
-    position--;
-    return value;
-  }
-
   public boolean readBoolean() {
     int value = readByte();
     if (value > 1) {

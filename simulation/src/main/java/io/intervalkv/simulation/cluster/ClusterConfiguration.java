@@ -49,18 +49,6 @@ public record ClusterConfiguration(
           RestartQuorum.MAJORITY,
           createTuning(ShardSettings.DEFAULT));
 
-  public ClusterConfiguration withShardSettings(ShardSettings settings) {
-    return new ClusterConfiguration(
-        loopCounts,
-        shardCount,
-        replicationFactor,
-        networkLatency,
-        diskLatency,
-        rowCacheBytes,
-        restartQuorum,
-        createTuning(settings));
-  }
-
   /** Returns this configuration with {@code nodeCount} nodes of one loop each. */
   public ClusterConfiguration withSize(int nodeCount, int newShardCount) {
     return new ClusterConfiguration(
