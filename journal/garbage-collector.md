@@ -47,3 +47,17 @@ On separate machines, a client's pauses fell from 14 to 27 ms to 6 to 16 ms. `se
 `cluster start` do not, because several share a developer's machine.
 
 The parallel collector has cheaper write barriers, but a loop cost the same with it (86 against 88 µs per commit and node).
+
+## A large young generation
+
+A pause copies the requests in flight, so its length hardly depends on the young generation, but its frequency does. On 90 servers,
+128 MiB filled every 0.5 to 1 s, and a transaction meets the pauses of 7.5 servers. A pre-touched heap has no page faults to fear, so
+its young generation is now a quarter of it. One quiet machine, 3 nodes with 5 loops on 16 cores, one run of 10 s each:
+
+| Offered | 128 MiB: commits/s, commit p99, server CPU | A quarter of 8 GiB |
+|---|---|---|
+| 35,000/s | 34,995, 27 ms, 320 µs | 34,988, 17 ms, 308 µs |
+| 45,000/s | 41,188, 92 ms, 323 µs | 45,008, 49 ms, 260 µs |
+| 55,000/s | 38,719, 90 ms, 349 µs | 42,967, 70 ms, 321 µs |
+
+The runs on 90 servers precede this change.

@@ -13,12 +13,12 @@ messages. Unless they share packets, 150,000/s are 5.6 million packets a second,
 | Polling the server's sockets every 0.5 ms | Tried while a large build shared the machine. The runs were unusable, and were not repeated. It delays every replication hop. |
 | A token bucket on a client's socket writes | Replaced before it was measured: it also slows one transaction at a time, which has nothing to batch. |
 | A client's loop sleeps for 70 µs per socket write, 10 µs per pending request or 6 ms, whichever is least | Chosen. While it sleeps, replies and new calls wake nobody. |
-| The proposal interval is a quarter round trip plus 25 µs per request of the last round, at most 2 ms | Chosen. It was half a round trip whatever the load. |
+| The proposal interval is a quarter round trip (0.2 to 0.75 ms) plus 25 µs per request of the last round, at most 4 ms | Chosen. It was half a round trip whatever the load. |
 
 ## Gain
 
 One quiet machine, 3 nodes with 4 loops on 16 cores, 1M keys, `--skew 0`, 20,000/s, three alternating runs of 10 s. The commit
-holds both changes, with 100 µs per write and at most 3 ms; their shares were not separated.
+holds both changes, with 100 µs per write, passes of at most 3 ms and rounds of at most 2 ms; their shares were not separated.
 
 | Per commit | `9a7b8bf` | `3928c67` |
 |---|---|---|
@@ -29,7 +29,16 @@ holds both changes, with 100 µs per write and at most 3 ms; their shares were n
 | Commit p50, ms | 4.2, 2.6, 2.7 | 3.7, 3.6, 3.7 |
 | Commit p99, ms | 59, 12, 14 | 17, 11, 15 |
 
-The price is 1 ms of median latency. The maximum rose to 6 ms for large clusters: see `full-scale.md`.
+The price is 1 ms of median latency. A pass rose to 6 ms for large clusters: see `full-scale.md`.
+
+Rounds of up to 4 ms by themselves, with 5 loops at 48,000/s, three alternating runs of 12 s:
+
+| Longest round | Server CPU, µs | Server packets | Syncs | Commit p50, ms | Commit p99, ms | Limits held |
+|---|---|---|---|---|---|---|
+| 2 ms | 246, 243, 245 | 1.5 | 0.29 | 5.4 | 41, 16, 23 | 2 of 3 |
+| 4 ms | 221, 221, 211 | 0.9 | 0.20 | 6.6 | 20, 15, 13 | 3 of 3 |
+
+Only a loop with over 30,000 requests a second reaches rounds above 2 ms.
 
 ## Cheaper syncs: no gain worth its code
 

@@ -14,12 +14,13 @@ import java.util.function.LongSupplier;
  */
 public final class ProposalScheduler {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
   private static final int ROUND_TRIP_DIVISOR = 4;
 
   /** The busier a loop is, the scarcer its CPU, and the more requests a longer interval merges. */
   private static final long NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(25);
 
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(4000);
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
@@ -50,7 +51,10 @@ public final class ProposalScheduler {
         requestCount ->
             Math.min(
                 MAX_INTERVAL_NANOS,
-                Math.max(MIN_INTERVAL_NANOS, roundTripNanos.getAsLong() / ROUND_TRIP_DIVISOR)
+                Math.clamp(
+                        roundTripNanos.getAsLong() / ROUND_TRIP_DIVISOR,
+                        MIN_INTERVAL_NANOS,
+                        MAX_BASE_INTERVAL_NANOS)
                     + requestCount * NANOS_PER_REQUEST),
         LAZY_DELAY_NANOS);
   }

@@ -31,7 +31,7 @@ class ProposalSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 525", "40, 1500", "1000, 2000"})
+  @CsvSource({"1, 525", "40, 1500", "1000, 4000"})
   void extendsIntervalWithLoadUpToItsMaximum(int requestCount, long expectedMicros) {
     addProposal();
     for (int index = 0; index < requestCount; index++) {
