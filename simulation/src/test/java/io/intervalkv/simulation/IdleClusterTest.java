@@ -22,7 +22,7 @@ class IdleClusterTest {
   private SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 200, 900, 3400})
+  @ValueSource(ints = {0, 200, 900, 1700, 3400})
   void firstRequestAfterPowerLossFailsOverInTime(int delayMillis) {
     Database database = connectAndWaitUntilIdle();
     findLeader(database).cutPower();

@@ -64,7 +64,7 @@ class CongestionDetectorTest {
     isSaturated = false;
     addSamples(100, index -> 2);
     addSamples(3000, index -> 150);
-    assertThat(targetsMillis).hasSize(1);
+    assertThat(targetsMillis).containsExactly(34L);
 
     addSamples(1000, index -> 2);
     addSamples(3000, index -> 150 + index / 3);
