@@ -31,6 +31,12 @@ final class WriteScheduler {
   /** The replica that the timer writes; null if its buffer was written earlier. */
   private @Nullable ReplicaState timedReplica;
 
+  /** The number of queued tasks up to and including the last batch that the timer sealed. */
+  private int awaitedTaskCount;
+
+  /** Whether the timer has expired, and waits for {@link #awaitedTaskCount} to reach 0. */
+  private boolean isTimerDeferred;
+
   /** The highest size of {@link #dirtyReplicas} since it was last empty. */
   private int maxDirtyCount;
 
@@ -94,9 +100,15 @@ final class WriteScheduler {
   }
 
   private void writeOldestReplica() {
+    // Backpressure counts only bytes, so it would not bound a queue of small batches.
+    isTimerDeferred = awaitedTaskCount > 0;
+    if (isTimerDeferred) {
+      return;
+    }
     isTimerActive = false;
     if (timedReplica != null) {
       timedReplica.writeBuffer();
+      awaitedTaskCount = taskQueue.size();
     }
     if (dirtyReplicas.isEmpty()) {
       maxDirtyCount = 0;
@@ -117,6 +129,9 @@ final class WriteScheduler {
           taskQueue.removeFirst();
           if (!taskQueue.isEmpty()) {
             taskQueue.getFirst().run();
+          }
+          if (awaitedTaskCount > 0 && --awaitedTaskCount == 0 && isTimerDeferred) {
+            writeOldestReplica();
           }
         };
     taskQueue.addLast(() -> executor.submit(task, completion));

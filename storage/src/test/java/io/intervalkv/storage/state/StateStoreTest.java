@@ -13,10 +13,15 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +120,31 @@ class StateStoreTest {
     for (int index = 0; index < values.length; index++) {
       assertThat(readRow(index + 1).value()).isEqualTo(values[index]);
     }
+  }
+
+  @Test
+  void accumulatesEntriesInOneBatchWhileTheWriterIsStalled() {
+    ArrayDeque<Runnable> stalledTasks = new ArrayDeque<>();
+    BlockingExecutor writeExecutor =
+        new BlockingExecutor() {
+          @Override
+          public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+            stalledTasks.add(() -> runtime.submit(task, callback));
+          }
+        };
+    StateExecutors executors = new StateExecutors(writeExecutor, runtime, runtime);
+    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
+    state = store.openReplica(1, ALL_POSITIONS).state();
+    for (int index = 1; index <= 50; index++) {
+      writeEntry();
+    }
+    Set<Long> storedIndexes = new TreeSet<>();
+    while (!stalledTasks.isEmpty()) {
+      stalledTasks.removeFirst().run();
+      runtime.runUntilIdle();
+      storedIndexes.add(state.getStoredIndex());
+    }
+    assertThat(storedIndexes).containsExactly(1L, 50L);
   }
 
   @Test
