@@ -50,6 +50,30 @@ About 70% of the aborts in these runs were `DISJOINT_INTERVALS`, except with dyi
 Even at 400/s the commit median was 9.5 ms, against 5.6 ms on three servers. A commit waits for the slowest of 10 shards. Each commit cost 13 ms of server
 CPU, 70 packets and 28 syncs at 1,000/s, because almost nothing shares a batch at this rate per node.
 
+## 30 servers of 4 cores and 4 clients of 5 cores (300 shards, 6M keys)
+
+Runs last 40 to 60 s after a warm-up of 15 s, with one client process per machine and the data on the root disk. The first four are on
+`bb50d67`, the others on `0ab1cfc` after a restart. Steal is the share of CPU time that the hosts withheld, as the mean of the
+34 machines and on the worst one. The round trip is the median of TCP's smoothed estimate on the servers' outgoing connections,
+sampled every 10 s. Transactions have 3 to 12 keys unless stated.
+
+| Run | Rate | Commit p50 / p99 | End-to-end p99 | Aborts | Steal, % | Round trip | Result |
+|---|---|---|---|---|---|---|---|
+| No fault, 10 keys, new JVMs | 8,000 | 14.3 / 36 | 69 | 0.02% | 4.5, 16 | 2.4 | Held; the worst 1 s had 56 and 106 |
+| 3 follower faults, 10 keys | 3,000 | 11.1 / 25 | 47 | 0.003% | 4.6, 14 | 2.5 | Every 1 s window held, the worst with a commit p99 of 49; no election |
+| 5 leader faults, 10 keys | 3,000 | 12.4 / 28 | 55 | 0.007% | 5.8, 16 | 2.8 | Every 10 s window held; failover at most 160; 4 windows of 1 s missed |
+| 1,000 client deaths a minute | 8,000 | 13.6 / 32 | 61 | 0.03% | 5.6, 18 | 12.5 | Every 1 s window held; resolved within 628 |
+| Skew 0, new JVMs | 15,000 | 13.4 / 33 | 63 | 0.05% | 4.0, 24 | 2.5 | Every 1 s window held |
+| Skew 0, zones set 10 ms apart | 15,000 | 26.4 / 48 | 95 | 0.02% | 3.7, 17 | About 9 between zones | Held over the run, but not in every 10 s window; no election |
+| Skew 0, 400,000 keys | 20,000 | 13.5 / 35 | 140 | 4.4% | 3.5, 15 | 2.7 | **Missed**; 74% of the aborts were `DISJOINT_INTERVALS` |
+| Skew 0.99 | 2,000 | 7.9 / 19 | 5,079 | 13% | 3.7, 17 | 2.3 | 8% refused. **Missed** by requests that avoid overloaded keys: end-to-end p99 545, 1.9% aborts |
+| Skew 0.99 | 10,000 | 12.6 / 34 | 5,145 | 27% | 4.7, 26 | 2.5 | 23% refused. **Missed** by those requests: end-to-end p99 3,097, 2.0% aborts |
+| Skew 0.99, counters | 15,000 | 10.0 / 31 | 44 | 0 | 4.1, 26 | 2.5 | Held; 2 elections without a fault; the worst 1 s had 110 and 117 |
+
+The estimate of 12.5 ms beside the client deaths does not fit that run's latencies. It probably includes delayed acknowledgements.
+The run on 400,000 keys has the contention of 50,000/s on 1M keys, which was not run. In the three runs that missed, commits stayed
+fast, so the time went to reads and retries. That was not examined further.
+
 ## The independent check on 9 servers (2 cores each, 36 shards, one client)
 
 | Code | Duration | Faults | Result |
@@ -66,4 +90,14 @@ Both findings of `4c16bd2` came in the last 15 s, during three power losses of a
 
 The fixed code (`3a19c22`) passed 150 s with five power losses of all nodes, and then the 30 minutes as `8ee7d3b`.
 With 8 s between two power losses only about 100 commits succeeded each time, so a restart of all nodes takes most of that on 2 cores.
-Seeds 1 to 100,000 of the simulator pass on `05eab08`.
+
+## Seeds 1 to 100,000 of the simulator
+
+All pass on `05eab08`. On `0ab1cfc`, after the redesign of state storage, 11 failed: in nine a replica did not recover within
+60 s, and in two the replicas reported no checksums for a common index. None gave a wrong answer.
+
+In seed 41516 a snapshot chunk waited 7 s for the state writer, a later one 10 s, and the transfer then timed out. The write timer
+sealed a batch in every turn, also while the writer was still busy with earlier ones. Backpressure counts bytes, and these batches
+were tiny, so the queue grew to many seconds. That takes a writer that needs longer for a batch than a turn lasts: about 1 ms in this
+seed, and by default 10 s divided by the replicas of the loop. A turn now waits until the previous turn's batch is written
+(`StateStoreTest.accumulatesEntriesInOneBatchWhileTheWriterIsStalled`). With that change all 100,000 seeds pass.
