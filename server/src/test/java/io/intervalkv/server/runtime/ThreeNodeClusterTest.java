@@ -50,6 +50,7 @@ class ThreeNodeClusterTest {
 
   private void startCluster(TestCluster newCluster) {
     cluster = newCluster;
+    committedValues.clear();
     cluster.startNodes(1, 2, 3);
     client = cluster.connectClient();
     commitTransactions(5, 100);
