@@ -13,7 +13,7 @@ messages. Unless they share packets, 150,000/s are 5.6 million packets a second,
 | Polling the server's sockets every 0.5 ms | Tried while a large build shared the machine. The runs were unusable, and were not repeated. It delays every replication hop. |
 | A token bucket on a client's socket writes | Replaced before it was measured: it also slows one transaction at a time, which has nothing to batch. |
 | A client's loop sleeps for 70 µs per socket write, 10 µs per pending request or 6 ms, whichever is least | Chosen. While it sleeps, replies and new calls wake nobody. |
-| The proposal interval is a quarter round trip (0.2 to 0.75 ms) plus 25 µs per request of the last round, at most 4 ms | Chosen. It was half a round trip whatever the load. |
+| The proposal interval is a quarter round trip (0.2 to 2 ms) plus 25 µs per request of the last round, at most 4 ms | Chosen. It was half a round trip whatever the load. |
 
 ## Gain
 
@@ -51,3 +51,6 @@ A C program wrote to a preallocated file on the busy development machine. CPU of
 | 60 KB | 159 | 116 | 117 | 159 |
 
 A first run at 15 KB showed 135, 111, 76 and 88, which was noise. Direct I/O saves 10 to 25% of a cost that longer rounds divide.
+
+Limiting the round-trip term to 0.75 ms (`38628f5`) was meant to help distant zones. It gave a saturated node on jittery links more
+rounds, so that `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint` failed (2,669 timely commits, against a limit of 2,720). It was undone.

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 public final class ProposalScheduler {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+  private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
   private static final int ROUND_TRIP_DIVISOR = 4;
 
   /** The busier a loop is, the scarcer its CPU, and the more requests a longer interval merges. */
