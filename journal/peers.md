@@ -88,3 +88,20 @@ What does not depend on the noise:
   jemalloc instead of `mmap`, as a substitute for setting transparent huge pages to `always` on the whole machine.
 - After the load, 35 shards left 72 to 95 MB on each of 9 storage processes. Starting, loading and distributing took 73 to
   102 s, so a run waits until the distributor is idle. Shipment keys lie between the resource keys and need no new shards.
+
+## Side by side on a busy host
+
+One machine with no other work of its own, in the order below, within 25 minutes. Its host was contended: PostgreSQL reached half of its
+figure above. The peers used `--find-rate` with runs of 10 s, and the first FoundationDB runs overlapped a build.
+
+| System | Offered/s | Result |
+|---|---|---|
+| FoundationDB, defaults | 14,000 to 5,735 | Saturated at 9,331 with 6% aborts. 6,988 held three times, and 7,168 did not. |
+| IntervalKV `38628f5`, 15 shards, 5 loops | 52,000 and 58,000 | Saturated at 41,029 and 40,251 |
+| PostgreSQL, defaults | 14,000 to 4,773 | Saturated at 9,051. 4,773 held three times; runs from 4,963 to 5,448 had an end-to-end p99 of 53 to 142 ms. |
+| PostgreSQL, `row_locks=on`, 128 connections | 40,000 | Saturated at 11,592; its highest rate within the limits was not searched |
+| IntervalKV | 36,000, three runs of 20 s | Missed each time: about 35,000 commits/s, commit p99 80 to 98 ms |
+| IntervalKV | 25,000, three runs of 10 s | Held twice; the third had an end-to-end p99 of 106 ms. The first overlapped a build. |
+
+Saturated, IntervalKV commits 3 to 3.5 times as much as the best peer. On quiet hosts, its 48,000/s are 2.6 times PostgreSQL's best
+saturated rate. FoundationDB is below the figure of the design documents, and still needs tuning on a quiet host.

@@ -1,0 +1,58 @@
+# Roofline of a reservation
+
+A reservation has 7.5 participants, reads 6.5 values of 256 bytes and writes about 4.5 rows, on 3 replicas. Limits are estimates from
+the unit costs below. "One machine" is 3 nodes on 16 cores at 48,000 to 54,000/s, and "90 servers" the run of 148,039/s in `full-scale.md`.
+
+| Unit cost on these virtual machines | Value | Source |
+|---|---|---|
+| A packet on loopback, both ends | 13 µs | Design documents |
+| A packet between machines, each end | 60 to 80 µs, nearly all outside the process | `full-scale.md` |
+| A sync | 90 to 160 µs | `pacing.md` |
+| A cache miss | 0.3 to 0.6 µs | Design documents |
+
+| Per reservation | Limit | `baseline`, 7,500/s | One machine | 90 servers |
+|---|---|---|---|---|
+| Packets | One per pair of loops and round: about 1.3 on one machine with passes of 4 ms, and 5.5 on 90 servers with passes of 6 ms | 33 to 38 | 2.6 | 5.7 |
+| Syncs | One per loop and round: 0.08 with 4 ms on one machine, 0.3 with 2 ms on 90 servers | 2.0 to 2.4 | 0.17 to 0.20 | 0.60 |
+| Network bytes | 5.1 KB of values | Not measured | Not measured | Not measured |
+| Engine writes | 13.5 rows, fewer where a key's versions share an entry | See `storage-layout.md` | 24 µs on storage threads, without compaction | Not separated |
+| Allocation on servers | About 6 KB: one copy of each value per replica that handles it | Not measured | About 85 KB, from the collector's log | About the same |
+| Server CPU | About 70 µs on one machine: 25 for packets and syncs, 14 for rows, 30 for ten misses per participant | 1,418 to 1,446 µs | 203 to 249 µs | 573 µs |
+| Client CPU | About 30 µs | 258 to 261 µs | 82 to 98 µs | 121 µs |
+
+## How the bottleneck moved
+
+1. **Packets, syncs and wake-ups:** 45% of a loop. Pacing took server CPU from 608 to 524 µs, and client CPU from 197 to 105 (`pacing.md`).
+2. **Heap growth** ended runs near their highest rate with pauses of up to 170 ms (`garbage-collector.md`).
+3. **RocksDB:** over half of the rest. Write buffers took server CPU from about 410 to 230 µs at 25,000/s (`storage-layout.md`).
+4. **Collector pauses and short rounds:** a large young generation, and rounds of 4 ms (245 to 221 µs).
+5. **Now: cache misses on the loops.** The profile is flat, and hash tables lead it. An object that is a few ms old has left the cache,
+   and a participant touches an estimated 100 lines on three replicas. The allocation profile is flat too: its largest site has 8%.
+
+`a885797` (a key is one array) and `b61a04e` (one vote table per replica instead of three, and none for decided attempts) remove some of
+those misses. **Their own gains were not isolated:** the one pair of runs, 431 against 389 µs for `b61a04e`, had a busy machine.
+
+What is left to try: followers that keep a vote as a slice of its entry, tables of primitive arrays, one connection per node instead
+of one per loop, and a leader's own entries sharing the sync of its peers' entries.
+
+## `baseline` against `38628f5`
+
+Three alternating runs of 8 s, 12 shards, 4 loops, nodes started with `cluster start` (so their heaps are not pre-touched).
+
+| Offered | Commit | Commits/s | Commit p99, ms | End-to-end p99, ms | Server CPU, µs |
+|---|---|---|---|---|---|
+| 7,500/s | `baseline` | 7,500 | 12, 8, 19 | 34, 14, 39 | 1,426, 1,418, 1,446 |
+| | `38628f5` | 7,500 | 7, 7, 6 | 14, 12, 13 | 1,105, 1,063, 1,110 |
+| 40,000/s | `baseline` | 5,057, 5,723, 5,849 | 1,376, 1,188, 1,450 | Over 10,000 | 2,933, 2,663, 2,559 |
+| | `38628f5` | 40,051, 40,075, 39,990 | 41, 53, 45 | 110, 133, 143 | 220, 235, 247 |
+
+At a low rate, rounds are short and fixed costs still dominate.
+
+## A burst, before and after the windows per endpoint
+
+25,000/s, and 144,000/s for 5 s; three alternating runs. The later commit also has the longer rounds.
+
+| Commit | Commits/s in the burst | Back within the limits after |
+|---|---|---|
+| `f69987e` | 32,701, 39,405, 40,075 | 2 s, and twice not within the remaining 7 s |
+| `0ab1cfc` | 51,064, 61,950, 56,593 | 2 s each |
