@@ -81,6 +81,7 @@ fast, so the time went to reads and retries. That was not examined further.
 | `d93dfa8` | 330 s | Power loss of one node and twice of all, partitions, a replaced machine, clock jumps, packet loss | Passed; 123,201 commits |
 | `4c16bd2` | 1,830 s | About 100, mostly drawn at random: the same kinds with two replaced machines, pauses and slow disks | **Failed** with two findings; 765,103 commits, 22,586 unknown outcomes, 771 client deaths, no finding about data |
 | `8ee7d3b` | 1,830 s | About 130: the same kinds, clock jumps of all nodes, and 17 power losses of all nodes, four of them in the last 45 s | Passed; 739,498 commits, 28,855 unknown outcomes, 1,012 client deaths |
+| `0ab1cfc` | 1,830 s | About 110: the same kinds, power loss of a zone, and 21 power losses of all nodes | **Failed**: three calls exposed a `FUTURE_VERSION` refusal when all clocks jumped 45 s ahead; not fixed. 772,330 commits, 30,682 unknown outcomes, 1,100 client deaths, no finding about data |
 
 Both findings of `4c16bd2` came in the last 15 s, during three power losses of all nodes in a row.
 
