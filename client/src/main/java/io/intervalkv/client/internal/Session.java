@@ -43,6 +43,7 @@ final class Session {
     this.options = options;
     this.admissionQueue = new AdmissionQueue(loop);
     this.publishedMap = router.getClusterMap();
+    router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
     this.conflictBudget = new RetryBudget(this);
     this.failureBudget = new RetryBudget(this);
@@ -201,14 +202,10 @@ final class Session {
     access.releaseLoop().run();
   }
 
-  @SuppressWarnings("ReferenceEquality") // Maps are immutable, and this avoids a volatile write.
   private void runOperation(CompletableFuture<?> result, Runnable operation) {
     if (isClosed) {
       result.completeExceptionally(createClosedException());
       return;
-    }
-    if (publishedMap != router.getClusterMap()) {
-      publishedMap = router.getClusterMap();
     }
     openCalls.addCall(result);
     try {

@@ -7,7 +7,9 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,20 +17,30 @@ import java.util.concurrent.CompletableFuture;
 /** Collects the status of all nodes. */
 final class StatusQuery {
   private final Session session;
-  private final ClusterMap map;
   private final CompletableFuture<ClusterStatus> result;
   private final Map<Integer, NodeReport> reportsByNodeId = new HashMap<>();
+  private int pendingCount;
 
   StatusQuery(Session session, CompletableFuture<ClusterStatus> result) {
     this.session = session;
-    this.map = session.getRouter().getClusterMap();
     this.result = result;
   }
 
+  /** Asks the nodes that have no report yet. The replies may reveal a map with further nodes. */
   void sendRequests() {
+    ClusterMap map = session.getRouter().getClusterMap();
+    List<NodeInfo> pendingNodes =
+        map.getNodes().stream()
+            .filter(node -> !reportsByNodeId.containsKey(node.nodeId()))
+            .toList();
+    pendingCount = pendingNodes.size();
+    if (pendingCount == 0) {
+      completeQuery(map);
+      return;
+    }
     long deadlineNanos =
         session.getLoop().getMonotonicNanos() + session.getOptions().statusTimeout().toNanos();
-    for (NodeInfo node : map.getNodes()) {
+    for (NodeInfo node : pendingNodes) {
       ShardRequester.ReplyHandler handler =
           new ShardRequester.ReplyHandler() {
             @Override
@@ -52,13 +64,17 @@ final class StatusQuery {
 
   private void addReport(NodeReport report) {
     reportsByNodeId.put(report.node().nodeId(), report);
-    if (reportsByNodeId.size() == map.getNodes().size()) {
-      result.complete(
-          new ClusterStatus(
-              map,
-              map.getNodes().stream()
-                  .map(node -> Objects.requireNonNull(reportsByNodeId.get(node.nodeId())))
-                  .toList()));
+    if (--pendingCount == 0) {
+      session.getRouter().runWithCurrentMap(this::sendRequests);
     }
+  }
+
+  private void completeQuery(ClusterMap map) {
+    List<NodeReport> reports = new ArrayList<>();
+    for (NodeInfo node : map.getNodes()) {
+      NodeReport report = Objects.requireNonNull(reportsByNodeId.get(node.nodeId()));
+      reports.add(new NodeReport(node, report.status(), report.error()));
+    }
+    result.complete(new ClusterStatus(map, reports));
   }
 }

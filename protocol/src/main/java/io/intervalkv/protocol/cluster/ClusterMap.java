@@ -86,6 +86,10 @@ public final class ClusterMap implements Encodable {
     return dataShards;
   }
 
+  public boolean hasNode(int nodeId) {
+    return nodesById.containsKey(nodeId);
+  }
+
   public NodeInfo getNode(int nodeId) {
     NodeInfo node = nodesById.get(nodeId);
     if (node == null) {

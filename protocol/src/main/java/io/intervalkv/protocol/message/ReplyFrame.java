@@ -9,14 +9,17 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param serverMicros the node's estimate of the cluster time, from which clients create ids; 0 if
  *     the node has not compared its clock with another node's yet
+ * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param isSaturated whether the replying loop has had no idle time lately
  */
-public record ReplyFrame(long requestId, long serverMicros, boolean isSaturated, Reply reply)
+public record ReplyFrame(
+    long requestId, long serverMicros, long mapEpoch, boolean isSaturated, Reply reply)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
+    writer.writeVarLong(mapEpoch);
     writer.writeBoolean(isSaturated);
     reply.encode(writer);
   }
@@ -26,6 +29,7 @@ public record ReplyFrame(long requestId, long serverMicros, boolean isSaturated,
         new ReplyFrame(
             reader.readVarLong(),
             reader.readNonNegativeLong(),
+            reader.readVarLong(),
             reader.readBoolean(),
             Reply.decode(reader));
     reader.requireEnd();

@@ -101,7 +101,10 @@ final class FrameGenerator {
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
             new Reply.Failure(selectConstant(ErrorCode.values()), generateInt(), "message é"))
-        .map(reply -> new ReplyFrame(generateLong(), generateLong(), random.nextBoolean(), reply))
+        .map(
+            reply ->
+                new ReplyFrame(
+                    generateLong(), generateLong(), generateLong(), random.nextBoolean(), reply))
         .toList();
   }
 

@@ -63,7 +63,12 @@ final class ClientConnection implements ConnectionListener {
       return;
     }
     connection.send(
-        new ReplyFrame(requestId, dispatcher.getServerMicros(), dispatcher.isSaturated(), reply));
+        new ReplyFrame(
+            requestId,
+            dispatcher.getServerMicros(),
+            dispatcher.getMapEpoch(),
+            dispatcher.isSaturated(),
+            reply));
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 

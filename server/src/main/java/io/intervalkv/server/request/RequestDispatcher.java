@@ -181,6 +181,10 @@ public final class RequestDispatcher {
     return host == null ? 0 : host.getServerMicros();
   }
 
+  long getMapEpoch() {
+    return host == null ? 0 : host.getClusterMap().getEpoch();
+  }
+
   boolean isSaturated() {
     return saturation.isSaturated(loop.getMonotonicNanos());
   }

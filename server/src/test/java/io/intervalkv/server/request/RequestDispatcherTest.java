@@ -19,6 +19,7 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RequestDispatcherTest {
+  private static final ClusterMap MAP = ScriptedCluster.createMap(1, List.of(1));
   private static final int SHARD_ID = 1;
   private static final AttemptId ID = new AttemptId(1, 2, 3);
   private static final Request READ =
@@ -266,7 +268,7 @@ class RequestDispatcherTest {
   private final class SingleShardHost implements RequestDispatcher.Host, RequestTarget {
     @Override
     public ClusterMap getClusterMap() {
-      throw new UnsupportedOperationException();
+      return MAP;
     }
 
     @Override

@@ -66,10 +66,7 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
         && !router.isClosed()
         && !router.isFull()
         && router.getClusterMap().hasShard(shardId)) {
-      router.reloadClusterMap(); // The replicas may have moved.
       sendProbe();
-    } else {
-      router.stopUnusedMapReload();
     }
   }
 

@@ -4,8 +4,6 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
-import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
@@ -20,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMapLoader implements RequestChannel.Listener {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final RequestFrame REQUEST =
-      new RequestFrame(1, 0, 0, new Request.GetClusterMap());
+  private static final int MAX_UNDELAYED_COUNT = 8;
 
   interface MapHandler {
     void handleMap(ClusterMap map, long serverMicros);
@@ -32,6 +29,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private final List<RequestChannel> channels = new ArrayList<>();
   private final long startNanos;
   private int channelIndex;
+  private long requestCount;
   private EventLoop.@Nullable Timer timer;
 
   ClusterMapLoader(
@@ -52,8 +50,9 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   /** Asks the next address, and keeps waiting for the earlier ones. */
   void sendNextRequest() {
     long nowNanos = loop.getMonotonicNanos();
+    requestCount++;
     channelIndex = (channelIndex + 1) % channels.size();
-    channels.get(channelIndex).trySend(REQUEST, nowNanos);
+    channels.get(channelIndex).trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
     long intervalNanos =
         Math.min(MIN_INTERVAL_NANOS + (nowNanos - startNanos) / 4, MAX_INTERVAL_NANOS);
     timer = loop.schedule(intervalNanos, this::sendNextRequest);
@@ -86,6 +85,12 @@ final class ClusterMapLoader implements RequestChannel.Listener {
 
   @Override
   public void handleClose(RequestChannel channel) {
-    // The timer asks the next address.
+    // Only the first requests skip the delay, so that addresses that all refuse are asked slowly.
+    if (requestCount < Math.min(channels.size(), MAX_UNDELAYED_COUNT)
+        && timer != null
+        && channel == channels.get(channelIndex)) {
+      timer.cancel();
+      sendNextRequest();
+    }
   }
 }

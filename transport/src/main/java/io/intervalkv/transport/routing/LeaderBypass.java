@@ -1,7 +1,6 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +17,6 @@ final class LeaderBypass {
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** No pending request has this id, so the router discards the reply. */
-  private static final RequestFrame PROBE =
-      new RequestFrame(Long.MAX_VALUE, 0, 0, new Request.GetClusterMap());
 
   private final boolean isEnabled;
   private @Nullable RequestChannel unreachableLeader;
@@ -61,7 +56,7 @@ final class LeaderBypass {
 
   private void sendProbe(RequestChannel leader, long nowNanos) {
     lastProbeNanos = nowNanos;
-    leader.trySend(PROBE, nowNanos);
+    leader.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
   }
 
   void stop() {
@@ -71,7 +66,7 @@ final class LeaderBypass {
   /** Returns the value for {@link RequestFrame#unreachableEndpoint}, and probes that endpoint. */
   int probeUnreachableEndpoint(long nowNanos) {
     RequestChannel leader = unreachableLeader;
-    if (leader == null || leader.getUnansweredNanos(nowNanos) == 0) {
+    if (leader == null || leader.isDisabled() || leader.getUnansweredNanos(nowNanos) == 0) {
       stop();
       return Endpoints.NONE;
     }

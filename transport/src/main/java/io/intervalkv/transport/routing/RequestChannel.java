@@ -47,6 +47,8 @@ final class RequestChannel {
   private long unansweredSinceNanos;
 
   private @Nullable String lastError;
+  private boolean isRecentlyUsed;
+  private boolean isDisabled;
 
   RequestChannel(
       EventLoop loop,
@@ -109,6 +111,7 @@ final class RequestChannel {
       return false;
     }
     connection.send(frame);
+    isRecentlyUsed = true;
     if (hasReply && silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
@@ -124,6 +127,26 @@ final class RequestChannel {
       connection.close();
       discardConnection();
     }
+  }
+
+  /** Closes the connection if no frame was sent since the last call. */
+  void closeIfUnused() {
+    if (!isRecentlyUsed) {
+      close();
+    }
+    isRecentlyUsed = false;
+  }
+
+  /** Closes the connection, and never opens another one. */
+  void disable() {
+    close();
+    isDisabled = true;
+    reconnectNanos = Long.MAX_VALUE;
+    lastError = "the node at this address is no longer a member of the cluster";
+  }
+
+  boolean isDisabled() {
+    return isDisabled;
   }
 
   private void discardConnection() {

@@ -39,7 +39,11 @@ final class ShardRoute implements ShardCapacity {
   private final PendingRequestList requests = new PendingRequestList();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
   private final LeaderBypass bypass;
+  private List<RequestChannel> mapReplicas;
+
+  /** {@link #mapReplicas}, and at most one hinted leader that the map does not list yet. */
   private List<RequestChannel> replicas;
+
   private long mapEpoch;
   private long pendingBytes;
 
@@ -70,6 +74,7 @@ final class ShardRoute implements ShardCapacity {
       boolean mayRelay) {
     this.bypass = new LeaderBypass(mayRelay);
     this.shardId = shardId;
+    this.mapReplicas = replicas;
     this.replicas = replicas;
     this.mapEpoch = mapEpoch;
     this.latency = latency;
@@ -114,13 +119,37 @@ final class ShardRoute implements ShardCapacity {
     return latency.getExpectedDelayNanos(Math.min(pendingBytes, Limits.MAX_FRAME_BYTES));
   }
 
-  void updateReplicas(List<RequestChannel> newReplicas, long newMapEpoch) {
-    replicas = newReplicas;
+  /** Moves the pending requests at once if the presumed leader is no longer a replica. */
+  void updateReplicas(List<RequestChannel> newReplicas, long newMapEpoch, long nowNanos) {
     mapEpoch = newMapEpoch;
-    if (!replicas.contains(lastLeader)) {
-      lastLeader = replicas.get(0);
-      leader = null;
+    if (newReplicas.equals(mapReplicas)
+        && replicas.stream().noneMatch(RequestChannel::isDisabled)) {
+      return;
     }
+    mapReplicas = newReplicas;
+    replicas = newReplicas;
+    canFollowHint = true;
+    if (!replicas.contains(lastLeader)) {
+      bypass.stop();
+      changeLeader(replicas.get(0), nowNanos);
+    } else if (leader == null) {
+      lastSearchNanos = 0;
+      searchIfDue(nowNanos);
+    }
+  }
+
+  /** Adds a leader that a replica has named. A Raft group changes before the map does. */
+  void addHintedReplica(RequestChannel channel) {
+    if (!mapReplicas.contains(lastLeader) && leader != null) {
+      return; // The presumed leader is the previous hinted replica.
+    }
+    replicas = new ArrayList<>(mapReplicas);
+    replicas.add(channel);
+  }
+
+  /** Returns whether the last connection to each replica has failed. */
+  boolean areAllReplicasUnreachable() {
+    return leader == null && replicas.stream().allMatch(replica -> replica.getLastError() != null);
   }
 
   void addRequest(PendingRequest request, long nowNanos) {

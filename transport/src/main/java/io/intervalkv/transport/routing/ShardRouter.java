@@ -15,10 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,25 +29,24 @@ public final class ShardRouter implements ShardRequester {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Longer than a failover, so that the failure of a node does not make all clients search. */
+  private static final long MAP_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final EventLoop loop;
-  private final Connector connector;
   private final int sourceEndpoint;
-  private final List<NodeAddress> seeds;
   private final ServerClock clock;
   private final SaturationMeter saturation;
   private final LatencyEstimator latency = new LatencyEstimator();
   private final RequestTable requests = new RequestTable();
-  private final RequestChannel.Listener channelListener = new ChannelListener();
-  private final Map<Integer, RequestChannel> channelsByEndpoint = new LinkedHashMap<>();
-  private final Map<Integer, ShardRoute> routesByNodeId = new HashMap<>();
+  private final ChannelPool channels;
+  private final ClusterMapRefresher refresher;
+  private final Map<Integer, ShardRoute> routesByNodeId = new LinkedHashMap<>();
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private ClusterMap map;
-  private @Nullable ClusterMapLoader mapLoader;
-  private long nextReloadNanos;
+  private Consumer<ClusterMap> mapListener = newMap -> {};
   private boolean isSweepScheduled;
   private boolean isClosed;
 
@@ -69,10 +66,10 @@ public final class ShardRouter implements ShardRequester {
       int sourceEndpoint,
       List<NodeAddress> seeds) {
     this.loop = loop;
-    this.connector = connector;
     this.map = map;
     this.sourceEndpoint = sourceEndpoint;
-    this.seeds = List.copyOf(seeds);
+    this.channels = new ChannelPool(loop, connector, sourceEndpoint, new ChannelListener());
+    this.refresher = new ClusterMapRefresher(loop, connector, this, seeds, sourceEndpoint);
     this.clock = new ServerClock(loop);
     this.saturation = new SaturationMeter(loop);
   }
@@ -102,6 +99,7 @@ public final class ShardRouter implements ShardRequester {
               timers.forEach(EventLoop.Timer::cancel);
               ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, seeds);
               router.clock.addSample(0, serverMicros, loop.getMonotonicNanos());
+              router.refresher.scheduleIdleSearch();
               routerHandler.accept(router);
             });
     timers.add(
@@ -118,17 +116,49 @@ public final class ShardRouter implements ShardRequester {
     return map;
   }
 
-  /** Adopts {@code newMap} if it is a later epoch of the same cluster. */
+  /** Calls {@code listener} with each later map that the router adopts, from whatever source. */
+  public void setMapListener(Consumer<ClusterMap> listener) {
+    mapListener = listener;
+  }
+
+  /** Adopts {@code newMap} if it is a later epoch of the same cluster. Calls no reply handler. */
   public void updateClusterMap(ClusterMap newMap) {
-    if (newMap.getClusterId() != map.getClusterId() || newMap.getEpoch() <= map.getEpoch()) {
+    if (isClosed
+        || newMap.getClusterId() != map.getClusterId()
+        || newMap.getEpoch() <= map.getEpoch()) {
       return;
     }
     map = newMap;
+    channels.removeStaleChannels(map);
+    long nowNanos = loop.getMonotonicNanos();
     for (ShardRoute route : routesByShardId) {
       if (route != null && map.hasShard(route.getShardId())) {
-        route.updateReplicas(getReplicaChannels(route.getShardId()), map.getEpoch());
+        route.updateReplicas(getReplicaChannels(route.getShardId()), map.getEpoch(), nowNanos);
       }
     }
+    for (int nodeId : List.copyOf(routesByNodeId.keySet())) {
+      ShardRoute route = getNodeRoute(nodeId);
+      if (map.hasNode(nodeId)) {
+        route.updateReplicas(getNodeChannels(nodeId), map.getEpoch(), nowNanos);
+      } else {
+        routesByNodeId.remove(nodeId);
+        routes.remove(route);
+        for (PendingRequest request : route.removeAllRequests()) {
+          requests.removeRequest(request);
+          failRequest(request.handler, describeAbsentNode(nodeId));
+        }
+      }
+    }
+    refresher.handleMapChange();
+    mapListener.accept(map);
+  }
+
+  /**
+   * Runs {@code callback} at once if no reply has reported a later epoch than the map's, and
+   * otherwise after a short attempt to fetch that map.
+   */
+  public void runWithCurrentMap(Runnable callback) {
+    refresher.runAfterFetch(callback);
   }
 
   /** Returns the cluster time, or the local time until a node has reported one. */
@@ -178,14 +208,11 @@ public final class ShardRouter implements ShardRequester {
 
   /** Like {@link #sendRequest}, but to loop 0 of one node, for requests that concern no shard. */
   public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
-    ShardRoute route = routesByNodeId.get(nodeId);
-    if (route == null) {
-      RequestChannel channel = getChannel(Endpoints.createEndpoint(nodeId, 0));
-      route = new ShardRoute(0, List.of(channel), map.getEpoch(), new LatencyEstimator(), false);
-      routesByNodeId.put(nodeId, route);
-      routes.add(route);
+    if (map.hasNode(nodeId)) {
+      addRequest(getNodeRoute(nodeId), request, deadlineNanos, handler);
+    } else {
+      failRequest(handler, describeAbsentNode(nodeId));
     }
-    addRequest(route, request, deadlineNanos, handler);
   }
 
   @Override
@@ -198,10 +225,8 @@ public final class ShardRouter implements ShardRequester {
   /** Closes the connections after the frames sent so far. Pending and later requests time out. */
   public void close() {
     isClosed = true;
-    if (mapLoader != null) {
-      mapLoader.close();
-    }
-    channelsByEndpoint.values().forEach(RequestChannel::close);
+    refresher.close();
+    channels.close();
     for (ShardRoute route : List.copyOf(routes)) {
       for (PendingRequest request : route.removeAllRequests()) {
         requests.removeRequest(request);
@@ -214,39 +239,19 @@ public final class ShardRouter implements ShardRequester {
     return isClosed;
   }
 
-  void reloadClusterMap() {
-    if (mapLoader != null || loop.getMonotonicNanos() < nextReloadNanos) {
-      return;
-    }
-    Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
-    map.getNodes().forEach(node -> addresses.add(node.address()));
-    mapLoader =
-        new ClusterMapLoader(
-            loop,
-            connector,
-            List.copyOf(addresses),
-            createHandshake(Endpoints.NONE),
-            (newMap, serverMicros) -> {
-              mapLoader = null;
-              nextReloadNanos = loop.getMonotonicNanos() + MIN_RELOAD_INTERVAL_NANOS;
-              updateClusterMap(newMap);
-            });
-    mapLoader.sendNextRequest();
+  private void failRequest(ReplyHandler handler, String error) {
+    // The delay keeps a caller that repeats its request from spinning.
+    loop.schedule(SWEEP_INTERVAL_NANOS, () -> handler.handleTimeout(error));
   }
 
-  void stopUnusedMapReload() {
-    if (mapLoader != null && requests.isEmpty()) {
-      mapLoader.close();
-      mapLoader = null;
-    }
+  private static String describeAbsentNode(int nodeId) {
+    return "node " + nodeId + " is not a member of the cluster";
   }
 
   private void addRequest(
       ShardRoute route, Request request, long deadlineNanos, ReplyHandler handler) {
     if (isClosed || requests.isFull()) {
-      String error = isClosed ? "the router is closed" : "too many requests are pending";
-      // The delay keeps a caller that repeats its request from spinning.
-      loop.schedule(SWEEP_INTERVAL_NANOS, () -> handler.handleTimeout(error));
+      failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
       return;
     }
     PendingRequest pending =
@@ -270,6 +275,7 @@ public final class ShardRouter implements ShardRequester {
     for (ShardRoute route : routes) {
       if (route.hasRequests()) {
         probeIfSilent(route, nowNanos);
+        searchMapIfSilent(route, nowNanos);
         route.limitWindowIfSilent(nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
       }
@@ -284,6 +290,15 @@ public final class ShardRouter implements ShardRequester {
       }
     }
     scheduleSweep();
+  }
+
+  /** The replicas may have moved, and their former nodes may be gone. */
+  private void searchMapIfSilent(ShardRoute route, long nowNanos) {
+    if (route.areAllReplicasUnreachable()
+        || route.getSilenceNanos(nowNanos)
+            > MAP_SEARCH_DELAY_NANOS + route.getExpectedDelayNanos()) {
+      refresher.searchMapIfDue();
+    }
   }
 
   private void probeIfSilent(ShardRoute route, long nowNanos) {
@@ -320,21 +335,25 @@ public final class ShardRouter implements ShardRequester {
     return route;
   }
 
+  private ShardRoute getNodeRoute(int nodeId) {
+    ShardRoute route = routesByNodeId.get(nodeId);
+    if (route == null) {
+      route =
+          new ShardRoute(0, getNodeChannels(nodeId), map.getEpoch(), new LatencyEstimator(), false);
+      routesByNodeId.put(nodeId, route);
+      routes.add(route);
+    }
+    return route;
+  }
+
   private List<RequestChannel> getReplicaChannels(int shardId) {
-    return map.getShard(shardId).replicas().stream().map(this::getChannel).toList();
+    return map.getShard(shardId).replicas().stream()
+        .map(endpoint -> channels.getChannel(map, endpoint))
+        .toList();
   }
 
-  private RequestChannel getChannel(int endpoint) {
-    NodeAddress address = map.getNode(Endpoints.getNodeId(endpoint)).address();
-    return channelsByEndpoint.computeIfAbsent(
-        endpoint,
-        target ->
-            new RequestChannel(loop, connector, address, createHandshake(target), channelListener));
-  }
-
-  private Handshake createHandshake(int targetEndpoint) {
-    return new Handshake(
-        Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, targetEndpoint);
+  private List<RequestChannel> getNodeChannels(int nodeId) {
+    return List.of(channels.getChannel(map, Endpoints.createEndpoint(nodeId, 0)));
   }
 
   private final class ChannelListener implements RequestChannel.Listener {
@@ -342,13 +361,17 @@ public final class ShardRouter implements ShardRequester {
     public void handleReply(RequestChannel channel, ReplyFrame frame) {
       long nowNanos = loop.getMonotonicNanos();
       clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
+      refresher.recordEpoch(channel, frame.mapEpoch());
       PendingRequest request = requests.findRequest(frame.requestId());
+      Reply reply = frame.reply();
       if (request == null) {
+        if (reply instanceof Reply.MapReply mapReply) {
+          updateClusterMap(mapReply.map());
+        }
         return;
       }
-      Reply reply = frame.reply();
       if (reply instanceof Reply.Failure failure
-          && retryRequest(request, channel, failure, nowNanos)) {
+          && retryRequest(request, channel, failure, frame.mapEpoch(), nowNanos)) {
         return;
       }
       PendingRequest.Copy copy = request.findCopy(channel);
@@ -372,14 +395,25 @@ public final class ShardRouter implements ShardRequester {
 
     /** Returns false if repeating the request cannot cure {@code failure}. */
     private boolean retryRequest(
-        PendingRequest request, RequestChannel channel, Reply.Failure failure, long nowNanos) {
+        PendingRequest request,
+        RequestChannel channel,
+        Reply.Failure failure,
+        long nodeEpoch,
+        long nowNanos) {
       ShardRoute route = request.route;
       return switch (failure.code()) {
         case NOT_LEADER, WRONG_SHARD -> {
           int hint = failure.leaderHint();
-          if (failure.code() == ErrorCode.WRONG_SHARD
-              || (hint != Endpoints.NONE && route.findReplica(hint) == null)) {
-            reloadClusterMap();
+          boolean isHintUnlisted = hint != Endpoints.NONE && route.findReplica(hint) == null;
+          if (isHintUnlisted || failure.code() == ErrorCode.WRONG_SHARD) {
+            refresher.fetchMapIfStale();
+          }
+          // A node with an older map may name a leader that has left the shard.
+          if (isHintUnlisted && nodeEpoch >= map.getEpoch()) {
+            RequestChannel hinted = channels.findChannel(map, hint);
+            if (hinted != null) {
+              route.addHintedReplica(hinted);
+            }
           }
           route.handleRedirect(request, channel, failure, nowNanos);
           yield true;

@@ -146,21 +146,6 @@ class ShardRouterTest {
   }
 
   @Test
-  void reloadsTheMapAfterWrongShard() {
-    ShardRouter staleRouter =
-        new ShardRouter(loop, cluster, ScriptedCluster.createMap(1, List.of(1)), Endpoints.NONE);
-    cluster.map = ScriptedCluster.createMap(2, List.of(3));
-    cluster.script =
-        call ->
-            call.sendReply(
-                call.nodeId() == 3 ? SUCCESS : new Reply.Failure(ErrorCode.WRONG_SHARD, "moved"));
-    staleRouter.sendRequest(1, new Request.GetStatus(), loop.getNanosAfterMillis(1000), handler);
-    loop.advanceMillis(50);
-    assertThat(replies).containsExactly(SUCCESS);
-    assertThat(cluster.calls.get(cluster.calls.size() - 1).frame().mapEpoch()).isEqualTo(2);
-  }
-
-  @Test
   void reportsRefusalsAndClearsUnavailabilityWithoutTraffic() {
     List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "wrong clusterId"));
     sendRequests(1);
@@ -233,6 +218,7 @@ class ShardRouterTest {
     loop.advanceMillis(10_000);
     assertThat(timeouts).singleElement().asString().contains("still forming");
     assertThat(routers).hasSize(1);
+    routers.get(0).close();
     assertThat(loop.getTaskCount()).isZero();
   }
 

@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Three in-memory nodes and two shards. A test's script answers the requests. */
 public final class ScriptedCluster implements Connector {
@@ -51,10 +50,12 @@ public final class ScriptedCluster implements Connector {
 
   public final Map<Integer, String> refusalsByNodeId = new HashMap<>();
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
+  public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
   public boolean areNodesSaturated;
   public int connectCount;
+  public int mapRequestCount;
 
   private final List<ScriptedConnection> connections = new ArrayList<>();
 
@@ -64,13 +65,18 @@ public final class ScriptedCluster implements Connector {
 
   /** Shard 1 owns the lower half of the hash space. A node's port is its id. */
   public static ClusterMap createMap(long epoch, List<Integer> replicaNodeIds) {
+    return createMap(epoch, List.of(1, 2, 3), replicaNodeIds);
+  }
+
+  public static ClusterMap createMap(
+      long epoch, List<Integer> nodeIds, List<Integer> replicaNodeIds) {
     List<Integer> replicas = replicaNodeIds.stream().map(ScriptedCluster::getEndpoint).toList();
     long middle = HashRange.SPACE_SIZE / 2;
     return new ClusterMap(
         CLUSTER_ID,
         epoch,
-        IntStream.rangeClosed(1, 3)
-            .mapToObj(nodeId -> new NodeInfo(nodeId, new NodeAddress("node", nodeId), "zone", 1))
+        nodeIds.stream()
+            .map(nodeId -> new NodeInfo(nodeId, new NodeAddress("node", nodeId), "zone", 1))
             .toList(),
         new ShardInfo(0, HashRange.EMPTY, replicas),
         List.of(
@@ -88,6 +94,12 @@ public final class ScriptedCluster implements Connector {
 
   public long countCalls(int nodeId) {
     return calls.stream().filter(call -> call.nodeId() == nodeId).count();
+  }
+
+  public long countOpenConnections(int nodeId) {
+    return connections.stream()
+        .filter(connection -> connection.nodeId == nodeId && !connection.isClosed)
+        .count();
   }
 
   /** Closes the node's connections, and refuses new ones. */
@@ -140,10 +152,15 @@ public final class ScriptedCluster implements Connector {
       isClosed = true;
     }
 
+    private ClusterMap getMap() {
+      return staleMapsByNodeId.getOrDefault(nodeId, map);
+    }
+
     private void receiveRequest(RequestFrame frame) {
       Call call = new Call(nodeId, frame, reply -> sendReply(frame.requestId(), reply));
       if (frame.request() instanceof Request.GetClusterMap) {
-        call.sendReply(new Reply.MapReply(map));
+        mapRequestCount++;
+        call.sendReply(new Reply.MapReply(getMap()));
       } else {
         calls.add(call);
         script.accept(call);
@@ -154,7 +171,8 @@ public final class ScriptedCluster implements Connector {
       long serverMicros =
           loop.getWallClockMicros() + clockOffsetMicrosByNodeId.getOrDefault(nodeId, 0L);
       byte[] bytes =
-          new ReplyFrame(requestId, serverMicros, areNodesSaturated, reply).encodeToBytes();
+          new ReplyFrame(requestId, serverMicros, getMap().getEpoch(), areNodesSaturated, reply)
+              .encodeToBytes();
       loop.schedule(
           ONE_WAY_NANOS,
           () -> {

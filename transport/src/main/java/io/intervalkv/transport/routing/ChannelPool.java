@@ -1,0 +1,88 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The channels of one router, one for each endpoint of its map that it has used. */
+final class ChannelPool {
+  /** Above the duration of any transaction: a leader resolves the votes of a closed connection. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final int sourceEndpoint;
+  private final RequestChannel.Listener listener;
+  private final Map<Integer, RequestChannel> channelsByEndpoint = new LinkedHashMap<>();
+  private EventLoop.@Nullable Timer idleTimer;
+
+  ChannelPool(
+      EventLoop loop, Connector connector, int sourceEndpoint, RequestChannel.Listener listener) {
+    this.loop = loop;
+    this.connector = connector;
+    this.sourceEndpoint = sourceEndpoint;
+    this.listener = listener;
+  }
+
+  /** Returns null if {@code map} does not contain {@code endpoint}. */
+  @Nullable RequestChannel findChannel(ClusterMap map, int endpoint) {
+    return findAddress(map, endpoint) == null ? null : getChannel(map, endpoint);
+  }
+
+  RequestChannel getChannel(ClusterMap map, int endpoint) {
+    // A client keeps its connections, so that its first request after a pause needs no handshake.
+    if (idleTimer == null && sourceEndpoint != Endpoints.NONE) {
+      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+    }
+    return channelsByEndpoint.computeIfAbsent(
+        endpoint,
+        target ->
+            new RequestChannel(
+                loop,
+                connector,
+                map.getNode(Endpoints.getNodeId(target)).address(),
+                new Handshake(
+                    Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, target),
+                listener));
+  }
+
+  /** Disables the channels whose endpoint is not in {@code map}, or has another address there. */
+  void removeStaleChannels(ClusterMap map) {
+    for (RequestChannel channel : List.copyOf(channelsByEndpoint.values())) {
+      if (!channel.getAddress().equals(findAddress(map, channel.getEndpoint()))) {
+        channelsByEndpoint.remove(channel.getEndpoint());
+        channel.disable();
+      }
+    }
+  }
+
+  void close() {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    channelsByEndpoint.values().forEach(RequestChannel::close);
+  }
+
+  private void closeIdleConnections() {
+    channelsByEndpoint.values().forEach(RequestChannel::closeIfUnused);
+    idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+  }
+
+  private static @Nullable NodeAddress findAddress(ClusterMap map, int endpoint) {
+    int nodeId = Endpoints.getNodeId(endpoint);
+    if (!map.hasNode(nodeId)) {
+      return null;
+    }
+    NodeInfo node = map.getNode(nodeId);
+    return Endpoints.getLoopIndex(endpoint) < node.loopCount() ? node.address() : null;
+  }
+}
