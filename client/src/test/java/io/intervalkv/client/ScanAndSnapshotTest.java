@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ScanAndSnapshotTest extends ScriptedSessionFixture {
-  private static final ScanQuery QUERY = ScanQuery.of(KEY_1);
+  static final ScanQuery QUERY = ScanQuery.of(KEY_1);
 
   private final Transaction transaction = database.beginTransaction();
 

@@ -66,7 +66,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 new IllegalArgumentException(
                     "the cursor's " + cursor.hashRange() + " is not the range of one shard"));
           } else {
-            session.getRouter().sendRequest(call.shard.shardId(), request, deadlineNanos, call);
+            ClockLagRetry.sendRequest(session, call.shard.shardId(), request, deadlineNanos, call);
           }
         });
     return result;

@@ -50,9 +50,8 @@ final class OutcomeQuery {
                 session.createTimeoutException("the outcome query", shardId, lastError));
           }
         };
-    session
-        .getRouter()
-        .sendRequest(shardId, new Request.GetOutcome(id.attemptId()), deadlineNanos, handler);
+    ClockLagRetry.sendRequest(
+        session, shardId, new Request.GetOutcome(id.attemptId()), deadlineNanos, handler);
   }
 
   static CommitResult convertDecision(Decision decision) {

@@ -107,7 +107,8 @@ final class PinCall {
     deadlineNanos =
         session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
     for (int shardId : shardIds) {
-      session.getRouter().sendRequest(shardId, request, deadlineNanos, new ShardHandler(shardId));
+      ClockLagRetry.sendRequest(
+          session, shardId, request, deadlineNanos, new ShardHandler(shardId));
     }
   }
 

@@ -35,6 +35,10 @@ abstract class ReadScope {
   /** Handles an exception of the size listener. The scope is cancelled before. */
   abstract void handleListenerFailure(RuntimeException failure);
 
+  void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
+    session.getRouter().sendRequest(shardId, request, deadlineNanos, handler);
+  }
+
   final boolean hasPendingRequests() {
     return pendingRequestCount > 0;
   }
@@ -82,7 +86,7 @@ abstract class ReadScope {
       if (session.isClosed() || session.getLoop().getMonotonicNanos() >= scope.deadlineNanos) {
         handleTimeout("no time remains");
       } else {
-        session.getRouter().sendRequest(shardId, request, scope.deadlineNanos, this);
+        scope.routeRequest(shardId, request, this);
       }
     }
 

@@ -8,6 +8,8 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -83,6 +85,11 @@ final class SnapshotCall extends ReadScope {
     return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.SNAPSHOT_TOO_OLD
         ? new SnapshotTooOldException(message)
         : new DatabaseException(message);
+  }
+
+  @Override
+  void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
+    ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler);
   }
 
   @Override

@@ -15,7 +15,9 @@ public enum ErrorCode {
   OVERLOADED,
   /** The requested version is below the garbage collection version. */
   SNAPSHOT_TOO_OLD,
-  /** A version or the creation time of an id is far ahead of the shard's clock. */
+  /**
+   * A version or the creation time of an id is far ahead of the shard's clock. This is transient.
+   */
   FUTURE_VERSION,
   /** The request violates the protocol or a limit. Repeating it has no use. */
   INVALID_REQUEST

@@ -8,7 +8,6 @@ import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.IdempotencyMismatchException;
@@ -434,10 +433,6 @@ final class WorkloadSession {
               OutcomeUnknownException _,
               OutcomeExpiredException _ ->
               error.getClass().getSimpleName();
-          // A wrong clock can date an id in the future, which a shard refuses to resolve for now.
-          case DatabaseException _
-              when String.valueOf(error.getMessage()).contains("too far ahead") ->
-              "FUTURE_VERSION";
           case SimulationFailure failure -> throw failure;
           default ->
               throw new SimulationFailure(

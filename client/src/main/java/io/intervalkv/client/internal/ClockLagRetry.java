@@ -1,0 +1,83 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Repeats a request until its deadline while the shard answers {@link ErrorCode#FUTURE_VERSION}.
+ * That refusal is transient: after a clock step, the shards adopt the new time at different
+ * moments. The router does not repeat it, because a read-write attempt aborts instead and retries
+ * with a new id. Confined to the event loop.
+ */
+final class ClockLagRetry implements ShardRequester.ReplyHandler {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Session session;
+  private final int shardId;
+  private final Request request;
+  private final long deadlineNanos;
+  private final ShardRequester.ReplyHandler handler;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private String refusalPrefix = "";
+
+  private ClockLagRetry(
+      Session session,
+      int shardId,
+      Request request,
+      long deadlineNanos,
+      ShardRequester.ReplyHandler handler) {
+    this.session = session;
+    this.shardId = shardId;
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.handler = handler;
+  }
+
+  /** Like {@link ShardRequester#sendRequest}, but {@code handler} gets no transient refusal. */
+  static void sendRequest(
+      Session session,
+      int shardId,
+      Request request,
+      long deadlineNanos,
+      ShardRequester.ReplyHandler handler) {
+    new ClockLagRetry(session, shardId, request, deadlineNanos, handler).sendCopy();
+  }
+
+  @Override
+  public void handleReply(Reply reply) {
+    if (!(reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FUTURE_VERSION)) {
+      handler.handleReply(reply);
+      return;
+    }
+    String refusal = Replies.describeUnexpected(reply);
+    refusalPrefix = refusal + ", then ";
+    long delayNanos = Math.max(0, Math.min(getRemainingNanos(), backoffNanos));
+    backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
+    session.schedule(
+        delayNanos,
+        () -> {
+          if (session.isClosed() || getRemainingNanos() <= 0) {
+            handler.handleTimeout(refusal);
+          } else {
+            sendCopy();
+          }
+        });
+  }
+
+  @Override
+  public void handleTimeout(String lastError) {
+    handler.handleTimeout(refusalPrefix + lastError);
+  }
+
+  private void sendCopy() {
+    session.getRouter().sendRequest(shardId, request, deadlineNanos, this);
+  }
+
+  private long getRemainingNanos() {
+    return deadlineNanos - session.getLoop().getMonotonicNanos();
+  }
+}
