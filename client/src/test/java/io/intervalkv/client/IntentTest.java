@@ -87,7 +87,8 @@ class IntentTest extends ScriptedSessionFixture {
     assertReleased(1, first);
     Call queued = takeCall(Read.class, 2);
     IntentClaim claim = getClaim((Read) queued.getRequest());
-    assertThat(claim.maxWaitMicros()).isBetween(4_900_000, 5_000_000);
+    assertThat(claim.maxWaitMicros()).isBetween(8_600_000, 8_750_000);
+    assertThat(claim.isLongWait()).isTrue();
     assertThat(claim.ownerId()).isNotEqualTo(getClaim(first).ownerId());
     assertThat(cluster.getCalls(Read.class)).isEmpty();
     assertThat(claim.readMode()).isEqualTo(IntentClaim.ReadMode.NEVER);

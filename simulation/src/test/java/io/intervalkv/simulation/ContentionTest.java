@@ -74,6 +74,38 @@ class ContentionTest {
     }
   }
 
+  @Test
+  void serves120ClientsOfOneKeyWhoseQueueTakesMostOfTheTimeout() {
+    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    Results results = startClosedLoad(120, 3);
+    cluster.waitUntil("all results", () -> runningCount == 0);
+
+    assertThat(results.latenciesMillis).hasSize(360).anyMatch(millis -> millis > 6000);
+  }
+
+  @Test
+  void refusesNoneOf120ClientsOfOneKeyAfterSlowHandovers() {
+    Results results = startClosedLoad(120, 3);
+    cluster.waitUntil("the first commits", () -> results.latenciesMillis.size() >= 5);
+    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(40));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    client.getMachine().setNetworkDelayNanos(0);
+    cluster.waitUntil("all results", () -> runningCount == 0);
+
+    assertThat(results.latenciesMillis).hasSize(360);
+  }
+
+  /** Each client updates the hot key and a key of its own, {@code roundCount} times in a row. */
+  private Results startClosedLoad(int clientCount, int roundCount) {
+    Results results = new Results();
+    runningCount += clientCount * roundCount;
+    for (int index = 0; index < clientCount; index++) {
+      Accesses accesses = new Accesses(List.of(Key.of("own" + index), HOT_KEY), List.of());
+      client.getLoop().execute(() -> startTransactions(accesses, roundCount, results));
+    }
+    return results;
+  }
+
   private List<Key> drawKeys(int drawnCount, int keyCount) {
     return random
         .ints(0, keyCount)
@@ -91,7 +123,7 @@ class ContentionTest {
           .getLoop()
           .schedule(
               random.nextLong(TimeUnit.SECONDS.toNanos(LOAD_SECONDS)),
-              () -> startTransaction(generator.get(), results));
+              () -> startTransactions(generator.get(), 1, results));
     }
     return results;
   }
@@ -103,7 +135,7 @@ class ContentionTest {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each result.
-  private void startTransaction(Accesses accesses, Results results) {
+  private void startTransactions(Accesses accesses, int remainingCount, Results results) {
     long startNanos = cluster.getScheduler().getNowNanos();
     database
         .runTransactionForResultAsync(
@@ -124,6 +156,9 @@ class ContentionTest {
                         cluster.getScheduler().getNowNanos() - startNanos));
               } else if (error instanceof KeyOverloadedException) {
                 results.refusedCount++;
+              }
+              if (remainingCount > 1) {
+                startTransactions(accesses, remainingCount - 1, results);
               }
             });
   }

@@ -321,7 +321,7 @@ final class ConsistentReader {
             .filter(entry -> entry.key.equals(key) && !entry.isShown)
             .findFirst()
             .orElse(null);
-    if (queuedEntry != null || refusedEntry == null || !intents.recordRefusal()) {
+    if (queuedEntry != null || refusedEntry == null) {
       String detail =
           "the expected wait for its write intent is "
               + TimeUnit.MICROSECONDS.toMillis(overload.expectedWaitMicros())
@@ -332,6 +332,7 @@ final class ConsistentReader {
       return;
     }
     discardUnshownReads();
+    intents.recordRefusal();
     intents.releaseIntents();
     queueForEntry(refusedEntry);
   }

@@ -24,8 +24,11 @@ final class IntentSet {
 
   private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
 
-  /** Bounds the turns on hot keys that one attempt can take and then give up. */
-  private static final int MAX_REFUSAL_COUNT = 8;
+  /** Later refusals double the short wait, which bounds the turns that an attempt gives up. */
+  private static final int UNDOUBLED_REFUSAL_COUNT = 4;
+
+  /** A long wait leaves this fraction of the remaining timeout for the reads and the commit. */
+  private static final int RESERVED_TIMEOUT_DIVISOR = 8;
 
   private final Session session;
   private final AttemptContext context;
@@ -84,9 +87,10 @@ final class IntentSet {
             MIN_SHORT_WAIT_NANOS,
             SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos());
     // A refusal releases all intents, so without this growth it could starve a long transaction.
-    return context.isProtected()
-        ? waitNanos << Math.min(context.getConflictCount(), MAX_SHORT_WAIT_DOUBLING_COUNT)
-        : waitNanos;
+    int doublingCount =
+        (context.isProtected() ? context.getConflictCount() : 0)
+            + Math.max(0, refusalCount - UNDOUBLED_REFUSAL_COUNT);
+    return waitNanos << Math.min(doublingCount, MAX_SHORT_WAIT_DOUBLING_COUNT);
   }
 
   /** Returns the claim for a request to {@code shardId}, whose intents must end later. */
@@ -98,19 +102,21 @@ final class IntentSet {
     if (context.isProtected() && renewalTimer == null) {
       scheduleRenewal();
     }
-    long longWaitNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()) / 2;
+    long remainingNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos());
+    long longWaitNanos = remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
     long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
     return new IntentClaim(
         ownerId,
         context.getStartMicros(),
         context.isProtected(),
         readMode,
+        isLongWait,
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)));
   }
 
-  /** Counts a refused short wait, and returns whether the attempt may queue for that key alone. */
-  boolean recordRefusal() {
-    return ++refusalCount <= MAX_REFUSAL_COUNT;
+  /** Counts a refused short wait. */
+  void recordRefusal() {
+    refusalCount++;
   }
 
   /** Releases all intents. Later claims get a new owner, which no late message can affect. */

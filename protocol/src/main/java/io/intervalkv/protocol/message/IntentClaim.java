@@ -12,10 +12,17 @@ import java.util.concurrent.TimeUnit;
  * @param startMicros server time at the start of the first attempt; older transactions go first
  * @param isRenewed whether the client renews its intents, which gives them a longer lease
  * @param readMode whether the request reads its keys once it has the intents
+ * @param isLongWait whether {@code maxWaitMicros} derives from the transaction's deadline, so that
+ *     a refusal fails the transaction
  * @param maxWaitMicros how long the request may queue for one key
  */
 public record IntentClaim(
-    long ownerId, long startMicros, boolean isRenewed, ReadMode readMode, int maxWaitMicros)
+    long ownerId,
+    long startMicros,
+    boolean isRenewed,
+    ReadMode readMode,
+    boolean isLongWait,
+    int maxWaitMicros)
     implements Encodable {
   /**
    * A request that reads nothing gets an empty reply, and keeps its intents. Its client then reads
@@ -41,6 +48,7 @@ public record IntentClaim(
     writer.writeLong(startMicros);
     writer.writeBoolean(isRenewed);
     writer.writeEnum(readMode);
+    writer.writeBoolean(isLongWait);
     writer.writeVarLong(maxWaitMicros);
   }
 
@@ -50,6 +58,7 @@ public record IntentClaim(
         reader.readNonNegativeLong(),
         reader.readBoolean(),
         reader.readEnum(READ_MODES),
+        reader.readBoolean(),
         reader.readVarInt());
   }
 }

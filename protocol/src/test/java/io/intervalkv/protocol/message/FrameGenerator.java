@@ -145,6 +145,7 @@ final class FrameGenerator {
         generateLong(),
         random.nextBoolean(),
         READ_MODES.get(random.nextInt(READ_MODES.size())),
+        random.nextBoolean(),
         generateInt());
   }
 

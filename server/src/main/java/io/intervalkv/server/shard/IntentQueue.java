@@ -6,11 +6,16 @@ import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that wait for the intent of one key, oldest transaction first. */
 final class IntentQueue {
   private static final int SMOOTHING_DIVISOR = 8;
+  private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** The sustained hold time needs about 70 slow handovers to grow from 1 ms to 75 ms. */
+  private static final int MAX_GROWTH_DIVISOR = 16;
 
   /** A read that acquires the intents of its keys one after the other. */
   static final class Acquisition {
@@ -38,6 +43,10 @@ final class IntentQueue {
       this.firstStateIndex = owner.states.size();
     }
 
+    boolean isLongWait() {
+      return Objects.requireNonNull(request.claim()).isLongWait();
+    }
+
     boolean shouldRead() {
       return switch (Objects.requireNonNull(request.claim()).readMode()) {
         case ALWAYS -> true;
@@ -55,9 +64,12 @@ final class IntentQueue {
 
   private long holdNanos;
 
+  /** Like {@link #holdNanos}, but grows too slowly to follow a stall or the warm-up of a JVM. */
+  private long sustainedHoldNanos = MIN_HOLD_NANOS;
+
   IntentQueue(long nowNanos, long initialHoldNanos) {
     this.grantNanos = nowNanos;
-    this.holdNanos = initialHoldNanos;
+    this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
   }
 
   /** Returns the index at which a transaction that started at {@code startMicros} would queue. */
@@ -74,8 +86,9 @@ final class IntentQueue {
     return position > 0 && waiters.get(position - 1).owner.equals(owner);
   }
 
-  long estimateWaitNanos(int position) {
-    return (position + 1) * holdNanos;
+  /** The refusal of a long wait fails a transaction, so its estimate is the optimistic one. */
+  long estimateWaitNanos(int position, boolean isLongWait) {
+    return (position + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
   }
 
   long getGrantNanos() {
@@ -83,7 +96,15 @@ final class IntentQueue {
   }
 
   void recordGrant(long nowNanos) {
-    holdNanos += (nowNanos - grantNanos - holdNanos) / SMOOTHING_DIVISOR;
+    long sampleNanos = nowNanos - grantNanos;
+    holdNanos += (sampleNanos - holdNanos) / SMOOTHING_DIVISOR;
+    sustainedHoldNanos =
+        Math.max(
+            MIN_HOLD_NANOS,
+            sustainedHoldNanos
+                + Math.min(
+                    (sampleNanos - sustainedHoldNanos) / SMOOTHING_DIVISOR,
+                    sustainedHoldNanos / MAX_GROWTH_DIVISOR));
     grantNanos = nowNanos;
   }
 }

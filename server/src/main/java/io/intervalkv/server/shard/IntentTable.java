@@ -33,7 +33,6 @@ final class IntentTable {
   /** A handover takes a commit, its decision, a reply, and the slowest read of other keys. */
   private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
 
-  private static final long MIN_HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MISSED_RENEWAL_COUNT = 2;
   private static final int MAX_QUEUE_LENGTH = 256;
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -148,14 +147,10 @@ final class IntentTable {
     context.contention.recordConflict(state.key);
     IntentQueue queue = state.intentQueue;
     if (queue == null) {
-      queue =
-          new IntentQueue(
-              nowNanos,
-              Math.max(
-                  MIN_HANDOVER_NANOS, HANDOVER_ROUND_TRIP_COUNT * context.roundTrip.getNanos()));
+      queue = new IntentQueue(nowNanos, HANDOVER_ROUND_TRIP_COUNT * context.roundTrip.getNanos());
     }
     int position = queue.findPosition(acquisition.owner.startMicros);
-    long waitNanos = queue.estimateWaitNanos(position);
+    long waitNanos = queue.estimateWaitNanos(position, acquisition.isLongWait());
     // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
     boolean isTooSlow =
         waitNanos > acquisition.maxWaitNanos && !queue.hasWaiter(acquisition.owner, position);

@@ -150,6 +150,7 @@ final class RequestFuzzer {
             chooseVersion(),
             chooseBoolean(),
             READ_MODES.get(chooseIndex(READ_MODES.size())),
+            chooseBoolean(),
             (int) Math.min(Integer.MAX_VALUE, chooseNumber()))
         : null;
   }

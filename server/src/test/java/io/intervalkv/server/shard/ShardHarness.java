@@ -275,6 +275,7 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
         getClusterMicros(),
         isRenewed,
         IntentClaim.ReadMode.ALWAYS,
+        /* isLongWait= */ false,
         maxWaitMillis * 1000);
   }
 

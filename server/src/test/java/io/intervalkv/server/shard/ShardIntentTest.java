@@ -32,7 +32,12 @@ class ShardIntentTest {
 
   private static IntentClaim changeReadMode(IntentClaim claim, ReadMode readMode) {
     return new IntentClaim(
-        claim.ownerId(), claim.startMicros(), claim.isRenewed(), readMode, claim.maxWaitMicros());
+        claim.ownerId(),
+        claim.startMicros(),
+        claim.isRenewed(),
+        readMode,
+        claim.isLongWait(),
+        claim.maxWaitMicros());
   }
 
   private ParticipantState.Vote prepareUpdate(IntentClaim claim) {
