@@ -48,8 +48,7 @@ public record DocumentResult(
     report.addLatency("read", reads.getEndToEndLatency());
     report.addCost(updates, servers);
     report.addField("verified_group_count", verifiedGroupCount);
-    report.addField("violation_count", violationCount);
-    report.addField("violations", violations);
+    report.addViolations(violationCount, violations);
     return report.formatFields();
   }
 
@@ -77,8 +76,7 @@ public record DocumentResult(
     report.addLatency("Read", reads.getEndToEndLatency());
     report.addLine("Elections", "%,d", servers.electionCount());
     report.addLine("Verified", "every read, and %,d updated groups again", verifiedGroupCount);
-    report.addLine("Violations", "%,d", violationCount);
-    violations.forEach(description -> report.addLine("", "%s", description));
+    report.addViolations(violationCount, violations);
     return report.formatLines();
   }
 }

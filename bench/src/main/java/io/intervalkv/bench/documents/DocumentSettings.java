@@ -34,7 +34,6 @@ public record DocumentSettings(
     checkRange("--rate", rate, 1, BenchmarkSettings.MAX_RATE);
     checkRange("--update-percent", updatePercent, 0, 100);
     checkRange("--sessions", sessionCount, 1, 256);
-    checkRange("--warmup-seconds", warmupSeconds, 0, BenchmarkSettings.MAX_SECONDS);
-    checkRange("--seconds", seconds, 1, BenchmarkSettings.MAX_SECONDS);
+    BenchmarkSettings.checkDurations(warmupSeconds, seconds);
   }
 }

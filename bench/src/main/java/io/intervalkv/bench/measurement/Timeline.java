@@ -25,10 +25,10 @@ public record Timeline(long startMillis, int warmupSeconds, int seconds) {
     return startMillis + TimeUnit.SECONDS.toMillis(warmupSeconds);
   }
 
-  /** Returns the value of {@link System#nanoTime} at the start of the measured period. */
-  public long computeMeasurementStartNanos() {
+  /** Returns the value of {@link System#nanoTime} at {@code wallClockMillis}. */
+  public static long convertToNanoTime(long wallClockMillis) {
     return System.nanoTime()
-        + TimeUnit.MILLISECONDS.toNanos(getMeasurementStartMillis() - System.currentTimeMillis());
+        + TimeUnit.MILLISECONDS.toNanos(wallClockMillis - System.currentTimeMillis());
   }
 
   public long getEndMillis() {

@@ -29,9 +29,7 @@ public final class OperationsBenchmark {
   public record Settings(
       ClusterSelection cluster, @Nullable Path launcher, int warmupSeconds, int seconds) {
     public Settings {
-      BenchmarkSettings.checkRange(
-          "--warmup-seconds", warmupSeconds, 0, BenchmarkSettings.MAX_SECONDS);
-      BenchmarkSettings.checkRange("--seconds", seconds, 1, BenchmarkSettings.MAX_SECONDS);
+      BenchmarkSettings.checkDurations(warmupSeconds, seconds);
     }
   }
 

@@ -38,8 +38,7 @@ public record OperationsResult(List<Row> rows, long violationCount, List<String>
     JsonReport report = new JsonReport();
     report.addField("workload", "operations");
     report.addField("cases", rows.stream().map(Row::createJsonFields).toList());
-    report.addField("violation_count", violationCount);
-    report.addField("violations", violations);
+    report.addViolations(violationCount, violations);
     return report.formatFields();
   }
 
@@ -63,8 +62,7 @@ public record OperationsResult(List<Row> rows, long violationCount, List<String>
           row.latency().p50(),
           row.latency().p99());
     }
-    report.addLine("Violations", "%,d", violationCount);
-    violations.forEach(description -> report.addLine("", "%s", description));
+    report.addViolations(violationCount, violations);
     return report.formatLines();
   }
 }

@@ -41,7 +41,7 @@ public record BenchmarkSettings(
   private static final int MAX_SKEW = 10;
   public static final int MAX_RATE = 10_000_000;
 
-  public static final int MAX_SECONDS = 3600;
+  static final int MAX_SECONDS = 3600;
 
   /** Less than half of what saturates a session's thread. See journal/load-generator.md. */
   private static final int RATE_PER_CLIENT_PROCESS = 8000;
@@ -51,8 +51,7 @@ public record BenchmarkSettings(
     checkRange("--keys", keyCount, BookingGenerator.MAX_RESOURCE_COUNT, MAX_KEY_COUNT);
     checkRange("--capacity", capacity, 1, 1_000_000_000);
     checkRange("--rate", rate, machine.machineCount(), MAX_RATE);
-    checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
-    checkRange("--seconds", seconds, 1, MAX_SECONDS);
+    checkDurations(warmupSeconds, seconds);
     checkRange(
         "--client-processes", clientProcessCount, 1, Math.min(machine.computeShare(rate), 256));
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
@@ -133,6 +132,11 @@ public record BenchmarkSettings(
   /** Returns an upper bound. */
   long countRequests() {
     return (long) rate * (warmupSeconds + seconds) + (long) burst.rate() * burst.seconds();
+  }
+
+  public static void checkDurations(int warmupSeconds, int seconds) {
+    checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
+    checkRange("--seconds", seconds, 1, MAX_SECONDS);
   }
 
   public static void checkRange(String flag, int value, int minValue, int maxValue) {

@@ -39,9 +39,7 @@ public final class HotKeyBenchmark {
       BenchmarkSettings.checkRange("--clients", clientCount, 0, 100_000);
       BenchmarkSettings.checkRange(
           "--rate", rate, clientCount > 0 ? 0 : 1, BenchmarkSettings.MAX_RATE);
-      BenchmarkSettings.checkRange(
-          "--warmup-seconds", warmupSeconds, 0, BenchmarkSettings.MAX_SECONDS);
-      BenchmarkSettings.checkRange("--seconds", seconds, 1, BenchmarkSettings.MAX_SECONDS);
+      BenchmarkSettings.checkDurations(warmupSeconds, seconds);
     }
   }
 

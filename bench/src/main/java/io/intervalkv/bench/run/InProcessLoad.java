@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,9 +45,7 @@ public final class InProcessLoad {
     this.clientCount = clientCount;
     inFlightLimit = clientCount > 0 ? clientCount : Math.max(MIN_IN_FLIGHT_LIMIT, rate);
     inFlightPermits = new Semaphore(inFlightLimit);
-    originNanos =
-        timeline.computeMeasurementStartNanos()
-            - TimeUnit.SECONDS.toNanos(timeline.warmupSeconds());
+    originNanos = Timeline.convertToNanoTime(timeline.startMillis());
   }
 
   /** Returns when the last request has ended. Calls {@code requestSource} on this thread. */

@@ -11,6 +11,7 @@ import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,7 @@ public final class JsonReport {
     report.addPerformance(result.performance());
     report.addCost(result.performance(), result.servers());
     report.fields.put("final_value", result.finalValue());
-    report.fields.put("violation_count", result.violations().size());
-    report.fields.put("violations", result.violations());
+    report.addViolations(result.violations().size(), result.violations());
     return report.formatFields();
   }
 
@@ -147,10 +147,14 @@ public final class JsonReport {
     fields.put("history_transaction_count", verification.historyTransactionCount());
     fields.put("equal_replica_shard_count", result.replicas().equalShardCount());
     fields.put("incompletely_compared_shard_ids", result.replicas().incompleteShardIds());
-    fields.put("violation_count", verification.violationCount());
-    fields.put("violations", verification.violationDescriptions());
+    addViolations(verification.violationCount(), verification.violationDescriptions());
     fields.put("limits_held", result.findExceededLimits().isEmpty());
     fields.put("exceeded_limits", result.findExceededLimits());
+  }
+
+  public void addViolations(long violationCount, List<String> descriptions) {
+    fields.put("violation_count", violationCount);
+    fields.put("violations", descriptions);
   }
 
   public void addLatency(String prefix, Latency latency) {

@@ -125,9 +125,7 @@ final class MachineRun implements AutoCloseable {
     long startMillis = Math.ceilDiv(System.currentTimeMillis() + START_DELAY_MILLIS, 1000) * 1000;
     StartTime start =
         group.broadcastValue(
-            new StartTime(
-                startMillis, new Timeline(startMillis, 0, 0).computeMeasurementStartNanos()),
-            StartTime.class);
+            new StartTime(startMillis, Timeline.convertToNanoTime(startMillis)), StartTime.class);
     long startNanos = start.nanos() - clockOffset.nanos();
     if (!machine.isCoordinator()) {
       startMillis =

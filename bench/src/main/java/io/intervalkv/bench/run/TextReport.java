@@ -50,8 +50,7 @@ public final class TextReport {
         settings.seconds());
     report.addPerformance(result.performance());
     report.addLine("Verified", "the final value is %,d", result.finalValue());
-    report.addLine("Violations", "%,d", result.violations().size());
-    result.violations().forEach(description -> report.addLine("", "%s", description));
+    report.addViolations(result.violations().size(), result.violations());
     return report.formatLines();
   }
 
@@ -177,8 +176,12 @@ public final class TextReport {
           100 * verification.historyKeyRatio(),
           verification.historyTransactionCount());
     }
-    addLine("Violations", "%,d", verification.violationCount());
-    verification.violationDescriptions().forEach(description -> addLine("", "%s", description));
+    addViolations(verification.violationCount(), verification.violationDescriptions());
+  }
+
+  public void addViolations(long violationCount, List<String> descriptions) {
+    addLine("Violations", "%,d", violationCount);
+    descriptions.forEach(description -> addLine("", "%s", description));
   }
 
   public void addLatency(String label, Latency latency) {

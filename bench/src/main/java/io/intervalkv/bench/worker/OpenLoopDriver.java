@@ -67,9 +67,7 @@ final class OpenLoopDriver {
     inFlightLimit =
         Math.max(MIN_IN_FLIGHT_LIMIT, Math.max(settings.rate(), settings.burst().rate()));
     inFlightPermits = new Semaphore(inFlightLimit);
-    originNanos =
-        System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(timeline.startMillis() - System.currentTimeMillis());
+    originNanos = Timeline.convertToNanoTime(timeline.startMillis());
   }
 
   /** Returns when the last request has ended. */
