@@ -20,6 +20,9 @@ public final class Key implements Encodable, Comparable<Key> {
   /** Starts the names of the namespaces that hold the store's own rows. */
   public static final String RESERVED_NAMESPACE_PREFIX = "intervalkv.";
 
+  private static final byte[] RESERVED_PREFIX_BYTES =
+      RESERVED_NAMESPACE_PREFIX.getBytes(StandardCharsets.UTF_8);
+
   /** Reserved for the rows of idempotency keys, which shards delete after a retention period. */
   public static final String IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
 
@@ -126,7 +129,10 @@ public final class Key implements Encodable, Comparable<Key> {
   }
 
   public boolean isInReservedNamespace() {
-    return getNamespace().startsWith(RESERVED_NAMESPACE_PREFIX);
+    int start = getNamespaceEnd() - namespaceLength;
+    int length = RESERVED_PREFIX_BYTES.length;
+    return namespaceLength >= length
+        && Arrays.equals(encoding, start, start + length, RESERVED_PREFIX_BYTES, 0, length);
   }
 
   public byte[] getPartition() {

@@ -29,6 +29,20 @@ class KeyTest {
         .isEqualTo(Key.computeHashPosition(Key.of(partition).getPartition()));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "default,false",
+    "intervalkv,false",
+    "intervalkv.,true",
+    "intervalkv.idempotency,true",
+    "intervalkv-backup,false",
+    "my.intervalkv.,false"
+  })
+  void detectsReservedNamespaces(String namespace, boolean isExpected) {
+    assertThat(Key.of(".intervalkv.").withNamespace(namespace).isInReservedNamespace())
+        .isEqualTo(isExpected);
+  }
+
   @Test
   void hashesOnlyThePartitionKey() {
     assertThat(Key.of("bin/17", "shelf").withNamespace("depot").getHashPosition())
