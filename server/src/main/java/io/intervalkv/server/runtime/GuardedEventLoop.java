@@ -1,8 +1,6 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,8 +8,6 @@ import java.util.random.RandomGenerator;
  * inconsistent, and must not reach the disk or a peer while the threads shut down.
  */
 final class GuardedEventLoop implements EventLoop {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   private final EventLoop delegate;
   private final StopSignal stopSignal;
 
@@ -37,7 +33,7 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public long getCpuNanos() {
-    return THREADS.isCurrentThreadCpuTimeSupported() ? THREADS.getCurrentThreadCpuTime() : 0;
+    return delegate.getCpuNanos();
   }
 
   @Override
