@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Splits a byte stream into frames. Memory grows with the received bytes, not with a header. */
 @SuppressWarnings("ByteBufferBackingArray") // All buffers come from ByteBuffer.allocate.
 final class FrameDecoder {
-  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+  /** The size up to which a connection's buffers are always kept. A larger frame is large. */
+  static final int MAX_RETAINED_BYTES = 256 * 1024;
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int start;

@@ -13,9 +13,6 @@ import java.util.concurrent.TimeUnit;
  * other connections are not read, so their frames wait in the senders. Confined to the loop.
  */
 final class LargeFrameBudget {
-  /** A smaller frame fits the buffer that a connection retains. */
-  static final int MIN_FRAME_BYTES = 256 << 10;
-
   /** Exceeds the largest frame. */
   private static final long BUDGET_BYTES = 32 << 20;
 

@@ -1,5 +1,7 @@
 package io.intervalkv.transport.netty;
 
+import static io.intervalkv.transport.netty.FrameDecoder.MAX_RETAINED_BYTES;
+
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
@@ -31,7 +33,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
-  private static final int MAX_RETAINED_BYTES = 256 * 1024;
 
   /** Netty counts a buffer as queued until its last byte is written, so buffers are kept small. */
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
@@ -253,7 +254,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
       BinaryReader frame = decoder.pollFrame();
       if (frame == null) {
-        if (hasReadBackpressure && decoder.getPayloadBytes() >= LargeFrameBudget.MIN_FRAME_BYTES) {
+        if (hasReadBackpressure && decoder.getPayloadBytes() >= MAX_RETAINED_BYTES) {
           hasLargeFrame = true;
           loop.largeFrameBudget.addPart(this, decoder.getPayloadBytes());
         }
