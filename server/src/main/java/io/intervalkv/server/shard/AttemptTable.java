@@ -136,7 +136,6 @@ final class AttemptTable {
   }
 
   private void reportLookup(AttemptId id, long storedOutcome, List<LookupHandler> handlers) {
-
     long earlierCount = decisionCount;
     for (LookupHandler handler : handlers) {
       if (storedOutcome == ShardState.NO_OUTCOME && decisionCount != earlierCount) {

@@ -59,8 +59,9 @@ final class CommandLog {
       }
     }
 
+    /** Returns false during the callbacks of {@link #runAfterApplied}: the entry has not ended. */
     boolean isWritten() {
-      return index <= state.getWrittenIndex();
+      return index <= state.getAppliedIndex();
     }
   }
 

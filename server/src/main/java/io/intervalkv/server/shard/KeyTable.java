@@ -75,7 +75,7 @@ final class KeyTable {
   void loadStates(KeyState[] keyStates, Runnable callback) {
     for (KeyState state : keyStates) {
       if (!state.isLoaded()) {
-        context.inheritedBatch.runAfterWritten(() -> readLatestRows(keyStates, callback));
+        readLatestRows(keyStates, callback);
         return;
       }
     }

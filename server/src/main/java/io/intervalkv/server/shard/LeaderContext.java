@@ -22,7 +22,7 @@ final class LeaderContext {
 
   final CommandLog log;
 
-  /** Stands for the entries before this term. The store is not read until they are written. */
+  /** Stands for the entries before this term, which are applied and visible to store reads. */
   final CommandLog.Batch inheritedBatch;
 
   final KeyTable keys;

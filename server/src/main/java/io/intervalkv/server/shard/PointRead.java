@@ -10,7 +10,6 @@ import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single keys, from the key table where possible. */
@@ -163,9 +162,10 @@ final class PointRead extends ReadOperation {
       expectedBytes += Math.max(latestRow.valueLength(), 0);
       queries.add(new RowQuery(state.key, maxVersion));
       rowIndexes.add(rows.size());
-      pendingWriteCount++;
-      Objects.requireNonNullElse(state.unwrittenBatch, context.inheritedBatch)
-          .runAfterWritten(this::finishStep);
+      if (state.unwrittenBatch != null) {
+        pendingWriteCount++;
+        state.unwrittenBatch.runAfterWritten(this::finishStep);
+      }
     }
 
     void finishStep() {

@@ -29,7 +29,6 @@ public final class ShardStateMachine implements StateMachine {
   private final ShardSettings settings;
   private final ShardInfo shard;
   private final ShardState state;
-
   private final CounterLedger counters;
   private List<SnapshotPin> pins;
   private long maxVersion;

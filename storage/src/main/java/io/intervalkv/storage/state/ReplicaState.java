@@ -183,13 +183,9 @@ public final class ReplicaState implements ShardState {
   }
 
   /** Returns the index of the last {@link #markApplied} or install, or 0. */
+  @Override
   public long getAppliedIndex() {
     return appliedPosition == null ? 0 : appliedPosition.position().index();
-  }
-
-  @Override
-  public long getWrittenIndex() {
-    return getAppliedIndex();
   }
 
   /** Returns an index that the stored position is at or above after any crash. */

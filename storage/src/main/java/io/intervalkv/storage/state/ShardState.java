@@ -68,8 +68,8 @@ public interface ShardState {
   /** Permits the deletion of the records of ids that were created before {@code creationMicros}. */
   void dropOutcomesBefore(OutcomeClass outcomeClass, long creationMicros);
 
-  /** Returns the index of the last log entry whose mutations reads see: the last applied one. */
-  long getWrittenIndex();
+  /** Returns the index of the last applied log entry, or 0. Reads see all its mutations. */
+  long getAppliedIndex();
 
   /** Runs {@code callback} once reads see the entry that is being applied. */
   void runAfterWritten(Runnable callback);

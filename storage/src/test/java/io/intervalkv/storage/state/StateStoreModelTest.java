@@ -190,7 +190,7 @@ class StateStoreModelTest {
       replica.applyEntry();
     }
     node.runtime.runUntilIdle();
-    assertThat(replica.state.getWrittenIndex()).isEqualTo(finalIndex);
+    assertThat(replica.state.getAppliedIndex()).isEqualTo(finalIndex);
     replica.startRowCheck();
     replica.startOutcomeCheck();
     replica.startPreloadCheck(new byte[0]);
