@@ -7,7 +7,6 @@ import io.intervalkv.simulation.OpenLoad.Phase;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -78,18 +77,7 @@ class OverloadTest {
   @Test
   void servesOtherShardsWhileOneShardIsFlooded() {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
-    cluster =
-        SimulatedCluster.startCluster(
-            1,
-            new ClusterConfiguration(
-                Collections.nCopies(9, 1),
-                defaults.shardCount(),
-                defaults.replicationFactor(),
-                defaults.networkLatency(),
-                defaults.diskLatency(),
-                defaults.rowCacheBytes(),
-                defaults.restartQuorum(),
-                defaults.tuning()));
+    cluster = SimulatedCluster.startCluster(1, defaults.withSize(9, defaults.shardCount()));
     OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
 
     Phase flooded = load.startPhase(5 * PEAK_RATE, 3, shardId -> shardId == 1);

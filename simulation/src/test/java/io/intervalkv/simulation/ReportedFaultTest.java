@@ -285,19 +285,8 @@ class ReportedFaultTest extends ScriptedClusterFixture {
 
   @Test
   void commitsAcrossReplicaSetsAfterTheClocksOfOneWereAhead() {
-    ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
     SimulatedCluster twoSets =
-        SimulatedCluster.startCluster(
-            1,
-            new ClusterConfiguration(
-                List.of(1, 1, 1, 1, 1, 1),
-                2,
-                3,
-                defaults.networkLatency(),
-                defaults.diskLatency(),
-                defaults.rowCacheBytes(),
-                defaults.restartQuorum(),
-                defaults.tuning()));
+        SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(6, 2));
     List<SimulatedNode> firstSet =
         twoSets.getNodes().stream()
             .filter(node -> node.getReplicas().stream().anyMatch(replica -> replica.shardId() == 1))

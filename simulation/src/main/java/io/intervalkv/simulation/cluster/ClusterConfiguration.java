@@ -47,7 +47,7 @@ public record ClusterConfiguration(
           Duration.ofMillis(1),
           1 << 20,
           RestartQuorum.MAJORITY,
-          createTuning(ShardSettings.DEFAULT));
+          createTuning());
 
   /** Returns this configuration with {@code nodeCount} nodes of one loop each. */
   public ClusterConfiguration withSize(int nodeCount, int newShardCount) {
@@ -92,7 +92,7 @@ public record ClusterConfiguration(
         drawTuning(random));
   }
 
-  private static NodeTuning createTuning(ShardSettings shardSettings) {
+  private static NodeTuning createTuning() {
     NodeTuning defaults = NodeTuning.DEFAULT;
     // Each segment is preallocated in memory, so the production size would dominate the run time.
     return new NodeTuning(
@@ -100,7 +100,7 @@ public record ClusterConfiguration(
         new LogSettings(64 << 10, 256 << 10),
         defaults.stateStore(),
         defaults.failureDetection(),
-        shardSettings,
+        defaults.shard(),
         defaults.snapshot(),
         defaults.requestLimits(),
         defaults.maxReplayBytes());
