@@ -5,11 +5,11 @@ import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.request.InboundRequest;
-import io.intervalkv.server.request.RequestList;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
@@ -34,8 +34,8 @@ final class RequestGate {
   private final LoopContext context;
   private final RaftReplica raft;
   private final MemberPeers peers;
-  private final RequestList unansweredRequests = new RequestList();
-  private final RequestList heldRequests = new RequestList();
+  private final IntrusiveList<InboundRequest> unansweredRequests = new IntrusiveList<>();
+  private final IntrusiveList<InboundRequest> heldRequests = new IntrusiveList<>();
   private @Nullable LeaderService service;
 
   /** Invalidates the proposers of stopped services. */
@@ -149,7 +149,7 @@ final class RequestGate {
     if (heldRequests.getSize() == 0) {
       holdDeadlineNanos = context.getEventLoop().getMonotonicNanos() + MAX_HOLD_NANOS;
     }
-    heldRequests.add(request);
+    heldRequests.addLast(request);
   }
 
   private void serveRequest(LeaderService runningService, InboundRequest request) {
@@ -160,7 +160,7 @@ final class RequestGate {
       return;
     }
     if (request.hasReply()) {
-      unansweredRequests.add(request);
+      unansweredRequests.addLast(request);
     }
     runningService.handleRequest(body, request);
   }
@@ -195,7 +195,7 @@ final class RequestGate {
             });
   }
 
-  private void redirectRequests(RequestList requests) {
+  private void redirectRequests(IntrusiveList<InboundRequest> requests) {
     for (InboundRequest request; (request = requests.pollFirst()) != null; ) {
       redirectRequest(request);
     }

@@ -2,12 +2,13 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A received request. While it is unanswered, it is a node of at most one {@link RequestList}. */
-public final class InboundRequest implements Responder {
+/** A received request. While it is unanswered, it is in at most one list. */
+public final class InboundRequest extends IntrusiveList.Node<InboundRequest> implements Responder {
   /** The connection id of decisions that another replica has forwarded. It never closes. */
   private static final long FORWARDED_CONNECTION_ID = Long.MAX_VALUE;
 
@@ -24,9 +25,6 @@ public final class InboundRequest implements Responder {
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
-  @Nullable RequestList list;
-  @Nullable InboundRequest previous;
-  @Nullable InboundRequest next;
 
   InboundRequest(
       RequestFrame frame,
@@ -73,9 +71,7 @@ public final class InboundRequest implements Responder {
     }
     isAnswered = true;
     releaseTransfer();
-    if (list != null) {
-      list.remove(this);
-    }
+    removeFromList();
     if (connection != null && hasReply()) {
       connection.completeRequest(requestId, countedBytes, reply);
     }

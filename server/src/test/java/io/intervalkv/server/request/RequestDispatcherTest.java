@@ -16,6 +16,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.testing.ManualEventLoop;
@@ -86,10 +87,10 @@ class RequestDispatcherTest {
   @Test
   void removesAnsweredRequestFromListAndIgnoresSecondReply() {
     dispatcher.startServing(new SingleShardHost());
-    RequestList list = new RequestList();
+    IntrusiveList<InboundRequest> list = new IntrusiveList<>();
     for (int index = 0; index < 3; index++) {
       sendRequest(SHARD_ID, new Request.Resolve(ID));
-      list.add(servedRequests.getLast());
+      list.addLast(servedRequests.getLast());
     }
 
     servedRequests.get(1).sendReply(ANSWER);

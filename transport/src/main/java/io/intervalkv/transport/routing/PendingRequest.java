@@ -3,11 +3,12 @@ package io.intervalkv.transport.routing;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has no result yet, and its copies that may still be answered. */
-final class PendingRequest {
+final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   private static final int ENVELOPE_BYTES = 64;
 
   /** One replica's copy of the request. */
@@ -40,10 +41,6 @@ final class PendingRequest {
 
   long overloadBackoffNanos;
 
-  // The links of its route's PendingRequestList.
-  @Nullable PendingRequest previous;
-  @Nullable PendingRequest next;
-
   private @Nullable Copy firstCopy;
 
   PendingRequest(
@@ -58,17 +55,6 @@ final class PendingRequest {
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
     this.sizeBytes = estimateSizeBytes(request);
-  }
-
-  /** Requests are compared by identity, but the first identity hash of an object is a slow call. */
-  @Override
-  public int hashCode() {
-    return Long.hashCode(requestId);
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return this == other;
   }
 
   /** Returns how long a healthy leader may keep the request in the queue for an intent. */

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.transport.routing.PendingRequest.Copy;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ final class ShardRoute implements ShardCapacity {
 
   private final int shardId;
   private final LatencyEstimator latency;
-  private final PendingRequestList requests = new PendingRequestList();
+  private final IntrusiveList<PendingRequest> requests = new IntrusiveList<>();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
   private final LeaderBypass bypass;
   private List<RequestChannel> mapReplicas;
@@ -93,7 +94,7 @@ final class ShardRoute implements ShardCapacity {
 
   @Override
   public boolean hasSilentBacklog(long nowNanos) {
-    return requests.getRequestCount() >= MIN_BACKLOG_COUNT
+    return requests.getSize() >= MIN_BACKLOG_COUNT
         && getSilenceNanos(nowNanos) > 2 * getExpectedDelayNanos();
   }
 
@@ -156,7 +157,7 @@ final class ShardRoute implements ShardCapacity {
     if (silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
-    requests.addRequest(request);
+    requests.addLast(request);
     pendingBytes += request.sizeBytes;
     nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
     if (leader != null) {
@@ -179,7 +180,7 @@ final class ShardRoute implements ShardCapacity {
   /** Removes {@code request}, which {@code source} answered with a final reply. */
   void completeRequest(
       PendingRequest request, RequestChannel source, boolean isFromLeader, long nowNanos) {
-    requests.removeRequest(request);
+    request.removeFromList();
     pendingBytes -= request.sizeBytes;
     recordReply(nowNanos);
     Copy copy = request.findCopy(source);
@@ -218,7 +219,7 @@ final class ShardRoute implements ShardCapacity {
         && hinted != null
         && hinted != source
         && bypass.startIfUnreachable(
-            hinted, getExpectedDelayNanos(), requests.getRequestCount(), nowNanos)) {
+            hinted, getExpectedDelayNanos(), requests.getSize(), nowNanos)) {
       canFollowHint = false;
       changeLeader(source, nowNanos);
     } else if (canFollowHint
@@ -268,7 +269,7 @@ final class ShardRoute implements ShardCapacity {
       nextScanNanos = Long.MAX_VALUE;
       for (PendingRequest request : requests) {
         if (nowNanos >= request.deadlineNanos) {
-          requests.removeRequest(request);
+          request.removeFromList();
           pendingBytes -= request.sizeBytes;
           expiredRequests.add(request);
           continue;
@@ -290,7 +291,7 @@ final class ShardRoute implements ShardCapacity {
   List<PendingRequest> removeAllRequests() {
     List<PendingRequest> removed = new ArrayList<>();
     requests.forEach(removed::add);
-    removed.forEach(requests::removeRequest);
+    removed.forEach(PendingRequest::removeFromList);
     pendingBytes = 0;
     return removed;
   }
