@@ -30,6 +30,8 @@ public enum Fault {
   WIPE_DISK_FOLLOWER(NodeFault.WIPE_DISK),
   /** SIGKILL for all nodes, which are restarted at once. */
   KILL_ALL(null),
+  /** SIGTERM and a restart for one node after the other. */
+  ROLLING_RESTART(null),
   /** A seeded sequence of {@link NodeFault}s, one at a time. */
   RANDOM(null),
   /** Sessions die in the middle of commits, and one client process gets SIGKILL. */

@@ -44,6 +44,11 @@ public final class NodeFaultInjector {
     if (fault == Fault.RANDOM) {
       return injectRandomFaults(new SplittableRandom(seed));
     }
+    if (fault == Fault.ROLLING_RESTART) {
+      Timeline.sleepUntil(timeline.getMeasurementMillis(0.1));
+      new MaintenanceScenario(cluster, eventConsumer).restartNodes();
+      return 0;
+    }
     Timeline.sleepUntil(timeline.getMeasurementMillis(1.0 / 3));
     Map<NodeAddress, Integer> leaderCounts = leaderCountSupplier.get();
     if (fault == Fault.KILL_ALL) {
