@@ -24,3 +24,17 @@ find_memory_mebibytes() {
   fi
   if [[ "$value" =~ ^[1-9][0-9]{2,6}$ ]]; then printf '%s\n' "$value"; fi
 }
+
+# Prints the JVM option that limits the heap, for the arguments of the server command. The node
+# listens only after its cores have mapped the whole heap, so the default is limited per core.
+format_heap_option() {
+  local memory_mebibytes core_count
+  memory_mebibytes=$(find_memory_mebibytes "$@")
+  if [[ -n "$memory_mebibytes" ]]; then
+    echo "-Xmx$((memory_mebibytes / 2))m"
+  else
+    # nproc respects the CPU affinity, but also these variables.
+    core_count=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+    echo "-XX:ErgoHeapSizeLimit=$((2 * core_count))g"
+  fi
+}

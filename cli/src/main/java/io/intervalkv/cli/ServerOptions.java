@@ -76,7 +76,7 @@ final class ServerOptions {
       names = "--memory-mib",
       paramLabel = "MIB",
       description =
-          "Bound on the resident memory of the process, at least 1024. Default: half of the machine or the container.")
+          "Bound on the resident memory of the process, at least 1024. Default: half of the machine or the container, at most 4096 per core.")
   @Nullable Integer memoryMebibytes;
 
   @Option(

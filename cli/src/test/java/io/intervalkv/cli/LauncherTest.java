@@ -24,7 +24,8 @@ class LauncherTest {
   @BeforeEach
   void createProject() throws IOException {
     project = directory.resolve("a project");
-    for (String script : List.of("bin/intervalkv", "bin/test", "bin/lib/jdk.sh")) {
+    for (String script :
+        List.of("bin/intervalkv", "bin/test", "bin/lib/jdk.sh", "bin/lib/memory.sh")) {
       writeExecutable(
           project.resolve(script), Files.readString(Commands.PROJECT_ROOT.resolve(script)));
     }
@@ -94,6 +95,24 @@ class LauncherTest {
     assertThat(runLauncher(project.resolve("bin/intervalkv")).assertSuccess())
         .startsWith("release[@" + project.toRealPath().resolve("config/common-jvm.options"));
     assertThat(project.resolve("builds.txt")).doesNotExist();
+  }
+
+  @Test
+  void limitsTheDefaultHeapByCoreCountAndMapsItOnlyToServe() throws IOException {
+    Path launcher = project.resolve("bin/intervalkv");
+    writeExecutable(jdk.resolve("bin/nproc"), "#!/bin/sh\necho 3");
+    Path wrapper = directory.resolve("wrapper");
+    writeExecutable(
+        wrapper,
+        "#!/bin/sh\nPATH='%s':$PATH exec '%s' \"$@\"".formatted(jdk.resolve("bin"), launcher));
+
+    assertThat(runLauncher(wrapper, "server").getStdout())
+        .contains("[-XX:ErgoHeapSizeLimit=6g]", "pretouched-heap");
+    assertThat(runLauncher(wrapper, "server", "--memory-mib=65536").getStdout())
+        .contains("[-Xmx32768m]", "pretouched-heap")
+        .doesNotContain("ErgoHeapSizeLimit");
+    assertThat(runLauncher(wrapper, "server", "--check").getStdout())
+        .doesNotContain("pretouched-heap");
   }
 
   @Test
