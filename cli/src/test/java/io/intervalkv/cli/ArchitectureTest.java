@@ -83,7 +83,7 @@ class ArchitectureTest {
             Map.entry("transport", List.of("protocol")),
             Map.entry("client", List.of("protocol", "transport")),
             Map.entry("gateway", List.of("protocol", "transport", "client")),
-            Map.entry("testkit", List.of("protocol", "client", "server")),
+            Map.entry("testkit", List.of("protocol", "transport", "client", "server")),
             Map.entry("bench", List.of("protocol", "transport", "client", "gateway")),
             Map.entry("verification", List.of("protocol", "client", "bench")),
             Map.entry("backup", List.of("protocol", "client")),

@@ -7,10 +7,9 @@ import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +32,6 @@ import java.util.stream.Stream;
  * }
  */
 public final class EmbeddedCluster implements AutoCloseable {
-  private static final String HOST = "127.0.0.1";
   private static final int DEFAULT_SHARD_COUNT = 4;
   private static final int MAX_NODE_COUNT = 100;
   private static final long NODE_MEMORY_BYTES = 64 << 20;
@@ -63,38 +61,25 @@ public final class EmbeddedCluster implements AutoCloseable {
       throw new IllegalArgumentException(
           "nodeCount=" + nodeCount + " is outside 1 to " + MAX_NODE_COUNT);
     }
-    List<ServerSocket> sockets = new ArrayList<>();
     try {
-      try {
-        for (int index = 0; index < nodeCount; index++) {
-          sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral(HOST)));
-        }
-        return startNodes(sockets, shardCount);
-      } finally {
-        for (ServerSocket socket : sockets) {
-          socket.close();
-        }
+      List<NodeAddress> addresses = new ArrayList<>();
+      for (int index = 0; index < nodeCount; index++) {
+        addresses.add(new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1)));
       }
+      return startNodes(new EmbeddedCluster(addresses, shardCount));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  /** Each socket reserves a port until its node starts, so that no connection can take it. */
-  private static EmbeddedCluster startNodes(List<ServerSocket> sockets, int shardCount)
-      throws IOException {
-    EmbeddedCluster cluster =
-        new EmbeddedCluster(
-            sockets.stream().map(socket -> new NodeAddress(HOST, socket.getLocalPort())).toList(),
-            shardCount);
+  private static EmbeddedCluster startNodes(EmbeddedCluster cluster) {
     try {
-      for (int index = 0; index < sockets.size(); index++) {
-        sockets.get(index).close();
+      for (int index = 0; index < cluster.addresses.size(); index++) {
         cluster.startNode(index);
       }
       cluster.waitUntilHealthy();
       return cluster;
-    } catch (IOException | RuntimeException exception) {
+    } catch (RuntimeException exception) {
       try (cluster) {
         throw exception;
       }

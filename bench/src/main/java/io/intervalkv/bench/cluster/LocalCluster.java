@@ -3,6 +3,7 @@ package io.intervalkv.bench.cluster;
 import io.intervalkv.bench.network.ClusterProxy;
 import io.intervalkv.bench.network.NetworkConditions;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -261,7 +262,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static void checkPortIsFree(NodeProcess node) {
     try {
-      LoopbackPorts.checkFree(node.getListenAddress().port());
+      PortAllocator.checkFree(node.getListenAddress().port());
     } catch (IOException exception) {
       throw new LocalClusterException(
           "cannot listen on " + node.getListenAddress() + ": " + exception.getMessage(), exception);

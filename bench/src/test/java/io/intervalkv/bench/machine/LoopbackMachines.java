@@ -1,10 +1,8 @@
 package io.intervalkv.bench.machine;
 
+import io.intervalkv.bench.cluster.LoopbackPorts;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -44,10 +42,6 @@ public final class LoopbackMachines {
   }
 
   static NodeAddress findFreeAddress() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      return new NodeAddress("127.0.0.1", socket.getLocalPort());
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    return new NodeAddress(LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
   }
 }

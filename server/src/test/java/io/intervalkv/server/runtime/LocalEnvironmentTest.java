@@ -11,9 +11,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.NettyEventLoop;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import io.intervalkv.transport.netty.PortAllocator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +41,7 @@ class LocalEnvironmentTest {
 
   @Test
   void deliversNoFrameAfterAFatalError(@TempDir Path path) throws Exception {
-    NodeAddress address = new NodeAddress("127.0.0.1", findFreePort());
+    NodeAddress address = new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1));
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       LocalEnvironment environment = new LocalEnvironment(address, directory, stopSignal);
       try {
@@ -93,11 +91,5 @@ class LocalEnvironmentTest {
     Connection connection = resources.connector().connect(address, handshake, failingListener);
     connection.send(writer -> writer.writeInt(1));
     connection.send(writer -> writer.writeInt(2));
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -11,9 +11,8 @@ import io.intervalkv.server.request.RequestLimits;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
+import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,14 +41,9 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodeCount, int retainedSegmentCount) throws IOException {
     this.directory = directory;
     this.tuning = createTuning(retainedSegmentCount);
-    List<ServerSocket> sockets = new ArrayList<>();
     List<NodeAddress> addresses = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      addresses.add(new NodeAddress("127.0.0.1", sockets.getLast().getLocalPort()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
+      addresses.add(new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1)));
     }
     settings = new ClusterSettings(addresses, SHARD_COUNT, 3);
   }
