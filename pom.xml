@@ -33,6 +33,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM per 5 cores, and at least one: tests of real clusters need idle cores. -->
+    <forkCount>0.2C</forkCount>
     <!-- The modules whose types applications use override this. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <!-- Arrays in records are deliberate: values are byte strings that are never copied. -->
@@ -161,6 +163,9 @@
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
+                <!-- The compiler exits before the optimizing JIT compiler pays off. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>

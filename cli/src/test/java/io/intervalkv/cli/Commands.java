@@ -22,6 +22,11 @@ final class Commands {
     builder.command().addAll(List.of(arguments));
     builder.environment().put("INTERVALKV_CLASS_PATH", System.getProperty("java.class.path"));
     builder.environment().put("INTERVALKV_JAVA_HOME", System.getProperty("java.home"));
+    if (List.of(arguments).indexOf("server") == 0) {
+      // The default of a machine with 2 cores. A node maps its whole heap, and tests run in
+      // parallel.
+      builder.environment().putIfAbsent("INTERVALKV_JAVA_OPTIONS", "-XX:ErgoHeapSizeLimit=4g");
+    }
     return builder;
   }
 
