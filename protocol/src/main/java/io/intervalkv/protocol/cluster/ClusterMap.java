@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The immutable membership and shard map of one epoch. */
 public final class ClusterMap implements Encodable {
@@ -16,6 +18,7 @@ public final class ClusterMap implements Encodable {
 
   private final long clusterId;
   private final long epoch;
+  private final int lastNodeId;
   private final List<NodeInfo> nodes;
   private final ShardInfo metadataShard;
   private final List<ShardInfo> dataShards;
@@ -23,18 +26,37 @@ public final class ClusterMap implements Encodable {
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
   private final Map<Integer, ShardInfo> shardsById = new HashMap<>();
 
-  /**
-   * @param clusterId random and not 0
-   * @param dataShards in range order, covering the hash space without gaps
-   */
+  /** Creates the map of a cluster from which no node was removed. */
   public ClusterMap(
       long clusterId,
       long epoch,
       List<NodeInfo> nodes,
       ShardInfo metadataShard,
       List<ShardInfo> dataShards) {
+    this(
+        clusterId,
+        epoch,
+        nodes.stream().mapToInt(NodeInfo::nodeId).max().orElse(0),
+        nodes,
+        metadataShard,
+        dataShards);
+  }
+
+  /**
+   * @param clusterId random and not 0
+   * @param lastNodeId the highest id that a present or removed node has had
+   * @param dataShards in range order, covering the hash space without gaps
+   */
+  public ClusterMap(
+      long clusterId,
+      long epoch,
+      int lastNodeId,
+      List<NodeInfo> nodes,
+      ShardInfo metadataShard,
+      List<ShardInfo> dataShards) {
     this.clusterId = clusterId;
     this.epoch = epoch;
+    this.lastNodeId = lastNodeId;
     this.nodes = List.copyOf(nodes);
     this.metadataShard = metadataShard;
     this.dataShards = List.copyOf(dataShards);
@@ -59,7 +81,7 @@ public final class ClusterMap implements Encodable {
     if (shardsById.put(shard.shardId(), shard) != null || shard.replicas().isEmpty()) {
       throw new IllegalArgumentException(shard + " has a duplicate id or no replica");
     }
-    for (int endpoint : shard.replicas()) {
+    for (int endpoint : shard.listMembers()) {
       if (Endpoints.getLoopIndex(endpoint) >= getNode(Endpoints.getNodeId(endpoint)).loopCount()) {
         throw new IllegalArgumentException(Endpoints.formatEndpoint(endpoint) + " does not exist");
       }
@@ -74,6 +96,11 @@ public final class ClusterMap implements Encodable {
     return epoch;
   }
 
+  public int getLastNodeId() {
+    return lastNodeId;
+  }
+
+  /** Returns the members in the order of their ids, which has gaps after removals. */
   public List<NodeInfo> getNodes() {
     return nodes;
   }
@@ -86,8 +113,25 @@ public final class ClusterMap implements Encodable {
     return dataShards;
   }
 
+  /** Returns the metadata shard, and then the data shards. */
+  public List<ShardInfo> listAllShards() {
+    return Stream.concat(Stream.of(metadataShard), dataShards.stream()).toList();
+  }
+
+  /** Returns the shards of which {@code nodeId} has a replica, or is receiving one. */
+  public List<ShardInfo> listHostedShards(int nodeId) {
+    return listAllShards().stream()
+        .filter(
+            shard -> shard.listMembers().stream().anyMatch(id -> Endpoints.getNodeId(id) == nodeId))
+        .toList();
+  }
+
   public boolean hasNode(int nodeId) {
     return nodesById.containsKey(nodeId);
+  }
+
+  public Optional<NodeInfo> findNode(NodeAddress address) {
+    return nodes.stream().filter(node -> node.address().equals(address)).findFirst();
   }
 
   public NodeInfo getNode(int nodeId) {
@@ -128,6 +172,7 @@ public final class ClusterMap implements Encodable {
   public void encode(BinaryWriter writer) {
     writer.writeLong(clusterId);
     writer.writeVarLong(epoch);
+    writer.writeVarLong(lastNodeId);
     writer.writeList(nodes);
     metadataShard.encode(writer);
     writer.writeList(dataShards);
@@ -138,6 +183,7 @@ public final class ClusterMap implements Encodable {
       return new ClusterMap(
           reader.readLong(),
           reader.readVarLong(),
+          reader.readVarInt(),
           reader.readList(NodeInfo::decode),
           ShardInfo.decode(reader),
           reader.readList(ShardInfo::decode));

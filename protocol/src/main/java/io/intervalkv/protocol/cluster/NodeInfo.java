@@ -8,12 +8,43 @@ import io.intervalkv.protocol.codec.Encodable;
  * A member of the cluster. Node ids start at 1 and are never reused.
  *
  * @param avoidsLeadership whether it is a shard's preferred leader only if no other replica can be
+ * @param isDown whether it has been unreachable for the rebuild delay, and has not reported back.
+ *     Its replicas are then rebuilt on other nodes.
  */
 public record NodeInfo(
-    int nodeId, NodeAddress address, String zone, int loopCount, boolean avoidsLeadership)
+    int nodeId,
+    NodeAddress address,
+    String zone,
+    int loopCount,
+    boolean avoidsLeadership,
+    NodeState state,
+    boolean isDown)
     implements Encodable {
+  public NodeInfo(
+      int nodeId, NodeAddress address, String zone, int loopCount, boolean avoidsLeadership) {
+    this(nodeId, address, zone, loopCount, avoidsLeadership, NodeState.ACTIVE, false);
+  }
+
   public NodeInfo(int nodeId, NodeAddress address, String zone, int loopCount) {
     this(nodeId, address, zone, loopCount, false);
+  }
+
+  /** Returns whether the node may receive replicas and leaders. */
+  public boolean isAvailable() {
+    return state == NodeState.ACTIVE && !isDown;
+  }
+
+  /** Returns an active node with the same settings. */
+  public NodeInfo withNodeId(int newNodeId) {
+    return new NodeInfo(newNodeId, address, zone, loopCount, avoidsLeadership);
+  }
+
+  public NodeInfo withState(NodeState newState) {
+    return new NodeInfo(nodeId, address, zone, loopCount, avoidsLeadership, newState, isDown);
+  }
+
+  public NodeInfo withIsDown(boolean newValue) {
+    return new NodeInfo(nodeId, address, zone, loopCount, avoidsLeadership, state, newValue);
   }
 
   @Override
@@ -23,6 +54,8 @@ public record NodeInfo(
     writer.writeString(zone);
     writer.writeVarLong(loopCount);
     writer.writeBoolean(avoidsLeadership);
+    writer.writeEnum(state);
+    writer.writeBoolean(isDown);
   }
 
   public static NodeInfo decode(BinaryReader reader) {
@@ -31,6 +64,8 @@ public record NodeInfo(
         NodeAddress.decode(reader),
         reader.readString(),
         reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readEnum(NodeState.values()),
         reader.readBoolean());
   }
 }

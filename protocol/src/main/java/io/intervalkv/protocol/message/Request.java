@@ -6,6 +6,8 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -254,6 +256,73 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * A request to the leader of the metadata shard. The reply follows the commit of its effect. A
+   * change that is not allowed fails with {@link ErrorCode#INVALID_REQUEST}.
+   */
+  sealed interface MembershipRequest extends Request {}
+
+  /** From an administrator; answered with a {@link Reply.MapReply} that holds the latest map. */
+  record ListNodes() implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(32);
+    }
+  }
+
+  /** From an administrator; answered with {@link Reply.MapReply}. */
+  record SetNodeState(int nodeId, NodeState state) implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(33);
+      writer.writeVarLong(nodeId);
+      writer.writeEnum(state);
+    }
+  }
+
+  /**
+   * From a node that joins; answered with a {@link Reply.MapReply} that has a node at its address.
+   *
+   * @param node its id and its state are ignored
+   */
+  record AddNode(NodeInfo node) implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(34);
+      node.encode(writer);
+    }
+  }
+
+  /**
+   * From a shard leader that has not reached {@code nodeId} for the rebuild delay, or from a node
+   * that finds itself marked as down; answered with {@link Reply.MapReply}.
+   */
+  record ReportNodeHealth(int nodeId, boolean isDown) implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(35);
+      writer.writeVarLong(nodeId);
+      writer.writeBoolean(isDown);
+    }
+  }
+
+  /**
+   * From a shard leader that has committed the end of a move; answered with {@link Reply.MapReply}.
+   *
+   * @param generation that of the shard in the leader's map. A report for another one is ignored.
+   * @param isCompleted whether the target has replaced the source
+   */
+  record ReportMove(int shardId, long generation, boolean isCompleted)
+      implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(36);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(generation);
+      writer.writeBoolean(isCompleted);
+    }
+  }
+
   static Request decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -311,6 +380,11 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong());
       case 12 -> new GetChecksum();
+      case 32 -> new ListNodes();
+      case 33 -> new SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
+      case 34 -> new AddNode(NodeInfo.decode(reader));
+      case 35 -> new ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
+      case 36 -> new ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrameCodecTest {
@@ -22,7 +23,11 @@ class FrameCodecTest {
     FrameGenerator generator = new FrameGenerator(0);
     assertThat(generator.generateRequests())
         .<Class<?>>map(frame -> frame.request().getClass())
-        .contains(Request.class.getPermittedSubclasses());
+        .containsAll(
+            Stream.of(Request.class, Request.MembershipRequest.class)
+                .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
+                .filter(Class::isRecord)
+                .toList());
     assertThat(generator.generateReplies())
         .<Class<?>>map(frame -> frame.reply().getClass())
         .contains(Reply.class.getPermittedSubclasses());

@@ -13,6 +13,8 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,11 @@ final class FrameGenerator {
             new Request.GetClusterMap(),
             new Request.GetStatus(),
             new Request.GetChecksum(),
+            new Request.ListNodes(),
+            new Request.SetNodeState(generateInt(), selectConstant(NodeState.values())),
+            new Request.AddNode(generateMap().getNode(1)),
+            new Request.ReportNodeHealth(generateInt(), random.nextBoolean()),
+            new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(
                 generateId(),
@@ -109,8 +116,18 @@ final class FrameGenerator {
   }
 
   private ClusterMap generateMap() {
-    NodeInfo node = new NodeInfo(1, new NodeAddress("host", random.nextInt(65_536)), "zone1", 2);
-    List<Integer> replicas = List.of(Endpoints.createEndpoint(1, random.nextInt(2)));
+    NodeInfo node =
+        new NodeInfo(
+            1,
+            new NodeAddress("host", random.nextInt(65_536)),
+            "zone1",
+            2,
+            random.nextBoolean(),
+            selectConstant(NodeState.values()),
+            random.nextBoolean());
+    List<Integer> replicas = List.of(Endpoints.createEndpoint(1, 0));
+    ReplicaMove move =
+        new ReplicaMove(replicas.get(0), Endpoints.createEndpoint(1, 1), random.nextBoolean());
     long boundary = random.nextLong(1, HashRange.SPACE_SIZE);
     return new ClusterMap(
         random.nextLong(),
@@ -118,7 +135,7 @@ final class FrameGenerator {
         List.of(node),
         new ShardInfo(ClusterMap.METADATA_SHARD_ID, HashRange.EMPTY, replicas),
         List.of(
-            new ShardInfo(1, new HashRange(0, boundary), replicas),
+            new ShardInfo(1, new HashRange(0, boundary), replicas, move, generateLong()),
             new ShardInfo(2, new HashRange(boundary, HashRange.SPACE_SIZE), replicas)));
   }
 

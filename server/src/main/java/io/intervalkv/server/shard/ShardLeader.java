@@ -108,7 +108,10 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.ReportResolved report -> retention.handleReport(report, responder);
-      case Request.GetClusterMap _, Request.GetStatus _, Request.GetChecksum _ ->
+      case Request.GetClusterMap _,
+          Request.GetStatus _,
+          Request.GetChecksum _,
+          Request.MembershipRequest _ ->
           responder.sendReply(
               new Reply.Failure(
                   ErrorCode.INVALID_REQUEST,
