@@ -17,6 +17,7 @@
     <module>protocol</module>
     <module>transport</module>
     <module>client</module>
+    <module>certificates</module>
     <module>raft</module>
     <module>storage</module>
     <module>server</module>

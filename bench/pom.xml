@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-certificates</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of the commands that send requests to a cluster. */
@@ -26,6 +27,8 @@ final class ClientOptions {
           "host:port of one or more nodes, separated by commas. Default: ${DEFAULT-VALUE}.")
   String connectString = ServerOptions.DEFAULT_ADDRESS;
 
+  @Mixin TlsOptions tlsOptions = new TlsOptions();
+
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
@@ -35,6 +38,11 @@ final class ClientOptions {
   @Option(names = "--json", description = "Print one JSON object per result.")
   boolean isJson;
 
+  /** Returns the value of {@code --connect}, with the TLS directory. */
+  String getConnectString() {
+    return tlsOptions.applyToConnectString(connectString);
+  }
+
   Database connect() {
     if (!(timeoutSeconds >= 0.001 && timeoutSeconds <= 86_400)) {
       throw new IllegalArgumentException(
@@ -43,7 +51,8 @@ final class ClientOptions {
     Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
     Duration statusTimeout =
         Collections.min(List.of(timeout, DatabaseOptions.DEFAULT.statusTimeout()));
-    return Database.connect(connectString, new DatabaseOptions(timeout, timeout, statusTimeout));
+    return Database.connect(
+        getConnectString(), new DatabaseOptions(timeout, timeout, statusTimeout));
   }
 
   static void printJson(JsonObject object) {

@@ -47,6 +47,12 @@ final class ClusterCommand {
         description = "Event loops per node. Default: a share of this machine's cores.")
     @Nullable Integer loopCount;
 
+    @Option(
+        names = "--tls",
+        description =
+            "Use mutual TLS, with new certificates in D/tls. The connect string names the administrator's.")
+    boolean hasTls;
+
     @Override
     public void run() {
       LocalClusterSettings settings =
@@ -55,6 +61,10 @@ final class ClusterCommand {
       checkUnchanged("--shards", shardCount, settings.shardCount());
       checkUnchanged("--base-port", basePort, settings.basePort());
       checkUnchanged("--loops", loopCount, settings.loopCount());
+      if (hasTls && !settings.hasTls()) {
+        throw new IllegalArgumentException(
+            "--tls is set, but the cluster in " + directory + " was created without it");
+      }
       LocalCluster cluster = LocalCluster.open(directory, settings);
       cluster.start();
       System.out.println(cluster.getConnectString());
@@ -63,9 +73,10 @@ final class ClusterCommand {
     private LocalClusterSettings createSettings() {
       LocalClusterSettings settings =
           LocalClusterSettings.create(
-              Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
-              Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
-              Objects.requireNonNullElse(basePort, LocalClusterSettings.DEFAULT_BASE_PORT));
+                  Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
+                  Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
+                  Objects.requireNonNullElse(basePort, LocalClusterSettings.DEFAULT_BASE_PORT))
+              .withTls(hasTls);
       return loopCount == null ? settings : settings.withLoopCount(loopCount);
     }
 

@@ -2,11 +2,13 @@ package io.intervalkv.cli;
 
 import io.intervalkv.gateway.GatewayServer;
 import io.intervalkv.gateway.GatewaySettings;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -27,9 +29,16 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
   String listenAddress = "127.0.0.1:7300";
 
+  @Mixin TlsOptions tlsOptions;
+
+  @Option(
+      names = "--plaintext-listener",
+      description = "Use TLS only toward the cluster, and accept callers without a certificate.")
+  boolean isListenerPlaintext;
+
   @Option(
       names = "--insecure",
-      description = "Allow a --listen address other than loopback, without authentication.")
+      description = "Allow listening beyond loopback without TLS, and so without authentication.")
   boolean isInsecure;
 
   @Option(
@@ -54,7 +63,8 @@ final class GatewayCommand implements Callable<Integer> {
         GatewayServer.start(
             new GatewaySettings(
                 address,
-                NodeAddress.parseList(connectString),
+                ConnectString.parse(tlsOptions.applyToConnectString(connectString)),
+                isListenerPlaintext,
                 isInsecure,
                 loopCount,
                 maxCallCount,

@@ -19,6 +19,7 @@ public final class Main {
           DemoCommand.class,
           ClusterCommand.class,
           SimulateCommand.class,
+          CertificatesCommand.class,
           ServerCommand.class,
           GatewayCommand.class,
           GetCommand.class,

@@ -3,6 +3,7 @@ package io.intervalkv.cli;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,11 +49,12 @@ final class ServerCommand implements Callable<Integer> {
     NodeAddress listenAddress = NodeAddress.parse(options.listenAddress);
     NodeConfig config = options.createNodeConfig();
     Path dataDirectory = options.getDataDirectory();
+    TlsDirectory tls = options.openTlsDirectory();
     if (isCheckOnly) {
       printSettings(options);
       return ExitCode.SUCCESS;
     }
-    NodeServer server = NodeServer.start(config, listenAddress, dataDirectory);
+    NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     return ForegroundService.runService(
         server::close,
         server::awaitTermination,

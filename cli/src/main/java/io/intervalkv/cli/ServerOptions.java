@@ -1,6 +1,7 @@
 package io.intervalkv.cli;
 
 import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.MemoryLimit;
@@ -8,10 +9,13 @@ import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.tls.ListenerPolicy;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The settings of one node. Each flag is also a key of the configuration file. */
@@ -85,6 +89,24 @@ final class ServerOptions {
       description =
           "Replicas that must answer before a restarted one votes. 'all' also detects volume rollbacks that no reachable node witnessed, but one dead node and one restart then stop a shard. Default: ${DEFAULT-VALUE}.")
   String restartQuorum = "majority";
+
+  @Mixin TlsOptions tlsOptions = new TlsOptions();
+
+  @Option(
+      names = "--insecure",
+      description = "Allow listening beyond loopback without TLS, and so without authentication.")
+  boolean isInsecure;
+
+  /** Returns null for plaintext connections, if {@code --listen} allows them. */
+  @Nullable TlsDirectory openTlsDirectory() {
+    TlsDirectory tls = TlsDirectory.openIfPresent(tlsOptions.directory);
+    if (tls != null) {
+      tls.requireRole(AccessRole.NODE, "a server");
+    }
+    ListenerPolicy.checkAddress(
+        "--listen", NodeAddress.parse(listenAddress), tls != null, isInsecure);
+    return tls;
+  }
 
   Path getDataDirectory() {
     if (dataDirectory == null || dataDirectory.toString().isEmpty()) {

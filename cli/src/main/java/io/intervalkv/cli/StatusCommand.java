@@ -52,7 +52,8 @@ final class StatusCommand implements Callable<Integer> {
       jobs = status.isServing() ? listJobs(database) : null;
       comparison =
           isComparisonRequested
-              ? ReplicaComparison.compareReplicas(database, COMPARISON_TIMEOUT)
+              ? ReplicaComparison.compareReplicas(
+                  database, clientOptions.getConnectString(), COMPARISON_TIMEOUT)
               : null;
     }
     if (clientOptions.isJson) {

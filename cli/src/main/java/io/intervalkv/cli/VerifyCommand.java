@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -33,6 +34,8 @@ final class VerifyCommand implements Callable<Integer> {
       paramLabel = "ADDRESSES",
       description = "Load this cluster, and inject no node faults.")
   @Nullable String connectString;
+
+  @Mixin TlsOptions tlsOptions;
 
   @Option(names = "--nodes", description = "Nodes of the temporary cluster; at least 3.")
   int nodeCount = 3;
@@ -64,6 +67,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     validateOptions();
+    connectString = tlsOptions.applyIfConnecting(connectString);
     Report report =
         existingRecordFile == null
             ? runVerification()

@@ -28,6 +28,7 @@ class ArchitectureTest {
 
   private static final String[] REAL_IO_PACKAGES = {
     "io.intervalkv.transport.netty..",
+    "io.intervalkv.transport.tls..",
     "io.intervalkv.storage.file.local..",
     "io.intervalkv.storage.engine.rocksdb..",
     "io.intervalkv.server.runtime.."
@@ -82,9 +83,11 @@ class ArchitectureTest {
             Map.entry("raft", List.of()),
             Map.entry("transport", List.of("protocol")),
             Map.entry("client", List.of("protocol", "transport")),
+            Map.entry("certificates", List.of("protocol", "transport")),
             Map.entry("gateway", List.of("protocol", "transport", "client")),
             Map.entry("testkit", List.of("protocol", "transport", "client", "server")),
-            Map.entry("bench", List.of("protocol", "transport", "client", "gateway")),
+            Map.entry(
+                "bench", List.of("protocol", "transport", "client", "certificates", "gateway")),
             Map.entry("verification", List.of("protocol", "client", "bench")),
             Map.entry("backup", List.of("protocol", "client")),
             Map.entry("storage", List.of("protocol", "raft")),

@@ -55,7 +55,9 @@ class LocalFaultTest {
   @AfterEach
   void compareReplicas() throws InterruptedException {
     cluster.waitUntilServing();
-    assertThat(ReplicaComparison.compareReplicas(database, Duration.ofSeconds(30)))
+    assertThat(
+            ReplicaComparison.compareReplicas(
+                database, cluster.getConnectString(), Duration.ofSeconds(30)))
         .isEqualTo(new ReplicaComparison.Result(3, List.of(), List.of()));
   }
 

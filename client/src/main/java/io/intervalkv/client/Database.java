@@ -2,6 +2,7 @@ package io.intervalkv.client;
 
 import io.intervalkv.client.internal.DatabaseFactory;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
@@ -23,21 +24,25 @@ public interface Database extends AutoCloseable {
   /**
    * Opens a thread-safe session with its own daemon thread.
    *
-   * @param connectString {@code host:port} of one or more nodes, separated by commas
+   * @param connectString {@code host:port} of one or more nodes, separated by commas, and
+   *     optionally followed by {@code ?tls-directory=PATH}
+   * @throws IllegalArgumentException if the connect string or the TLS directory is invalid
+   * @throws AuthenticationException if a certificate is rejected, or only one side uses TLS
    * @throws DatabaseUnavailableException if no node answers within the timeout
    */
   static Database connect(String connectString) {
     return connect(connectString, DatabaseOptions.DEFAULT);
   }
 
-  /** Like {@link #connect(String)}, with other timeouts. */
+  /** Like {@link #connect(String)}, with other timeouts or a TLS directory. */
   static Database connect(String connectString, DatabaseOptions options) {
-    return DatabaseFactory.connect(NodeAddress.parseList(connectString), options);
+    return DatabaseFactory.connect(ConnectString.parse(connectString), options);
   }
 
   /**
    * Opens a session on the caller's event loop, and starts no thread. This method and all methods
-   * of the session must be called on {@code loop}, so the blocking forms are not available.
+   * of the session must be called on {@code loop}, so the blocking forms are not available. TLS is
+   * a property of {@code connector}, so {@code options} must have no TLS directory.
    */
   static CompletableFuture<Database> connectOnLoop(
       EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {

@@ -1,14 +1,22 @@
 package io.intervalkv.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The timeouts of a session. Each is positive and at most one day.
+ * The settings of a session. Each timeout is positive and at most one day.
  *
  * @param timeout for each call, unless {@link TransactionOptions} sets another one
  * @param statusTimeout how long {@link Database#getClusterStatus} waits for each node
+ * @param tlsDirectory holds {@code ca.crt}, {@code tls.crt} and {@code tls.key} for mutual TLS, and
+ *     overrides the directory of the connect string. If both are absent, connections are plaintext.
  */
-public record DatabaseOptions(Duration connectTimeout, Duration timeout, Duration statusTimeout) {
+public record DatabaseOptions(
+    Duration connectTimeout,
+    Duration timeout,
+    Duration statusTimeout,
+    @Nullable Path tlsDirectory) {
   public static final DatabaseOptions DEFAULT =
       new DatabaseOptions(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofSeconds(2));
 
@@ -18,16 +26,24 @@ public record DatabaseOptions(Duration connectTimeout, Duration timeout, Duratio
     checkTimeout("statusTimeout", statusTimeout);
   }
 
+  public DatabaseOptions(Duration connectTimeout, Duration timeout, Duration statusTimeout) {
+    this(connectTimeout, timeout, statusTimeout, null);
+  }
+
+  public DatabaseOptions withTlsDirectory(Path newDirectory) {
+    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, newDirectory);
+  }
+
   public DatabaseOptions withConnectTimeout(Duration newTimeout) {
-    return new DatabaseOptions(newTimeout, timeout, statusTimeout);
+    return new DatabaseOptions(newTimeout, timeout, statusTimeout, tlsDirectory);
   }
 
   public DatabaseOptions withTimeout(Duration newTimeout) {
-    return new DatabaseOptions(connectTimeout, newTimeout, statusTimeout);
+    return new DatabaseOptions(connectTimeout, newTimeout, statusTimeout, tlsDirectory);
   }
 
   public DatabaseOptions withStatusTimeout(Duration newTimeout) {
-    return new DatabaseOptions(connectTimeout, timeout, newTimeout);
+    return new DatabaseOptions(connectTimeout, timeout, newTimeout, tlsDirectory);
   }
 
   static void checkTimeout(String name, Duration value) {

@@ -4,8 +4,13 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
+import io.grpc.TlsServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.tls.Certificates;
+import io.intervalkv.transport.tls.ListenerPolicy;
+import io.intervalkv.transport.tls.TlsCredentials;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code gateway.proto} on one port. It has no durable state. */
 public final class GatewayServer implements AutoCloseable {
+  private static final String ALTERNATIVE_NAMES_OID = "2.5.29.17";
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration DRAIN_TIMEOUT = Requests.DEFAULT_TIMEOUT.plusSeconds(1);
 
@@ -43,10 +49,11 @@ public final class GatewayServer implements AutoCloseable {
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("cannot resolve the listen address " + listenAddress);
     }
-    ServerCredentials credentials = createCredentials(address, settings);
+    TlsDirectory tls = TlsDirectory.openIfPresent(settings.cluster().tlsDirectory());
+    ServerCredentials credentials = createCredentials(settings, tls);
     GatewayServer gateway = new GatewayServer(settings);
     try {
-      gateway.connectSessions(settings);
+      gateway.connectSessions(settings, tls);
       gateway.listen(address, credentials);
       return gateway;
     } catch (IOException exception) {
@@ -65,21 +72,33 @@ public final class GatewayServer implements AutoCloseable {
 
   /** Selects the transport security of the listening socket. No other code depends on it. */
   private static ServerCredentials createCredentials(
-      InetSocketAddress address, GatewaySettings settings) {
-    if (!address.getAddress().isLoopbackAddress() && !settings.isInsecure()) {
-      throw new IllegalArgumentException(
-          "%s is not a loopback address, and the gateway has no authentication or encryption; add --insecure to listen on it"
-              .formatted(settings.listenAddress()));
+      GatewaySettings settings, @Nullable TlsDirectory tls) {
+    TlsCredentials credentials =
+        tls == null || settings.isListenerPlaintext() ? null : tls.loadCredentials();
+    ListenerPolicy.checkAddress(
+        "--listen", settings.listenAddress(), credentials != null, settings.isInsecure());
+    if (credentials == null) {
+      return InsecureServerCredentials.create();
     }
-    return InsecureServerCredentials.create();
+    if (credentials.getCertificate().getExtensionValue(ALTERNATIVE_NAMES_OID) == null) {
+      throw new IllegalArgumentException(
+          Certificates.describeSubject(credentials.getCertificate())
+              + " has no host name, which callers of the gateway verify; issue it with --host, or add --plaintext-listener");
+    }
+    return TlsServerCredentials.newBuilder()
+        .keyManager(credentials.getKeyManager())
+        .trustManager(credentials.getTrustManager())
+        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+        .build();
   }
 
-  private void connectSessions(GatewaySettings settings) {
+  private void connectSessions(GatewaySettings settings, @Nullable TlsDirectory tls) {
     for (int index = 0; index < settings.loopCount(); index++) {
       sessions.add(
           SessionLoop.connect(
               "gateway-loop-" + index,
-              settings.seeds(),
+              settings.cluster().seeds(),
+              tls,
               failure -> termination.complete(Optional.of(failure))));
     }
   }

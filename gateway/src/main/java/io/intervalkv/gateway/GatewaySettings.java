@@ -1,22 +1,24 @@
 package io.intervalkv.gateway;
 
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
-import java.util.List;
 
 /**
  * The configuration of one gateway.
  *
  * @param listenAddress port 0 selects a free port
- * @param seeds nodes of the cluster
- * @param isInsecure allows a {@code listenAddress} other than loopback
+ * @param cluster nodes of the cluster, and the TLS directory of both sides of the gateway
+ * @param isListenerPlaintext whether the listener ignores the TLS directory
+ * @param isInsecure allows a plaintext listener on an address other than loopback
  * @param loopCount the count of event loops, each with one client session
  * @param maxCallCount the most streams and outcome queries in progress
  * @param maxBufferedBytes the most bytes of requests and responses that all calls retain together
  */
 public record GatewaySettings(
     NodeAddress listenAddress,
-    List<NodeAddress> seeds,
+    ConnectString cluster,
+    boolean isListenerPlaintext,
     boolean isInsecure,
     int loopCount,
     int maxCallCount,
@@ -29,7 +31,6 @@ public record GatewaySettings(
   private static final int MAX_LOOP_COUNT = 256;
 
   public GatewaySettings {
-    seeds = List.copyOf(seeds);
     if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
       throw new IllegalArgumentException(
           "the loop count " + loopCount + " is outside 1 to " + MAX_LOOP_COUNT);

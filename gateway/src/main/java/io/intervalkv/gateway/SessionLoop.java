@@ -4,17 +4,23 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client session and its event loop. Each call of the gateway is confined to one such loop. */
 record SessionLoop(NettyEventLoop loop, Database database) implements AutoCloseable {
   /** Blocks until a node has answered, or throws like {@link Database#connect}. */
   static SessionLoop connect(
-      String threadName, List<NodeAddress> seeds, Consumer<Throwable> fatalErrorHandler) {
-    NettyEventLoop loop = new NettyEventLoop(threadName, /* isDaemon= */ true, fatalErrorHandler);
+      String threadName,
+      List<NodeAddress> seeds,
+      @Nullable TlsDirectory tls,
+      Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop loop =
+        new NettyEventLoop(threadName, /* isDaemon= */ true, tls, fatalErrorHandler);
     try {
       return new SessionLoop(
           loop,

@@ -16,6 +16,7 @@ import io.intervalkv.gateway.v1.Read;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.Write;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.IOException;
@@ -45,7 +46,8 @@ final class TestGateway implements AutoCloseable {
           GatewayServer.start(
               new GatewaySettings(
                   new NodeAddress("127.0.0.1", 0),
-                  NodeAddress.parseList(cluster.getConnectString()),
+                  ConnectString.parse(cluster.getConnectString()),
+                  /* isListenerPlaintext= */ false,
                   /* isInsecure= */ false,
                   2,
                   maxCallCount,

@@ -1,5 +1,6 @@
 package io.intervalkv.transport;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
@@ -15,6 +16,11 @@ public interface Connection {
 
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();
+
+  /** Returns the role in the other side's certificate. Without TLS, it may send any message. */
+  default AccessRole getPeerRole() {
+    return AccessRole.NODE;
+  }
 
   /** Closes the connection. The local listener is not notified. */
   void close();

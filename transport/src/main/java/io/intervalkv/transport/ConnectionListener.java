@@ -16,4 +16,9 @@ public interface ConnectionListener {
    * @param isRefused whether the other side refused it with the reason in {@code reason}
    */
   void handleClose(String reason, boolean isRefused);
+
+  /** Replaces {@link #handleClose} if a certificate was rejected or only one side uses TLS. */
+  default void handleAuthenticationFailure(String reason) {
+    handleClose(reason, false);
+  }
 }

@@ -2,6 +2,8 @@ package io.intervalkv.bench.cluster;
 
 import io.intervalkv.bench.network.ClusterProxy;
 import io.intervalkv.bench.network.NetworkConditions;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
@@ -121,6 +123,9 @@ public final class LocalCluster implements AutoCloseable {
           // Otherwise another cluster on these ports could pass for this one.
           missingNodes.forEach(LocalCluster::checkPortIsFree);
           storeSettings();
+          if (settings.hasTls()) {
+            LocalCertificates.createIfAbsent(directory);
+          }
           try {
             missingNodes.forEach(NodeProcess::start);
             waitUntilServing();
@@ -158,9 +163,14 @@ public final class LocalCluster implements AutoCloseable {
     runWithDirectoryLock(() -> nodes.parallelStream().forEach(NodeProcess::stop));
   }
 
-  /** Returns the addresses of all nodes, separated by commas. */
+  /** Returns the addresses of all nodes, and with TLS the administrator's directory. */
   public String getConnectString() {
-    return settings.getConnectString();
+    return ConnectString.parse(settings.getConnectString())
+        .overrideTlsDirectory(
+            settings.hasTls()
+                ? LocalCertificates.getTlsDirectory(directory, AccessRole.ADMINISTRATOR)
+                : null)
+        .toString();
   }
 
   /**

@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
  *
  * @param basePort the port of node 1; node {@code i} listens on {@code basePort + i - 1}
  * @param loopCount the event loops of each node
+ * @param hasTls whether all connections use mutual TLS, with {@link LocalCertificates}
  */
-public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, int loopCount) {
+public record LocalClusterSettings(
+    int nodeCount, int shardCount, int basePort, int loopCount, boolean hasTls) {
   public static final int DEFAULT_NODE_COUNT = 3;
   public static final int DEFAULT_SHARD_COUNT = 12;
   public static final int DEFAULT_BASE_PORT = 7400;
@@ -45,7 +47,7 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
     checkRange("node count", nodeCount, MAX_NODE_COUNT);
     int loopCount = Runtime.getRuntime().availableProcessors() / (2 * nodeCount);
     return new LocalClusterSettings(
-        nodeCount, shardCount, basePort, Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT));
+        nodeCount, shardCount, basePort, Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT), false);
   }
 
   /** Returns default settings with ports that are free now. */
@@ -60,7 +62,11 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
   }
 
   public LocalClusterSettings withLoopCount(int newLoopCount) {
-    return new LocalClusterSettings(nodeCount, shardCount, basePort, newLoopCount);
+    return new LocalClusterSettings(nodeCount, shardCount, basePort, newLoopCount, hasTls);
+  }
+
+  public LocalClusterSettings withTls(boolean newHasTls) {
+    return new LocalClusterSettings(nodeCount, shardCount, basePort, loopCount, newHasTls);
   }
 
   /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
@@ -77,7 +83,8 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
               Integer.parseInt(properties.getProperty("nodes")),
               Integer.parseInt(properties.getProperty("shards")),
               Integer.parseInt(properties.getProperty("base-port")),
-              Integer.parseInt(properties.getProperty("loops"))));
+              Integer.parseInt(properties.getProperty("loops")),
+              Boolean.parseBoolean(properties.getProperty("tls"))));
     } catch (IOException | IllegalArgumentException exception) {
       throw new LocalClusterException("cannot read " + file + ": " + exception, exception);
     }
@@ -86,8 +93,8 @@ public record LocalClusterSettings(int nodeCount, int shardCount, int basePort, 
   void store(Path directory) throws IOException {
     Path partialFile = directory.resolve(FILE_NAME + ".partial");
     String text =
-        "nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\n"
-            .formatted(nodeCount, shardCount, basePort, loopCount);
+        "nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\ntls=%b\n"
+            .formatted(nodeCount, shardCount, basePort, loopCount, hasTls);
     Files.writeString(
         partialFile,
         text,

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.cluster;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.File;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class NodeProcess {
 
   private final int number;
   private final LocalClusterSettings settings;
+  private final Path clusterDirectory;
   private final Path directory;
   private final boolean isTemporary;
   private final Set<ClusterFeature> features;
@@ -48,6 +50,7 @@ public final class NodeProcess {
     this.features = features;
     this.number = number;
     this.settings = settings;
+    this.clusterDirectory = clusterDirectory;
     this.directory = clusterDirectory.resolve("node" + number);
     this.isTemporary = isTemporary;
     this.listenAddress = settings.getAddress(number);
@@ -106,6 +109,11 @@ public final class NodeProcess {
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
     arguments.add("--listen=" + listenAddress);
     arguments.addAll(settings.createServerFlags(number));
+    if (settings.hasTls()) {
+      arguments.add(
+          "--tls-directory="
+              + LocalCertificates.getTlsDirectory(clusterDirectory, AccessRole.NODE));
+    }
     if (features.contains(ClusterFeature.FOLLOWER_NODE) && number == settings.nodeCount()) {
       arguments.add("--avoid-leadership");
     }

@@ -15,6 +15,7 @@ import io.intervalkv.bench.workload.ReservationRequest;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ public final class DyingSessions {
       ReservationKeys keys,
       ReservationClient.LogOptions logOptions) {
     this.loop = loop;
-    this.seeds = NodeAddress.parseList(connectString);
+    this.seeds = ConnectString.parse(connectString).seeds();
     this.parameters = parameters;
     this.keys = keys;
     this.logOptions = logOptions;

@@ -45,6 +45,7 @@ record GatewayInterface(Process process, ManagedChannel channel)
                 List.of(
                     "gateway",
                     "--connect=" + connectString,
+                    "--plaintext-listener",
                     "--listen=" + LoopbackPorts.HOST + ":" + port,
                     "--parent-pid=" + ProcessHandle.current().pid()))
             .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -5,7 +5,7 @@ import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.store.PeerDriver;
-import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.ConnectString;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectString null for a temporary cluster, which the other components describe
  * @param loopCount the event loops of each node; null for the default
+ * @param hasTls whether the temporary cluster uses TLS
  */
 public record ClusterSelection(
     @Nullable String connectString,
@@ -25,7 +26,8 @@ public record ClusterSelection(
     int shardCount,
     double roundTripMillis,
     CpuList serverCpus,
-    @Nullable Integer loopCount) {
+    @Nullable Integer loopCount,
+    boolean hasTls) {
   private static final int MAX_ROUND_TRIP_MILLIS = 200;
 
   public ClusterSelection {
@@ -36,11 +38,15 @@ public record ClusterSelection(
     }
     if (connectString != null) {
       if (PeerDriver.findDriver(connectString).isEmpty()) {
-        NodeAddress.parseList(connectString);
+        ConnectString.parse(connectString);
       }
       if (!serverCpus.isInherited() || loopCount != null) {
         throw new IllegalArgumentException(
             "--server-cpus and --loops need a temporary cluster and no --connect");
+      }
+      if (hasTls) {
+        throw new IllegalArgumentException(
+            "--tls needs a temporary cluster; with --connect, use --tls-directory");
       }
       if (roundTripMillis > 0) {
         throw new IllegalArgumentException(
@@ -55,7 +61,12 @@ public record ClusterSelection(
     if (connectString != null) {
       return null;
     }
-    LocalClusterSettings settings = LocalClusterSettings.createWithFreePorts(nodeCount, shardCount);
+    if (hasTls && (roundTripMillis > 0 || faultFeatures.contains(ClusterFeature.NETWORK_FAULTS))) {
+      throw new IllegalArgumentException(
+          "--tls cannot be used with --round-trip-ms or a network fault, whose proxy reads handshakes");
+    }
+    LocalClusterSettings settings =
+        LocalClusterSettings.createWithFreePorts(nodeCount, shardCount).withTls(hasTls);
     if (loopCount != null) {
       settings = settings.withLoopCount(loopCount);
     } else if (!serverCpus.isInherited()) {

@@ -44,7 +44,8 @@ public final class HighestRateBenchmark {
               firstSettings.cluster().shardCount(),
               0,
               CpuList.INHERITED,
-              null);
+              null,
+              /* hasTls= */ false);
       for (int runIndex = 0; !search.isExhausted(); runIndex++) {
         BenchmarkResult result =
             ReservationBenchmark.runBenchmark(

@@ -12,6 +12,7 @@ import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.measurement.WindowStatistics;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
+import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.VerificationResult;
@@ -86,6 +87,10 @@ public final class ReservationBenchmark {
       throws IOException, InterruptedException {
     String connectString = settings.cluster().getConnectString(cluster);
     RunPlan plan = RunPlan.agreeOnPlan(group, settings);
+    if (PeerDriver.findDriver(connectString).isEmpty()) {
+      // An insufficient role must not fail the run only at its end.
+      ReplicaComparison.openTlsDirectory(connectString);
+    }
     ReservationStore store = ReservationStore.connect(connectString, plan.parameters());
     try (MachineRun run = new MachineRun(group, settings, plan, store, progress)) {
       if (!settings.machine().isCoordinator()) {
@@ -207,7 +212,7 @@ public final class ReservationBenchmark {
       throws InterruptedException {
     ReplicaComparison.Result result;
     try (Database database = Database.connect(connectString)) {
-      result = ReplicaComparison.compareReplicas(database, RECOVERY_TIMEOUT);
+      result = ReplicaComparison.compareReplicas(database, connectString, RECOVERY_TIMEOUT);
     }
     result.mismatches().forEach(violations::addViolation);
     // Another cluster may have stopped nodes, or other applications that keep its indexes moving.

@@ -13,6 +13,7 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks replicas for their checksums, once and at the same time. It bypasses the router, which
@@ -34,7 +36,7 @@ final class ChecksumRound {
 
   /** See {@link ReplicaComparison.ChecksumSource}. */
   static Map<Integer, Map<Integer, Reply.ChecksumReply>> fetchChecksums(
-      ClusterMap map, List<ShardInfo> shards, Set<Integer> nodeIds) {
+      ClusterMap map, List<ShardInfo> shards, Set<Integer> nodeIds, @Nullable TlsDirectory tls) {
     Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums = new ConcurrentHashMap<>();
     Map<Integer, EndpointQuery> queries = new HashMap<>();
     for (ShardInfo shard : shards) {
@@ -53,7 +55,7 @@ final class ChecksumRound {
                 .map(query -> query.completion)
                 .toArray(CompletableFuture<?>[]::new));
     try (NettyEventLoop loop =
-        new NettyEventLoop("replica-checksums", true, completion::completeExceptionally)) {
+        new NettyEventLoop("replica-checksums", true, tls, completion::completeExceptionally)) {
       loop.execute(() -> queries.values().forEach(query -> query.sendRequests(loop, map)));
       completion.completeOnTimeout(null, REPLY_TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
     }

@@ -2,9 +2,12 @@ package io.intervalkv.bench.verification;
 
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the checksums of each shard's replicas at equal applied indexes. Even an idle shard
@@ -42,12 +46,23 @@ public final class ReplicaComparison {
 
   private ReplicaComparison() {}
 
+  /** Returns the credentials of {@code connectString}, which must allow a comparison. */
+  public static @Nullable TlsDirectory openTlsDirectory(String connectString) {
+    TlsDirectory tls =
+        TlsDirectory.openIfPresent(ConnectString.parse(connectString).tlsDirectory());
+    if (tls != null) {
+      tls.requireRole(AccessRole.ADMINISTRATOR, "the comparison of replicas");
+    }
+    return tls;
+  }
+
   /**
    * Compares all shards of the cluster. No round begins after {@code timeout}, except the second
    * and the third.
    */
-  public static Result compareReplicas(Database database, Duration timeout)
+  public static Result compareReplicas(Database database, String connectString, Duration timeout)
       throws InterruptedException {
+    TlsDirectory tls = openTlsDirectory(connectString);
     ClusterStatus status = database.getClusterStatus();
     Set<Integer> reachableNodeIds =
         status.nodes().stream()
@@ -60,7 +75,7 @@ public final class ReplicaComparison {
         shards,
         reachableNodeIds,
         pendingShards ->
-            ChecksumRound.fetchChecksums(status.map(), pendingShards, reachableNodeIds),
+            ChecksumRound.fetchChecksums(status.map(), pendingShards, reachableNodeIds, tls),
         timeout);
   }
 

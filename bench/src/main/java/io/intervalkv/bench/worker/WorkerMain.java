@@ -10,7 +10,9 @@ import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.RequestLog;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,12 @@ public final class WorkerMain {
       if (settings.role() == WorkerSettings.Role.DYING_SESSIONS) {
         result =
             new DyingSessions(
-                    new NettyEventLoop("dying-sessions", true, WorkerMain::exitWithError),
+                    new NettyEventLoop(
+                        "dying-sessions",
+                        true,
+                        TlsDirectory.openIfPresent(
+                            ConnectString.parse(settings.connectString()).tlsDirectory()),
+                        WorkerMain::exitWithError),
                     settings.connectString(),
                     settings.parameters(),
                     ((IntervalKvStore) store).getLayout(),

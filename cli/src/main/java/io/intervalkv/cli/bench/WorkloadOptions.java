@@ -3,8 +3,10 @@ package io.intervalkv.cli.bench;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.cli.TlsOptions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that all workloads share. */
@@ -14,6 +16,8 @@ final class WorkloadOptions {
       paramLabel = "HOST:PORT,...",
       description = "Use this running cluster. Default: start a temporary one.")
   @Nullable String connectString;
+
+  @Mixin TlsOptions tlsOptions;
 
   @Option(
       names = "--nodes",
@@ -26,6 +30,9 @@ final class WorkloadOptions {
       paramLabel = "N",
       description = "Shards of the temporary cluster. Default: 12.")
   @Nullable Integer shardCount;
+
+  @Option(names = "--tls", description = "Use mutual TLS in the temporary cluster.")
+  boolean hasTls;
 
   @Option(
       names = "--server-cpus",
@@ -66,11 +73,12 @@ final class WorkloadOptions {
           "--nodes and --shards describe a temporary cluster, and cannot be used with --connect");
     }
     return new ClusterSelection(
-        connectString,
+        tlsOptions.applyIfConnecting(connectString),
         Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
         Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
         roundTripMillis,
         new CpuList(serverCpus),
-        loopCount);
+        loopCount,
+        hasTls);
   }
 }

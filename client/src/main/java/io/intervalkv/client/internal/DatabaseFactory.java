@@ -1,14 +1,17 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.AuthenticationException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,10 +25,15 @@ public final class DatabaseFactory {
 
   private DatabaseFactory() {}
 
-  public static Database connect(List<NodeAddress> seeds, DatabaseOptions options) {
+  public static Database connect(ConnectString connectString, DatabaseOptions options) {
+    List<NodeAddress> seeds = connectString.seeds();
+    TlsDirectory tls =
+        TlsDirectory.openIfPresent(
+            connectString.overrideTlsDirectory(options.tlsDirectory()).tlsDirectory());
     CompletableFuture<Database> database = new CompletableFuture<>();
     NettyEventLoop loop =
-        new NettyEventLoop("intervalkv-client", true, error -> handleFatalError(database, error));
+        new NettyEventLoop(
+            "intervalkv-client", true, tls, error -> handleFatalError(database, error));
     LoopAccess access = new LoopAccess(loop::isLoopThread, createCounterSource(loop), loop::close);
     loop.execute(
         () ->
@@ -47,6 +55,10 @@ public final class DatabaseFactory {
 
   public static CompletableFuture<Database> connectOnLoop(
       EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
+    if (options.tlsDirectory() != null) {
+      throw new IllegalArgumentException(
+          "options.tlsDirectory is set, but connectOnLoop uses the TLS settings of connector");
+    }
     CompletableFuture<Database> database = new CompletableFuture<>();
     LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
     openSession(loop, connector, access, seeds, options, database, router -> {});
@@ -74,7 +86,10 @@ public final class DatabaseFactory {
             database.completeExceptionally(
                 new DatabaseUnavailableException(
                     "no node answered within %d ms: %s"
-                        .formatted(options.connectTimeout().toMillis(), errors))));
+                        .formatted(options.connectTimeout().toMillis(), errors))),
+        errors ->
+            database.completeExceptionally(
+                new AuthenticationException("authentication failed: " + errors)));
   }
 
   private static Supplier<NetworkCounters> createCounterSource(Connector connector) {

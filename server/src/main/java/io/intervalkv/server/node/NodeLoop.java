@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.FoundingRecord;
 import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.request.AccessPolicy;
 import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.wal.WriteAheadLog;
@@ -84,6 +85,7 @@ final class NodeLoop implements Acceptor {
 
   @Override
   public ConnectionListener accept(Handshake handshake, Connection connection) {
+    AccessPolicy.checkHandshake(handshake, connection);
     // While clusterId is 0, this also refuses a sender whose cluster id cannot be checked yet.
     if (handshake.clusterId() != 0 && handshake.clusterId() != clusterId) {
       throw new ConnectionRefusedException(

@@ -1,6 +1,9 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -41,7 +44,24 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void handleFrame(BinaryReader frame) {
     int frameBytes = frame.getRemainingBytes();
-    dispatcher.dispatchRequest(RequestFrame.decode(frame), frameBytes, this);
+    RequestFrame request = RequestFrame.decode(frame);
+    AccessRole requiredRole = AccessPolicy.getRequiredRole(request.request());
+    if (connection.getPeerRole().includesRole(requiredRole)) {
+      dispatcher.dispatchRequest(request, frameBytes, this);
+    } else {
+      denyRequest(request, requiredRole);
+    }
+  }
+
+  private void denyRequest(RequestFrame frame, AccessRole requiredRole) {
+    String reason =
+        AccessPolicy.describeDenial(
+            frame.request().getClass().getSimpleName(), requiredRole, connection.getPeerRole());
+    if (!frame.request().hasReply()) {
+      // Closes the connection, which is the only way to tell the sender.
+      throw new MalformedDataException(reason);
+    }
+    sendReply(frame.requestId(), new Reply.Failure(ErrorCode.INVALID_REQUEST, reason));
   }
 
   long getQueuedBytes() {
@@ -54,6 +74,10 @@ final class ClientConnection implements ConnectionListener {
 
   void completeRequest(long requestId, long countedBytes, Reply reply) {
     dispatcher.releaseRequest(countedBytes);
+    sendReply(requestId, reply);
+  }
+
+  private void sendReply(long requestId, Reply reply) {
     if (isClosed) {
       return;
     }

@@ -12,6 +12,7 @@ import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyServer;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private static final int BACKGROUND_THREAD_COUNT = 4;
 
   private final NodeAddress listenAddress;
+  private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
   private final StopSignal stopSignal;
   private final List<LoopResources> loops = new ArrayList<>();
@@ -34,8 +36,13 @@ final class LocalEnvironment implements NodeEnvironment {
   private final List<ThreadExecutor> executors = new ArrayList<>();
   private @Nullable NettyServer server;
 
-  LocalEnvironment(NodeAddress listenAddress, DataDirectory directory, StopSignal stopSignal) {
+  LocalEnvironment(
+      NodeAddress listenAddress,
+      @Nullable TlsDirectory tls,
+      DataDirectory directory,
+      StopSignal stopSignal) {
     this.listenAddress = listenAddress;
+    this.tls = tls;
     this.directory = directory;
     this.stopSignal = stopSignal;
   }
@@ -43,7 +50,7 @@ final class LocalEnvironment implements NodeEnvironment {
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
   void addLoop(StorageEngine engine) {
     String name = "loop-" + loops.size();
-    NettyEventLoop nettyLoop = new NettyEventLoop(name, false, stopSignal::reportFailure);
+    NettyEventLoop nettyLoop = new NettyEventLoop(name, false, tls, stopSignal::reportFailure);
     nettyLoops.add(nettyLoop);
     EventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
     StateExecutors stateExecutors =

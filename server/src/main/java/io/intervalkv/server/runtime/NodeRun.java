@@ -5,6 +5,7 @@ import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,11 +28,15 @@ final class NodeRun {
   private NodeRun() {}
 
   /** Returns once the node listens. A failed call leaves nothing open. */
-  static NodeRun startRun(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+  static NodeRun startRun(
+      NodeConfig config,
+      NodeAddress listenAddress,
+      @Nullable TlsDirectory tls,
+      DataDirectory directory) {
     NodeRun run = new NodeRun();
     boolean isStarted = false;
     try {
-      run.startNode(config, listenAddress, directory);
+      run.startNode(config, listenAddress, tls, directory);
       isStarted = true;
     } finally {
       if (!isStarted) {
@@ -65,7 +70,11 @@ final class NodeRun {
     return stopSignal.getFailure();
   }
 
-  private void startNode(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+  private void startNode(
+      NodeConfig config,
+      NodeAddress listenAddress,
+      @Nullable TlsDirectory tls,
+      DataDirectory directory) {
     int loopCount = directory.verifyContent(config, NodeServer.getDefaultLoopCount());
     RocksDbResources engineResources = new RocksDbResources(config.getEngineCacheBytes());
     resources.push(engineResources);
@@ -74,7 +83,7 @@ final class NodeRun {
       engines.add(directory.openEngine(loopIndex, engineResources));
       resources.push(engines.getLast());
     }
-    LocalEnvironment environment = new LocalEnvironment(listenAddress, directory, stopSignal);
+    LocalEnvironment environment = new LocalEnvironment(listenAddress, tls, directory, stopSignal);
     Node node;
     try {
       engines.forEach(environment::addLoop);

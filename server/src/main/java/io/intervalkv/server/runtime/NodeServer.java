@@ -6,6 +6,7 @@ import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class NodeServer implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeAddress listenAddress;
+  private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
   private final DamagedFiles damagedFiles;
   private final StopSignal closeSignal = new StopSignal();
@@ -53,25 +55,40 @@ public final class NodeServer implements AutoCloseable {
   private boolean isRebuildRequired;
   private Duration restartDelay = PROBE_INTERVAL;
 
-  private NodeServer(NodeConfig config, NodeAddress listenAddress, DataDirectory directory) {
+  private NodeServer(
+      NodeConfig config,
+      NodeAddress listenAddress,
+      @Nullable TlsDirectory tls,
+      DataDirectory directory) {
     this.config = config;
     this.listenAddress = listenAddress;
+    this.tls = tls;
     this.directory = directory;
     this.damagedFiles = new DamagedFiles(directory);
+  }
+
+  /** Starts a node without TLS. */
+  public static NodeServer start(NodeConfig config, NodeAddress listenAddress, Path dataDirectory) {
+    return start(config, listenAddress, null, dataDirectory);
   }
 
   /**
    * Starts a node, and returns once it listens or waits for its disk. It serves once its cluster
    * has formed and its log is open; {@link #awaitTermination} reports the errors of those steps.
    *
+   * @param tls has the role of a node; null for plaintext connections
    * @param dataDirectory created if it does not exist
    * @throws NodeStartupException if the port or the directory is in use, or if the directory is
    *     unreadable or contradicts {@code config}
    */
-  public static NodeServer start(NodeConfig config, NodeAddress listenAddress, Path dataDirectory) {
+  public static NodeServer start(
+      NodeConfig config,
+      NodeAddress listenAddress,
+      @Nullable TlsDirectory tls,
+      Path dataDirectory) {
     try {
       NodeServer server =
-          new NodeServer(config, listenAddress, DataDirectory.lockDirectory(dataDirectory));
+          new NodeServer(config, listenAddress, tls, DataDirectory.lockDirectory(dataDirectory));
       boolean isStarted = false;
       try {
         server.startFirstRun();
@@ -137,7 +154,7 @@ public final class NodeServer implements AutoCloseable {
       damagedFiles.moveFiles();
       isRebuildRequired = false;
     }
-    run = NodeRun.startRun(config, listenAddress, directory);
+    run = NodeRun.startRun(config, listenAddress, tls, directory);
     stopRunIfClosing();
   }
 
@@ -208,7 +225,7 @@ public final class NodeServer implements AutoCloseable {
     long restartNanos = System.nanoTime() + restartDelay.toNanos();
     restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
     boolean isObstacleLogged = false;
-    try (RefusingListener listener = new RefusingListener(listenAddress, diskError)) {
+    try (RefusingListener listener = new RefusingListener(listenAddress, tls, diskError)) {
       do {
         String obstacle = directory.findWriteObstacle(requiredBytes);
         if (obstacle == null && System.nanoTime() - restartNanos >= 0) {

@@ -7,8 +7,10 @@ import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyServer;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.net.BindException;
 import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,13 +18,14 @@ import org.slf4j.LoggerFactory;
 final class RefusingListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RefusingListener.class);
 
-  private final NettyEventLoop loop =
-      new NettyEventLoop(
-          "refusal", false, error -> LOGGER.warn("Cannot refuse a connection", error));
+  private final NettyEventLoop loop;
   private final NettyServer server;
   private volatile String reason;
 
-  RefusingListener(NodeAddress address, String initialReason) {
+  RefusingListener(NodeAddress address, @Nullable TlsDirectory tls, String initialReason) {
+    loop =
+        new NettyEventLoop(
+            "refusal", false, tls, error -> LOGGER.warn("Cannot refuse a connection", error));
     reason = initialReason;
     Acceptor acceptor =
         (_, _) -> {

@@ -43,7 +43,7 @@ class LocalEnvironmentTest {
   void deliversNoFrameAfterAFatalError(@TempDir Path path) throws Exception {
     NodeAddress address = new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1));
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
-      LocalEnvironment environment = new LocalEnvironment(address, directory, stopSignal);
+      LocalEnvironment environment = new LocalEnvironment(address, null, directory, stopSignal);
       try {
         environment.addLoop(new MemoryEngine());
         environment.listen(List.of((_, _) -> failingListener));
@@ -64,7 +64,7 @@ class LocalEnvironmentTest {
     AtomicBoolean isTaskFinished = new AtomicBoolean();
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       LocalEnvironment environment =
-          new LocalEnvironment(new NodeAddress("127.0.0.1", 0), directory, stopSignal);
+          new LocalEnvironment(new NodeAddress("127.0.0.1", 0), null, directory, stopSignal);
       environment.addLoop(new MemoryEngine());
       environment
           .getLoops()

@@ -46,7 +46,8 @@ final class TestClient implements AutoCloseable {
                     seeds,
                     REQUEST_TIMEOUT.toNanos(),
                     result::complete,
-                    error -> result.completeExceptionally(new IllegalStateException(error))));
+                    error -> result.completeExceptionally(new IllegalStateException(error)),
+                    error -> result.completeExceptionally(new SecurityException(error))));
   }
 
   ClusterMap getClusterMap() {

@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import static io.intervalkv.transport.netty.FrameDecoder.MAX_RETAINED_BYTES;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
@@ -25,6 +26,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final NettyEventLoop loop;
   private final String peerName;
+  private final AccessRole peerRole;
   private final FrameDecoder decoder = new FrameDecoder();
   private BinaryWriter output = new BinaryWriter();
   private State state = State.HANDSHAKING;
@@ -59,9 +62,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private EventLoop.@Nullable Timer handshakeTimer;
 
-  NettyConnection(NettyEventLoop loop, String peerName) {
+  NettyConnection(NettyEventLoop loop, String peerName, AccessRole peerRole) {
     this.loop = loop;
     this.peerName = peerName;
+    this.peerRole = peerRole;
   }
 
   void startConnecting(NodeAddress address, Handshake handshake, ConnectionListener newListener) {
@@ -125,6 +129,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public long getQueuedBytes() {
     ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
     return output.getSize() + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
+  }
+
+  @Override
+  public AccessRole getPeerRole() {
+    return peerRole;
   }
 
   @Override
@@ -205,7 +214,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    fail(describeError(error));
+    failWithError(error);
     context.close();
   }
 
@@ -224,6 +233,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       fail("cannot create a socket: " + describeError(exception));
       return;
     }
+    if (loop.tlsHandshaker != null) {
+      loop.tlsHandshaker.connectChannel(
+          opened, address, loop, this, () -> adoptSecuredChannel(opened, handshake));
+      return;
+    }
     loop.getIoLoop().register(opened);
     attachChannel(opened);
     opened
@@ -236,6 +250,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 fail(describeError(result.cause()));
               }
             });
+  }
+
+  private void adoptSecuredChannel(SocketChannel secured, Handshake handshake) {
+    if (state == State.CLOSED) {
+      secured.close();
+      return;
+    }
+    attachChannel(secured);
+    secured.config().setAutoRead(true);
+    secured.writeAndFlush(WireFormat.encodeHandshake(handshake));
   }
 
   private void attachChannel(SocketChannel attached) {
@@ -291,7 +315,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ControlType type = frame.readEnum(ControlType.values());
     if (type != ControlType.ACCEPTED) {
       String reason = WireFormat.sanitizeReason(frame.readString());
-      notifyAndTerminate(reason, type == ControlType.REFUSED, Unpooled.EMPTY_BUFFER);
+      if (type == ControlType.UNAUTHENTICATED) {
+        failAuthentication(reason);
+      } else {
+        notifyAndTerminate(reason, type == ControlType.REFUSED, Unpooled.EMPTY_BUFFER);
+      }
       return;
     }
     int version = frame.readInt();
@@ -320,7 +348,28 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     notifyAndTerminate(reason, false, Unpooled.EMPTY_BUFFER);
   }
 
+  void failWithError(Throwable error) {
+    String tlsFailure =
+        loop.tlsHandshaker != null && state == State.HANDSHAKING
+            ? TlsHandshaker.describeFailure(error)
+            : null;
+    if (tlsFailure == null) {
+      fail(describeError(error));
+    } else {
+      failAuthentication(tlsFailure);
+    }
+  }
+
+  private void failAuthentication(String reason) {
+    notifyAndTerminate(
+        notified -> notified.handleAuthenticationFailure(reason), Unpooled.EMPTY_BUFFER);
+  }
+
   private void notifyAndTerminate(String reason, boolean isRefused, ByteBuf lastBytes) {
+    notifyAndTerminate(notified -> notified.handleClose(reason, isRefused), lastBytes);
+  }
+
+  private void notifyAndTerminate(Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
     if (state == State.CLOSED) {
       return;
     }
@@ -331,7 +380,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           ConnectionListener notified = listener;
           listener = null;
           if (notified != null && !loop.isClosing()) {
-            notified.handleClose(reason, isRefused);
+            notification.accept(notified);
           }
         });
   }

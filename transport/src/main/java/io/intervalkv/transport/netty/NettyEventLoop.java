@@ -1,11 +1,13 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.tls.TlsDirectory;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -49,6 +51,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final RetainedBuffers retainedBuffers = new RetainedBuffers(this);
+  final @Nullable TlsHandshaker tlsHandshaker;
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
   private boolean isClosing;
@@ -57,12 +60,23 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   /** When the present iteration began its work, or 0 between iterations. */
   private long busyStartNanos;
 
+  /** Creates a loop with plaintext connections. */
+  public NettyEventLoop(
+      String threadName, boolean isDaemon, Consumer<Throwable> fatalErrorHandler) {
+    this(threadName, isDaemon, null, fatalErrorHandler);
+  }
+
   /**
+   * @param tls if not null, all opened and accepted connections use mutual TLS
    * @param fatalErrorHandler receives, on the loop's thread, whatever a task, a timer, an acceptor
    *     or a listener throws; the loop continues if the handler returns
    */
   public NettyEventLoop(
-      String threadName, boolean isDaemon, Consumer<Throwable> fatalErrorHandler) {
+      String threadName,
+      boolean isDaemon,
+      @Nullable TlsDirectory tls,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.tlsHandshaker = tls == null ? null : new TlsHandshaker(threadName + "-tls", tls);
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = new IoLoop(threadName, isDaemon);
   }
@@ -115,7 +129,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @Override
   public Connection connect(NodeAddress address, Handshake handshake, ConnectionListener listener) {
-    NettyConnection connection = new NettyConnection(this, address.toString());
+    NettyConnection connection = new NettyConnection(this, address.toString(), AccessRole.NODE);
     connection.startConnecting(address, handshake, listener);
     return connection;
   }
@@ -147,6 +161,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     execute(
         () -> {
           isClosing = true;
+          if (tlsHandshaker != null) {
+            tlsHandshaker.close(() -> execute(this::stopIfDrained));
+          }
           List.copyOf(connections).forEach(NettyConnection::close);
           stopIfDrained();
         });
@@ -199,7 +216,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @SuppressWarnings("FutureReturnValueIgnored") // close() waits for the termination future.
   private void stopIfDrained() {
-    if (isClosing && connections.isEmpty()) {
+    if (isClosing
+        && connections.isEmpty()
+        && (tlsHandshaker == null || tlsHandshaker.isTerminated())) {
       ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
   }

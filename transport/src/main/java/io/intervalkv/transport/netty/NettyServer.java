@@ -1,28 +1,26 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Listens on one port, and hands each connection to the loop that its handshake selects. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
@@ -38,7 +36,7 @@ public final class NettyServer implements AutoCloseable {
   /**
    * Binds {@code address}; port 0 selects a free port. Blocks, so it must not be called on a loop.
    *
-   * @param loops the node's loops, by loop index; the first one also reads the handshakes
+   * @param loops the node's loops, by loop index, of which all or none use TLS
    * @param acceptors the acceptor of each loop
    * @throws BindException if the port is in use or the address is not local
    */
@@ -54,18 +52,14 @@ public final class NettyServer implements AutoCloseable {
       throw new BindException("cannot listen on " + address + ": unknown host name");
     }
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
+    ChannelDistributor distributor = new ChannelDistributor(loops, acceptors);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops.get(0).getIoLoop())
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    channel.pipeline().addLast(new HandshakeReader(channel, loops, acceptors));
-                  }
-                })
+            .handler(distributor)
+            .childHandler(distributor.createInitializer())
             .bind(socketAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -92,99 +86,59 @@ public final class NettyServer implements AutoCloseable {
     }
   }
 
-  private static final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
-    private final SocketChannel channel;
-    private final String peerName;
+  /** Sets up accepted channels. With TLS, it distributes them over the handshake threads. */
+  private static final class ChannelDistributor extends ChannelInboundHandlerAdapter {
+    /** A misconfigured node retries several times per second on each of its connections. */
+    private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final List<NettyEventLoop> loops;
     private final List<? extends Acceptor> acceptors;
-    private final EventLoop.Timer timer;
+    private final Semaphore handshakePermits;
+    private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
+    private int loopIndex;
 
-    /** Has one spare byte, which detects input that did not wait for the acceptance. */
-    private final byte[] input = new byte[WireFormat.HANDSHAKE_BYTES + 1];
-
-    private int inputBytes;
-    private boolean isRefused;
-
-    HandshakeReader(
-        SocketChannel channel, List<NettyEventLoop> loops, List<? extends Acceptor> acceptors) {
-      this.channel = channel;
-      this.peerName = String.valueOf(channel.remoteAddress());
+    ChannelDistributor(List<NettyEventLoop> loops, List<? extends Acceptor> acceptors) {
       this.loops = loops;
       this.acceptors = acceptors;
-      this.timer =
-          loops
-              .get(0)
-              .schedule(
-                  TimeUnit.MILLISECONDS.toNanos(WireFormat.HANDSHAKE_TIMEOUT_MILLIS),
-                  () ->
-                      refuseConnection(
-                          "no handshake within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
+      this.handshakePermits =
+          new Semaphore(TlsDetector.MAX_HANDSHAKE_COUNT_PER_THREAD * loops.size());
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-      if (isRefused) {
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      loopIndex = (loopIndex + 1) % loops.size();
+      TlsHandshaker handshaker = loops.get(loopIndex).tlsHandshaker;
+      if (handshaker == null) {
+        context.fireChannelRead(message);
         return;
       }
-      int length = Math.min(message.readableBytes(), input.length - inputBytes);
-      message.readBytes(input, inputBytes, length);
-      inputBytes += length;
-      try {
-        WireFormat.Negotiation request =
-            WireFormat.decodeHandshake(new BinaryReader(input, 0, inputBytes));
-        if (request != null) {
-          timer.cancel();
-          moveChannel(request);
+      SocketChannel channel = (SocketChannel) message;
+      channel.pipeline().addLast(new TlsDetector(handshaker, handshakePermits));
+      handshaker.registerChannel(channel, createInitializer());
+    }
+
+    ChannelInitializer<SocketChannel> createInitializer() {
+      return new ChannelInitializer<>() {
+        @Override
+        protected void initChannel(SocketChannel channel) {
+          channel
+              .pipeline()
+              .addLast(
+                  new HandshakeReader(
+                      channel, loops, acceptors, ChannelDistributor.this::logRefusal));
         }
-      } catch (MalformedDataException exception) {
-        timer.cancel();
-        refuseConnection("invalid handshake: " + exception.getMessage());
-      }
+      };
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      timer.cancel();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-      LOGGER.debug("The connection from {} failed during its handshake", peerName, error);
-      context.close();
-    }
-
-    private void moveChannel(WireFormat.Negotiation request) {
-      int loopIndex = Endpoints.getLoopIndex(request.handshake().targetEndpoint());
-      if (loopIndex >= loops.size()) {
-        refuseConnection("loopIndex=" + loopIndex + " is not below loopCount=" + loops.size());
-        return;
-      }
-      NettyEventLoop loop = loops.get(loopIndex);
-      Runnable acceptance =
-          () ->
-              new NettyConnection(loop, peerName)
-                  .acceptChannel(channel, request, acceptors.get(loopIndex));
-      channel.config().setAutoRead(false);
-      channel.pipeline().remove(this);
-      if (loopIndex == 0) {
-        loop.execute(acceptance);
-        return;
-      }
-      // Netty closes the channel if the registration fails.
-      channel
-          .deregister()
-          .addListener(
-              ignored ->
-                  loop.getIoLoop()
-                      .register(channel)
-                      .addListener(registration -> loop.execute(acceptance)));
-    }
-
-    private void refuseConnection(String reason) {
-      LOGGER.warn("Refused the connection from {}: {}", peerName, reason);
-      isRefused = true;
-      WireFormat.closeGracefully(
-          channel, WireFormat.encodeReason(WireFormat.ControlType.REFUSED, reason));
+    private void logRefusal(String peerName, String reason) {
+      long nowNanos = System.nanoTime();
+      long dueNanos = nextLogNanos.get();
+      boolean isDue =
+          nowNanos - dueNanos >= 0
+              && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS);
+      LOGGER
+          .atLevel(isDue ? Level.WARN : Level.DEBUG)
+          .log("Refused the connection from {}: {}", peerName, reason);
     }
   }
 }

@@ -60,6 +60,26 @@ public final class Sockets {
     }
   }
 
+  /** Stops reading {@code channel}, registers it with {@code loop}, and runs {@code task} there. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose registration fails.
+  static void moveChannel(SocketChannel channel, NettyEventLoop loop, Runnable task) {
+    channel.config().setAutoRead(false);
+    if (loop.isLoopThread()) {
+      loop.execute(task);
+      return;
+    }
+    channel
+        .deregister()
+        .addListener(
+            ignored -> {
+              if (loop.getIoLoop().isShuttingDown()) {
+                channel.close();
+              } else {
+                loop.getIoLoop().register(channel).addListener(registration -> loop.execute(task));
+              }
+            });
+  }
+
   private static ThreadPoolExecutor createResolverPool() {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(

@@ -13,10 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a connection. The connecting side sends a fixed-size handshake and waits for a
- * control frame that accepts or refuses it. After that both sides send frames: a 4-byte header with
- * the payload size, and the payload. The header's sign bit marks a control frame, whose payload is
- * a type byte and the negotiated version or a reason.
+ * The bytes of a connection, inside TLS if that is configured. The connecting side sends a
+ * fixed-size handshake and waits for a control frame that accepts or refuses it. After that both
+ * sides send frames: a 4-byte header with the payload size, and the payload. The header's sign bit
+ * marks a control frame, whose payload is a type byte and the negotiated version or a reason.
  */
 public final class WireFormat {
   /** "IVKV" in ASCII. */
@@ -38,7 +38,9 @@ public final class WireFormat {
   enum ControlType {
     ACCEPTED,
     REFUSED,
-    FAILED
+    FAILED,
+    /** Only one side uses TLS. */
+    UNAUTHENTICATED
   }
 
   /** A decoded handshake, and the highest version that both sides support. */

@@ -22,6 +22,9 @@ final class ClusterMapLoader implements RequestChannel.Listener {
 
   interface MapHandler {
     void handleMap(ClusterMap map, long serverMicros);
+
+    /** Reports that all addresses have failed, one or more in the authentication. */
+    default void handleAuthenticationFailure(ClusterMapLoader loader) {}
   }
 
   private final EventLoop loop;
@@ -91,6 +94,10 @@ final class ClusterMapLoader implements RequestChannel.Listener {
         && channel == channels.get(channelIndex)) {
       timer.cancel();
       sendNextRequest();
+    }
+    if (channels.stream().anyMatch(RequestChannel::hasFailedAuthentication)
+        && channels.stream().allMatch(other -> other.getLastError() != null)) {
+      handler.handleAuthenticationFailure(this);
     }
   }
 }

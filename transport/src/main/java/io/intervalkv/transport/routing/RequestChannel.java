@@ -49,6 +49,7 @@ final class RequestChannel {
   private @Nullable String lastError;
   private boolean isRecentlyUsed;
   private boolean isDisabled;
+  private boolean hasFailedAuthentication;
 
   RequestChannel(
       EventLoop loop,
@@ -83,6 +84,11 @@ final class RequestChannel {
   /** Returns why the last connection ended, unless a frame has arrived since. */
   @Nullable String getLastError() {
     return lastError;
+  }
+
+  /** Returns whether any connection has failed in its authentication. */
+  boolean hasFailedAuthentication() {
+    return hasFailedAuthentication;
   }
 
   /** Returns for how long requests have been sent without any frame in return. */
@@ -164,6 +170,12 @@ final class RequestChannel {
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);
+    }
+
+    @Override
+    public void handleAuthenticationFailure(String reason) {
+      hasFailedAuthentication = true;
+      handleClose(reason, false);
     }
 
     @Override

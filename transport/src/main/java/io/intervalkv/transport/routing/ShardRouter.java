@@ -76,7 +76,7 @@ public final class ShardRouter implements ShardRequester {
 
   /**
    * Loads the cluster map from any of {@code seeds}, and creates a client's router. Calls one of
-   * the handlers once; {@code timeoutHandler} receives the last error of each seed.
+   * the handlers once; the other two receive the last error of each seed.
    */
   public static void connect(
       EventLoop loop,
@@ -84,7 +84,8 @@ public final class ShardRouter implements ShardRequester {
       List<NodeAddress> seeds,
       long timeoutNanos,
       Consumer<ShardRouter> routerHandler,
-      Consumer<String> timeoutHandler) {
+      Consumer<String> timeoutHandler,
+      Consumer<String> authenticationFailureHandler) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("seeds is empty");
     }
@@ -95,12 +96,22 @@ public final class ShardRouter implements ShardRequester {
             connector,
             seeds,
             new Handshake(Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE),
-            (map, serverMicros) -> {
-              timers.forEach(EventLoop.Timer::cancel);
-              ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, seeds);
-              router.clock.addSample(0, serverMicros, loop.getMonotonicNanos());
-              router.refresher.scheduleIdleSearch();
-              routerHandler.accept(router);
+            new ClusterMapLoader.MapHandler() {
+              @Override
+              public void handleMap(ClusterMap map, long serverMicros) {
+                timers.forEach(EventLoop.Timer::cancel);
+                ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, seeds);
+                router.clock.addSample(0, serverMicros, loop.getMonotonicNanos());
+                router.refresher.scheduleIdleSearch();
+                routerHandler.accept(router);
+              }
+
+              @Override
+              public void handleAuthenticationFailure(ClusterMapLoader failedLoader) {
+                timers.forEach(EventLoop.Timer::cancel);
+                failedLoader.close();
+                authenticationFailureHandler.accept(failedLoader.describeErrors());
+              }
             });
     timers.add(
         loop.schedule(

@@ -198,6 +198,7 @@ class ClusterMapRefreshTest {
         cluster.getSeeds().subList(0, 3),
         1_000_000_000L,
         routers::add,
+        timeouts::add,
         timeouts::add);
     loop.advanceMillis(2);
     cluster.mapRequestCount = 0;

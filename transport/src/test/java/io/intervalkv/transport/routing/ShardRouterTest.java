@@ -210,9 +210,21 @@ class ShardRouterTest {
     List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "still forming"));
     List<ShardRouter> routers = new ArrayList<>();
     ShardRouter.connect(
-        loop, cluster, cluster.getSeeds(), 500_000_000L, routers::add, timeouts::add);
+        loop,
+        cluster,
+        cluster.getSeeds(),
+        500_000_000L,
+        routers::add,
+        timeouts::add,
+        timeouts::add);
     ShardRouter.connect(
-        loop, cluster, cluster.getSeeds(), 5_000_000_000L, routers::add, timeouts::add);
+        loop,
+        cluster,
+        cluster.getSeeds(),
+        5_000_000_000L,
+        routers::add,
+        timeouts::add,
+        timeouts::add);
     loop.advanceMillis(1000);
     cluster.refusalsByNodeId.remove(2);
     loop.advanceMillis(10_000);

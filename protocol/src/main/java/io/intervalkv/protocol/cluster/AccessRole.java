@@ -1,0 +1,34 @@
+package io.intervalkv.protocol.cluster;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the holder of a certificate may send. Each role includes the ones before it. */
+public enum AccessRole {
+  /** Reads and writes all data. */
+  CLIENT,
+  /** Also changes the membership and runs diagnostics. */
+  ADMINISTRATOR,
+  /** Also takes part in replication, elections, recovery and cluster formation. */
+  NODE;
+
+  public boolean includesRole(AccessRole other) {
+    return compareTo(other) >= 0;
+  }
+
+  /** Returns the role whose {@link #toString} is {@code name}, or null. */
+  public static @Nullable AccessRole findRole(String name) {
+    for (AccessRole role : values()) {
+      if (role.toString().equals(name)) {
+        return role;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the name that certificates, flags and messages use. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

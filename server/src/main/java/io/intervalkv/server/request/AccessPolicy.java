@@ -1,0 +1,59 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionRefusedException;
+import io.intervalkv.transport.Handshake;
+
+/**
+ * The least role that may send each message. The switches have no default case, so a new kind of
+ * message does not compile until it has a role. docs/security.md lists the result.
+ */
+public final class AccessPolicy {
+  private AccessPolicy() {}
+
+  /** Throws a {@link ConnectionRefusedException} if the sender's role is insufficient. */
+  public static void checkHandshake(Handshake handshake, Connection connection) {
+    AccessRole requiredRole =
+        switch (handshake.purpose()) {
+          case REQUESTS ->
+              handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.CLIENT : AccessRole.NODE;
+          case REPLICATION, CONTROL, BOOTSTRAP -> AccessRole.NODE;
+        };
+    if (!connection.getPeerRole().includesRole(requiredRole)) {
+      throw new ConnectionRefusedException(
+          describeDenial("a connection between nodes", requiredRole, connection.getPeerRole()));
+    }
+  }
+
+  static AccessRole getRequiredRole(Request request) {
+    return switch (request) {
+      case Request.Read _,
+          Request.Prepare _,
+          Request.UpdateIntents _,
+          Request.Scan _,
+          Request.Enumerate _,
+          Request.Pin _,
+          Request.Resolve _,
+          Request.GetOutcome _,
+          Request.GetClusterMap _,
+          Request.GetStatus _ ->
+          AccessRole.CLIENT;
+      case Request.Decide decide -> decide.isFromResolver() ? AccessRole.NODE : AccessRole.CLIENT;
+      case Request.GetChecksum _, Request.ListNodes _, Request.SetNodeState _ ->
+          AccessRole.ADMINISTRATOR;
+      case Request.ReportResolved _,
+          Request.AddNode _,
+          Request.ReportNodeHealth _,
+          Request.ReportMove _ ->
+          AccessRole.NODE;
+    };
+  }
+
+  static String describeDenial(String operation, AccessRole requiredRole, AccessRole actualRole) {
+    return "permission denied: %s requires the role %s, but the certificate has the role %s"
+        .formatted(operation, requiredRole, actualRole);
+  }
+}

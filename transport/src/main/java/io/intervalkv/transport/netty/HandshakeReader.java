@@ -1,0 +1,147 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.netty.WireFormat.ControlType;
+import io.intervalkv.transport.tls.Certificates;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the handshake of an accepted channel, and moves the channel to the selected loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
+final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeReader.class);
+
+  private final SocketChannel channel;
+  private final String peerName;
+  private final List<NettyEventLoop> loops;
+  private final List<? extends Acceptor> acceptors;
+  private final BiConsumer<String, String> refusalLog;
+  private final boolean isTlsRequired;
+  private final Future<?> timer;
+
+  /** Has one spare byte, which detects input that did not wait for the acceptance. */
+  private final byte[] input = new byte[WireFormat.HANDSHAKE_BYTES + 1];
+
+  private int inputBytes;
+  private boolean isRefused;
+
+  /**
+   * @param refusalLog receives the other side's address and the reason
+   */
+  HandshakeReader(
+      SocketChannel channel,
+      List<NettyEventLoop> loops,
+      List<? extends Acceptor> acceptors,
+      BiConsumer<String, String> refusalLog) {
+    this.channel = channel;
+    this.peerName = String.valueOf(channel.remoteAddress());
+    this.loops = loops;
+    this.acceptors = acceptors;
+    this.refusalLog = refusalLog;
+    this.isTlsRequired = loops.get(0).tlsHandshaker != null;
+    this.timer =
+        channel
+            .eventLoop()
+            .schedule(
+                () ->
+                    refuseConnection(
+                        ControlType.REFUSED,
+                        "no handshake within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"),
+                WireFormat.HANDSHAKE_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf message)
+      throws SSLPeerUnverifiedException, CertificateException {
+    if (isRefused) {
+      return;
+    }
+    int length = Math.min(message.readableBytes(), input.length - inputBytes);
+    message.readBytes(input, inputBytes, length);
+    inputBytes += length;
+    AccessRole peerRole = AccessRole.NODE;
+    if (isTlsRequired) {
+      SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
+      if (tlsHandler == null) {
+        refuseConnection(
+            ControlType.UNAUTHENTICATED,
+            "the node requires TLS, but the connection is plaintext; set tls-directory");
+        return;
+      }
+      peerRole = Certificates.getPeerRole(tlsHandler.engine().getSession());
+    } else if (TlsDetector.isTlsHandshake(input[0])) {
+      refuseConnection(
+          ControlType.UNAUTHENTICATED,
+          "the connection uses TLS, but the node has no tls-directory");
+      return;
+    }
+    try {
+      WireFormat.Negotiation request =
+          WireFormat.decodeHandshake(new BinaryReader(input, 0, inputBytes));
+      if (request != null) {
+        moveChannel(request, peerRole);
+      }
+    } catch (MalformedDataException exception) {
+      refuseConnection(ControlType.REFUSED, "invalid handshake: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    timer.cancel(false);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    String tlsFailure = isTlsRequired ? TlsHandshaker.describeFailure(error) : null;
+    if (tlsFailure == null) {
+      LOGGER.debug("The connection from {} failed during its handshake", peerName, error);
+    } else if (!isRefused) {
+      refusalLog.accept(peerName, tlsFailure);
+    }
+    isRefused = true;
+    context.close();
+  }
+
+  private void moveChannel(WireFormat.Negotiation request, AccessRole peerRole) {
+    int loopIndex = Endpoints.getLoopIndex(request.handshake().targetEndpoint());
+    if (loopIndex >= loops.size()) {
+      refuseConnection(
+          ControlType.REFUSED,
+          "loopIndex=" + loopIndex + " is not below loopCount=" + loops.size());
+      return;
+    }
+    timer.cancel(false);
+    NettyEventLoop loop = loops.get(loopIndex);
+    channel.pipeline().remove(this);
+    Sockets.moveChannel(
+        channel,
+        loop,
+        () ->
+            new NettyConnection(loop, peerName, peerRole)
+                .acceptChannel(channel, request, acceptors.get(loopIndex)));
+  }
+
+  private void refuseConnection(ControlType type, String reason) {
+    timer.cancel(false);
+    refusalLog.accept(peerName, reason);
+    isRefused = true;
+    WireFormat.closeGracefully(channel, WireFormat.encodeReason(type, reason));
+  }
+}

@@ -1,0 +1,192 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.transport.tls.Certificates;
+import io.intervalkv.transport.tls.TlsCredentials;
+import io.intervalkv.transport.tls.TlsDirectory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that runs the TLS handshakes of one event loop. A handshake takes milliseconds of CPU,
+ * and the first one far more, which would delay heartbeats. A channel moves to its event loop after
+ * the handshake. See journal/tls.md.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
+final class TlsHandshaker {
+  /** Frames carry their sizes, so a lost close_notify alert cannot hide a truncation. */
+  private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
+
+  private final TlsDirectory directory;
+  private final SingleThreadIoEventLoop ioLoop;
+
+  TlsHandshaker(String threadName, TlsDirectory directory) {
+    this.directory = directory;
+    this.ioLoop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(threadName, /* daemon= */ true),
+            Sockets.createIoHandlerFactory());
+  }
+
+  /** Runs {@code handler} on this thread for the unregistered {@code channel}. */
+  void registerChannel(SocketChannel channel, ChannelHandler handler) {
+    channel.config().setTcpNoDelay(true);
+    channel.pipeline().addLast(handler);
+    ioLoop.register(channel);
+  }
+
+  /** Reads the disk, so it must be called on this thread. */
+  SslHandler createServerHandler() {
+    return createHandler(directory.loadCredentials(), /* isClient= */ false);
+  }
+
+  /**
+   * Connects the unregistered {@code channel}. Then, on {@code loop}, it either fails {@code
+   * connection}, or runs {@code completion} with the channel registered there.
+   */
+  void connectChannel(
+      SocketChannel channel,
+      InetSocketAddress address,
+      NettyEventLoop loop,
+      NettyConnection connection,
+      Runnable completion) {
+    registerChannel(
+        channel,
+        new ChannelInitializer<SocketChannel>() {
+          @Override
+          protected void initChannel(SocketChannel registered) {
+            new OutboundHandshake(channel, loop, connection, completion).startConnecting(address);
+          }
+        });
+  }
+
+  /** Closes the channels that have not moved yet, and stops the thread. */
+  void close(Runnable terminationListener) {
+    ioLoop
+        .shutdownGracefully(0, 0, TimeUnit.SECONDS)
+        .addListener(ignored -> terminationListener.run());
+  }
+
+  boolean isTerminated() {
+    return ioLoop.isTerminated();
+  }
+
+  /** Returns why a handshake failed, or null if {@code error} is only a network error. */
+  static @Nullable String describeFailure(Throwable error) {
+    String reason = null;
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      String message = String.valueOf(cause.getMessage());
+      if (cause instanceof CertificateException) {
+        return WireFormat.sanitizeReason(message);
+      } else if (cause instanceof NotSslRecordException) {
+        return "the other side does not use TLS";
+      } else if (cause instanceof SSLException && reason == null) {
+        reason =
+            WireFormat.sanitizeReason(
+                message.contains("Received fatal alert") && message.contains("certificate")
+                    ? "the other side rejected the local certificate, whose authority may be missing from its ca.crt: "
+                        + message
+                    : "TLS error: " + message);
+      }
+    }
+    return reason;
+  }
+
+  private static SslHandler createHandler(TlsCredentials credentials, boolean isClient) {
+    SslHandler handler = new SslHandler(credentials.createEngine(isClient));
+    // The callers' timers also cover the steps before and after this handshake.
+    handler.setHandshakeTimeoutMillis(0);
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+    return handler;
+  }
+
+  private final class OutboundHandshake extends ChannelInboundHandlerAdapter {
+    private final SocketChannel channel;
+    private final NettyEventLoop loop;
+    private final NettyConnection connection;
+    private final Runnable completion;
+    private final Future<?> timer;
+
+    OutboundHandshake(
+        SocketChannel channel,
+        NettyEventLoop loop,
+        NettyConnection connection,
+        Runnable completion) {
+      this.channel = channel;
+      this.loop = loop;
+      this.connection = connection;
+      this.completion = completion;
+      this.timer =
+          ioLoop.schedule(
+              () -> channel.close(), WireFormat.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void startConnecting(InetSocketAddress address) {
+      TlsCredentials credentials = directory.loadCredentials();
+      try {
+        Certificates.checkValidity(credentials.getCertificate());
+      } catch (CertificateException exception) {
+        failConnection(exception);
+        return;
+      }
+      channel.pipeline().addLast(createHandler(credentials, /* isClient= */ true), this);
+      channel
+          .connect(address)
+          .addListener(
+              result -> {
+                if (!result.isSuccess()) {
+                  failConnection(result.cause());
+                }
+              });
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (!(event instanceof SslHandshakeCompletionEvent result)) {
+        return;
+      }
+      if (!result.isSuccess()) {
+        failConnection(result.cause());
+        return;
+      }
+      timer.cancel(false);
+      // This handler stays until then, because a TLS 1.3 server rejects a certificate only now.
+      Sockets.moveChannel(
+          channel,
+          loop,
+          () -> {
+            if (channel.isActive()) {
+              channel.pipeline().remove(this);
+              completion.run();
+            } else {
+              connection.fail("connection closed by the other side");
+            }
+          });
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      failConnection(error);
+    }
+
+    private void failConnection(Throwable error) {
+      timer.cancel(false);
+      loop.execute(() -> connection.failWithError(error));
+      channel.close();
+    }
+  }
+}

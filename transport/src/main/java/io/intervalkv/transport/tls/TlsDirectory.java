@@ -1,0 +1,90 @@
+package io.intervalkv.transport.tls;
+
+import io.intervalkv.protocol.cluster.AccessRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The credentials of a process, which follow the changes of their files. Thread-safe. */
+public final class TlsDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsDirectory.class);
+
+  private final Path path;
+  private final AccessRole role;
+  private List<String> fileVersions;
+  private TlsCredentials credentials;
+
+  private TlsDirectory(Path path) {
+    this.path = path;
+    this.fileVersions = readFileVersions(path);
+    this.credentials = TlsCredentials.readDirectory(path);
+    this.role = credentials.getRole();
+  }
+
+  /** Throws like {@link TlsCredentials#readDirectory}. */
+  public static TlsDirectory openDirectory(Path path) {
+    return new TlsDirectory(path);
+  }
+
+  /** Returns null, which selects plaintext, if {@code path} is null. */
+  public static @Nullable TlsDirectory openIfPresent(@Nullable Path path) {
+    return path == null ? null : openDirectory(path);
+  }
+
+  /** Throws an {@link IllegalArgumentException} if the certificate lacks {@code requiredRole}. */
+  public void requireRole(AccessRole requiredRole, String purpose) {
+    if (!role.includesRole(requiredRole)) {
+      throw new IllegalArgumentException(
+          "the certificate in %s has the role %s, but %s requires the role %s"
+              .formatted(path, role, purpose, requiredRole));
+    }
+  }
+
+  /**
+   * Returns the latest valid content of the files. Reads the disk, so it must not be called on an
+   * event loop.
+   */
+  public synchronized TlsCredentials loadCredentials() {
+    List<String> newVersions = readFileVersions(path);
+    if (!newVersions.equals(fileVersions)) {
+      fileVersions = newVersions;
+      try {
+        TlsCredentials newCredentials = TlsCredentials.readDirectory(path);
+        if (newCredentials.getRole() != role) {
+          throw new IllegalArgumentException(
+              "the role changed from " + role + " to " + newCredentials.getRole());
+        }
+        credentials = newCredentials;
+        LOGGER.info(
+            "Reloaded {}; its certificate expires at {}",
+            path,
+            Certificates.getExpiry(credentials.getCertificate()));
+      } catch (IllegalArgumentException exception) {
+        LOGGER.warn("Keeping the previous content of {}: {}", path, exception.getMessage());
+      }
+    }
+    return credentials;
+  }
+
+  private static List<String> readFileVersions(Path path) {
+    return Stream.of(
+            PemFiles.AUTHORITIES_FILE_NAME, PemFiles.CERTIFICATE_FILE_NAME, PemFiles.KEY_FILE_NAME)
+        .map(name -> readFileVersion(path.resolve(name)))
+        .toList();
+  }
+
+  private static String readFileVersion(Path file) {
+    try {
+      return Files.readAttributes(file, "fileKey,size,lastModifiedTime")
+          + " readable="
+          + Files.isReadable(file);
+    } catch (IOException exception) {
+      return "absent";
+    }
+  }
+}
