@@ -25,6 +25,6 @@ public record TransactionId(long clusterId, AttemptId attemptId) {
 
   @Override
   public String toString() {
-    return HexFormat.of().toHexDigits(clusterId) + "-" + attemptId;
+    return attemptId.formatWithCluster(clusterId);
   }
 }

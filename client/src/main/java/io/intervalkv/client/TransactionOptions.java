@@ -1,5 +1,6 @@
 package io.intervalkv.client;
 
+import io.intervalkv.protocol.TransactionTag;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey only for the forms of {@code runTransaction} that take a {@link
  *     ResultCodec}
  * @param readSizeListener see {@link #withReadSizeListener}
+ * @param tag see {@link #withTag}
  */
 public record TransactionOptions(
     @Nullable Duration timeout,
     @Nullable SessionToken sessionToken,
     @Nullable IdempotencyKey idempotencyKey,
-    @Nullable LongConsumer readSizeListener) {
-  public static final TransactionOptions DEFAULT = new TransactionOptions(null, null, null, null);
+    @Nullable LongConsumer readSizeListener,
+    TransactionTag tag) {
+  public static final TransactionOptions DEFAULT =
+      new TransactionOptions(null, null, null, null, TransactionTag.NONE);
 
   public TransactionOptions {
     if (timeout != null) {
@@ -27,17 +31,17 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withTimeout(Duration newTimeout) {
-    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener);
+    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener, tag);
   }
 
   public TransactionOptions withSessionToken(SessionToken newToken) {
-    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener);
+    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener, tag);
   }
 
   /** See {@link IdempotencyKey#IdempotencyKey(String, byte[])} for the parameters. */
   public TransactionOptions withIdempotencyKey(String name, byte[] request) {
     return new TransactionOptions(
-        timeout, sessionToken, new IdempotencyKey(name, request), readSizeListener);
+        timeout, sessionToken, new IdempotencyKey(name, request), readSizeListener, tag);
   }
 
   /**
@@ -45,6 +49,16 @@ public record TransactionOptions(
    * loop. An exception from it fails the read, so it can bound the memory of a large read.
    */
   public TransactionOptions withReadSizeListener(LongConsumer listener) {
-    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener);
+    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener, tag);
+  }
+
+  /**
+   * Names the transaction in slow-transaction logs and in the list of undecided transactions.
+   *
+   * @param text at most 64 bytes in UTF-8
+   */
+  public TransactionOptions withTag(String text) {
+    return new TransactionOptions(
+        timeout, sessionToken, idempotencyKey, readSizeListener, TransactionTag.of(text));
   }
 }

@@ -23,7 +23,8 @@ class StatusAndTextFormTest extends ScriptedSessionFixture {
               IntStream.range(0, 3)
                   .mapToObj(shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0, List.of()))
                   .toList();
-          call.sendReply(new Reply.StatusReply(new NodeStatus(call.nodeId(), replicas, Map.of())));
+          call.sendReply(
+              new Reply.StatusReply(new NodeStatus(call.nodeId(), List.of(), replicas, Map.of())));
         };
     assertThat(loadStatus().getToleratedFailureCount()).isEqualTo(1);
     cluster.stopNode(3);

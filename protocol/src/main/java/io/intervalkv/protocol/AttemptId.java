@@ -3,6 +3,7 @@ package io.intervalkv.protocol;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import java.util.HexFormat;
 
 /**
  * Identifies one commit attempt inside a cluster.
@@ -23,8 +24,18 @@ public record AttemptId(long creationMicros, long nonce, int homePosition) imple
     return new AttemptId(reader.readNonNegativeLong(), reader.readLong(), reader.readInt());
   }
 
+  /** Returns the text form that applications and the {@code outcome} command use. */
+  public String formatWithCluster(long clusterId) {
+    return String.join("-", HexFormat.of().toHexDigits(clusterId), toString());
+  }
+
   @Override
   public String toString() {
-    return "%016x-%016x-%08x".formatted(creationMicros, nonce, homePosition);
+    HexFormat hex = HexFormat.of();
+    return String.join(
+        "-",
+        hex.toHexDigits(creationMicros),
+        hex.toHexDigits(nonce),
+        hex.toHexDigits(homePosition));
   }
 }

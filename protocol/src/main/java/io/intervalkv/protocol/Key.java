@@ -6,7 +6,6 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -293,26 +292,14 @@ public final class Key implements Encodable, Comparable<Key> {
   public String toString() {
     StringBuilder text = new StringBuilder();
     if (namespaceLength > 0) {
-      appendQuoted(text, encodeText(getNamespace()));
+      text.append(PrintableText.quoteBytes(encodeText(getNamespace())));
       text.append(':');
     }
-    appendQuoted(text, getPartition());
+    text.append(PrintableText.quoteBytes(getPartition()));
     if (sortLength > 0) {
       text.append('/');
-      appendQuoted(text, getSort());
+      text.append(PrintableText.quoteBytes(getSort()));
     }
     return text.toString();
-  }
-
-  private static void appendQuoted(StringBuilder text, byte[] bytes) {
-    text.append('"');
-    for (byte value : bytes) {
-      if (value >= ' ' && value <= '~' && value != '"' && value != '\\') {
-        text.append((char) value);
-      } else {
-        text.append("\\x").append(HexFormat.of().toHexDigits(value));
-      }
-    }
-    text.append('"');
   }
 }

@@ -34,6 +34,10 @@ final class Follower {
     return leaderId;
   }
 
+  long getLeaderCommitIndex() {
+    return leaderCommitIndex;
+  }
+
   void handleAppend(AppendRequest request) {
     leaderCommitIndex = Math.max(leaderCommitIndex, request.commitIndex());
     advanceCommitIndex();

@@ -235,6 +235,11 @@ public final class RaftReplica {
     return log.getCommitIndex();
   }
 
+  /** Returns the highest commit index that the followed leader has announced, or 0. */
+  public long getLeaderCommitIndex() {
+    return roles.getLeaderCommitIndex();
+  }
+
   public long getAppliedIndex() {
     return log.getAppliedIndex();
   }

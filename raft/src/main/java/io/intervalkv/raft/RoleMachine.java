@@ -59,6 +59,10 @@ final class RoleMachine {
     return follower != null && election == null ? follower.getLeaderId() : 0;
   }
 
+  long getLeaderCommitIndex() {
+    return follower == null ? 0 : follower.getLeaderCommitIndex();
+  }
+
   void expireTimers(boolean isHeartbeatDue) {
     if (leader == null) {
       // A replica whose disk has not even stored the term would only delay the election.

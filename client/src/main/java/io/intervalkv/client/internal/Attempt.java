@@ -72,7 +72,7 @@ final class Attempt implements Transaction {
             startVersion,
             attemptNumber,
             expiryNanos,
-            context.getReadSizeListener());
+            context.getOptions());
     this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
   }
 
@@ -330,6 +330,7 @@ final class Attempt implements Transaction {
     new CommitCoordinator(
             session,
             getOrCreateId(),
+            context.getOptions().tag(),
             intents,
             deadlineNanos,
             result -> confirmResult(result, deadlineNanos, resultHandler))

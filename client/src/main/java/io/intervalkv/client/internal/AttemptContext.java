@@ -5,7 +5,6 @@ import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the attempts of one transaction share. */
@@ -17,7 +16,7 @@ final class AttemptContext {
   private final long timeoutNanos;
   private final long tokenVersion;
   private final boolean hasRunner;
-  private final @Nullable LongConsumer readSizeListener;
+  private final TransactionOptions options;
 
   // Confined to the event loop.
   private long startMicros;
@@ -35,11 +34,11 @@ final class AttemptContext {
     this.timeoutNanos = session.getTimeoutNanos(options);
     this.tokenVersion = session.getTokenVersion(options);
     this.hasRunner = hasRunner;
-    this.readSizeListener = options.readSizeListener();
+    this.options = options;
   }
 
-  @Nullable LongConsumer getReadSizeListener() {
-    return readSizeListener;
+  TransactionOptions getOptions() {
+    return options;
   }
 
   boolean hasRunner() {

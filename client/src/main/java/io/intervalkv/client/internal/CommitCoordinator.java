@@ -6,6 +6,7 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
@@ -34,6 +35,7 @@ final class CommitCoordinator {
 
   private final Session session;
   private final TransactionId id;
+  private final TransactionTag tag;
   private final IntentSet intents;
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
@@ -46,11 +48,13 @@ final class CommitCoordinator {
   CommitCoordinator(
       Session session,
       TransactionId id,
+      TransactionTag tag,
       IntentSet intents,
       long deadlineNanos,
       Consumer<CommitResult> resultHandler) {
     this.session = session;
     this.id = id;
+    this.tag = tag;
     this.intents = intents;
     this.deadlineNanos = deadlineNanos;
     this.resultHandler = resultHandler;
@@ -97,7 +101,8 @@ final class CommitCoordinator {
                   accesses.getSizeBytes(),
                   shardAccesses,
                   shardScans,
-                  intents.getOwnerId()));
+                  intents.getOwnerId(),
+                  tag));
     }
   }
 

@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,14 +68,14 @@ final class ConsistentReader {
       long startVersion,
       int attemptNumber,
       long expiryNanos,
-      @Nullable LongConsumer sizeListener) {
+      TransactionOptions options) {
     this.session = session;
     this.intents = intents;
     this.queueListener = queueListener;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
-    this.scope = new Scope(expiryNanos, sizeListener);
+    this.scope = new Scope(expiryNanos, options);
   }
 
   /** Returns a version that the commit version must exceed. */
@@ -142,7 +142,7 @@ final class ConsistentReader {
   /** Abandons the requests in flight, and marks everything that was not shown as unsent. */
   private void discardUnshownReads() {
     scope.cancelRequests();
-    scope = new Scope(scope.deadlineNanos, scope.sizeListener);
+    scope = new Scope(scope.deadlineNanos, scope.options);
     queuedEntry = null;
     minValidThrough = Long.MAX_VALUE;
     for (KeyEntry entry : sentEntries) {
@@ -359,8 +359,8 @@ final class ConsistentReader {
   }
 
   private final class Scope extends ReadScope {
-    Scope(long deadlineNanos, @Nullable LongConsumer sizeListener) {
-      super(ConsistentReader.this.session, deadlineNanos, sizeListener);
+    Scope(long deadlineNanos, TransactionOptions options) {
+      super(ConsistentReader.this.session, deadlineNanos, options);
     }
 
     @Override
@@ -414,7 +414,13 @@ final class ConsistentReader {
       IntentClaim claim =
           intents.createClaim(shardId, /* isLongWait= */ true, ReadMode.NEVER, scope.deadlineNanos);
       sendRequest(
-          new Request.Read(scope.getSessionVersion(), Request.Read.LATEST, List.of(key), claim, 1));
+          new Request.Read(
+              scope.getSessionVersion(),
+              Request.Read.LATEST,
+              List.of(key),
+              claim,
+              1,
+              scope.options.tag()));
     }
 
     @Override

@@ -48,7 +48,12 @@ abstract class KeyRead extends ReadScope.ShardRead {
         keyCount == keys.size() ? keys : keys.subList(resultCount, resultCount + keyCount);
     sendRequest(
         new Request.Read(
-            scope.getSessionVersion(), atVersion, requestKeys, claim, claimedKeyCount));
+            scope.getSessionVersion(),
+            atVersion,
+            requestKeys,
+            claim,
+            claimedKeyCount,
+            scope.options.tag()));
   }
 
   @Override

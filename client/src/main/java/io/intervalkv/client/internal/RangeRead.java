@@ -59,7 +59,13 @@ final class RangeRead extends ReadScope.ShardRead {
     int rowCount = Math.min(maxRowCount - rows.size(), Limits.MAX_PAGE_ROW_COUNT);
     sendRequest(
         new Request.Scan(
-            scope.getSessionVersion(), atVersion, remainingRange, rowCount, isReverse, claim));
+            scope.getSessionVersion(),
+            atVersion,
+            remainingRange,
+            rowCount,
+            isReverse,
+            claim,
+            scope.options.tag()));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A group of read requests that end together: after {@link #cancelRequests} their replies are
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class ReadScope {
   final Session session;
-  final @Nullable LongConsumer sizeListener;
+  final TransactionOptions options;
   long deadlineNanos;
   private int pendingRequestCount;
   private boolean isCancelled;
 
-  ReadScope(Session session, long deadlineNanos, @Nullable LongConsumer sizeListener) {
+  ReadScope(Session session, long deadlineNanos, TransactionOptions options) {
     this.session = session;
-    this.sizeListener = sizeListener;
+    this.options = options;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -48,6 +48,7 @@ abstract class ReadScope {
   }
 
   private void reportSize(Reply reply) {
+    LongConsumer sizeListener = options.readSizeListener();
     if (sizeListener == null || isCancelled) {
       return;
     }

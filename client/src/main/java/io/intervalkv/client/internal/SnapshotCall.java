@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -16,8 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** One read or scan outside a read-write transaction. Confined to the event loop. */
 final class SnapshotCall extends ReadScope {
@@ -28,9 +27,9 @@ final class SnapshotCall extends ReadScope {
       Session session,
       long sessionVersion,
       long deadlineNanos,
-      @Nullable LongConsumer sizeListener,
+      TransactionOptions options,
       Consumer<RuntimeException> errorHandler) {
-    super(session, deadlineNanos, sizeListener);
+    super(session, deadlineNanos, options);
     this.sessionVersion = sessionVersion;
     this.errorHandler = errorHandler;
   }

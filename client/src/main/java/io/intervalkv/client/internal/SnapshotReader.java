@@ -16,8 +16,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and scans at one version, and keeps no state per key. Public methods may be called on any
@@ -27,7 +25,7 @@ final class SnapshotReader implements SnapshotTransaction {
   private final Session session;
   private final long timeoutNanos;
   private final long startVersion;
-  private final @Nullable LongConsumer sizeListener;
+  private final TransactionOptions options;
 
   /** The calls that wait while an earlier one selects the version. */
   private final ArrayDeque<Runnable> waitingCalls = new ArrayDeque<>();
@@ -42,9 +40,9 @@ final class SnapshotReader implements SnapshotTransaction {
       long version,
       long startVersion,
       long timeoutNanos,
-      @Nullable LongConsumer sizeListener) {
+      TransactionOptions options) {
     this.session = session;
-    this.sizeListener = sizeListener;
+    this.options = options;
     this.version = version;
     this.startVersion = startVersion;
     this.timeoutNanos = timeoutNanos;
@@ -52,18 +50,14 @@ final class SnapshotReader implements SnapshotTransaction {
 
   /** Returns a reader at the positive {@code version}. The timeout applies to each call. */
   static SnapshotReader createAtVersion(Session session, long version, long timeoutNanos) {
-    return new SnapshotReader(session, version, 0, timeoutNanos, null);
+    return new SnapshotReader(session, version, 0, timeoutNanos, TransactionOptions.DEFAULT);
   }
 
   /** Returns a reader whose first call selects a fresh version of at least {@code startVersion}. */
   static SnapshotReader createFresh(
       Session session, long startVersion, TransactionOptions options) {
     return new SnapshotReader(
-        session,
-        Request.Read.LATEST,
-        startVersion,
-        session.getTimeoutNanos(options),
-        options.readSizeListener());
+        session, Request.Read.LATEST, startVersion, session.getTimeoutNanos(options), options);
   }
 
   @Override
@@ -156,7 +150,7 @@ final class SnapshotReader implements SnapshotTransaction {
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
     SnapshotCall call =
         new SnapshotCall(
-            session, startVersion, deadlineNanos, sizeListener, error -> failCall(result, error));
+            session, startVersion, deadlineNanos, options, error -> failCall(result, error));
     Consumer<T> resultHandler =
         value -> {
           session.raiseVersion(version);

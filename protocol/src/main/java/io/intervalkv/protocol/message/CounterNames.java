@@ -16,6 +16,9 @@ public final class CounterNames {
   /** Elections that a replica of this node won, including leadership transfers. */
   public static final String ELECTIONS_WON = "elections_won";
 
+  /** Entries of the slow-transaction log, also those that its rate limit suppressed. */
+  public static final String SLOW_STEPS = "slow_steps";
+
   /** Not a total: the replicas that have yet to record that their disk is current. */
   public static final String UNCHECKED_REPLICAS = "unchecked_replicas";
 

@@ -32,7 +32,14 @@ public record ReplicaStatus(
     /** Votes, but knows no serving leader. */
     CANDIDATE,
     /** Does not vote until it has caught up. */
-    RECOVERING
+    RECOVERING,
+    /** Votes and knows a leader, but is seconds behind it, or has not caught up since its start. */
+    LAGGING;
+
+    /** Returns whether the replica could take part in a commit at once. */
+    public boolean isHealthy() {
+      return this == LEADER || this == FOLLOWER;
+    }
   }
 
   @Override

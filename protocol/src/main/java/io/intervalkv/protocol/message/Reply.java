@@ -138,6 +138,22 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /**
+   * The oldest undecided votes of a shard, in descending order of age.
+   *
+   * @param omittedCount the votes of the requested age beyond {@link #MAX_VOTE_COUNT}
+   */
+  record UndecidedReply(List<UndecidedVote> votes, int omittedCount) implements Reply {
+    public static final int MAX_VOTE_COUNT = 100;
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(20);
+      writer.writeList(votes);
+      writer.writeVarLong(omittedCount);
+    }
+  }
+
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -158,6 +174,7 @@ public sealed interface Reply extends Encodable {
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
+      case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };
   }

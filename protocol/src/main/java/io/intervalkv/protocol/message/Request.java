@@ -6,6 +6,7 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -48,12 +49,22 @@ public sealed interface Request extends Encodable {
       long atVersion,
       List<Key> keys,
       @Nullable IntentClaim claim,
-      int claimedKeyCount)
+      int claimedKeyCount,
+      TransactionTag tag)
       implements Request {
     public static final long LATEST = 0;
 
     public Read(long sessionVersion, long atVersion, List<Key> keys) {
       this(sessionVersion, atVersion, keys, null, 0);
+    }
+
+    public Read(
+        long sessionVersion,
+        long atVersion,
+        List<Key> keys,
+        @Nullable IntentClaim claim,
+        int claimedKeyCount) {
+      this(sessionVersion, atVersion, keys, claim, claimedKeyCount, TransactionTag.NONE);
     }
 
     @Override
@@ -64,6 +75,7 @@ public sealed interface Request extends Encodable {
       writer.writeList(keys);
       writer.writeNullable(claim);
       writer.writeVarLong(claimedKeyCount);
+      tag.encode(writer);
     }
   }
 
@@ -89,8 +101,34 @@ public sealed interface Request extends Encodable {
       int transactionBytes,
       List<KeyAccess> accesses,
       List<ScanAccess> scans,
-      long intentOwnerId)
+      long intentOwnerId,
+      TransactionTag tag)
       implements Request {
+    public Prepare(
+        AttemptId id,
+        int decisionFunctionVersion,
+        int[] participants,
+        long sessionVersion,
+        long startMicros,
+        int attemptNumber,
+        int transactionBytes,
+        List<KeyAccess> accesses,
+        List<ScanAccess> scans,
+        long intentOwnerId) {
+      this(
+          id,
+          decisionFunctionVersion,
+          participants,
+          sessionVersion,
+          startMicros,
+          attemptNumber,
+          transactionBytes,
+          accesses,
+          scans,
+          intentOwnerId,
+          TransactionTag.NONE);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(3);
@@ -104,6 +142,7 @@ public sealed interface Request extends Encodable {
       writer.writeList(accesses);
       writer.writeList(scans);
       writer.writeLong(intentOwnerId);
+      tag.encode(writer);
     }
   }
 
@@ -184,8 +223,19 @@ public sealed interface Request extends Encodable {
       ScanRange range,
       int maxRowCount,
       boolean isReverse,
-      @Nullable IntentClaim claim)
+      @Nullable IntentClaim claim,
+      TransactionTag tag)
       implements Request {
+    public Scan(
+        long sessionVersion,
+        long atVersion,
+        ScanRange range,
+        int maxRowCount,
+        boolean isReverse,
+        @Nullable IntentClaim claim) {
+      this(sessionVersion, atVersion, range, maxRowCount, isReverse, claim, TransactionTag.NONE);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(9);
@@ -195,6 +245,7 @@ public sealed interface Request extends Encodable {
       writer.writeVarLong(maxRowCount);
       writer.writeBoolean(isReverse);
       writer.writeNullable(claim);
+      tag.encode(writer);
     }
   }
 
@@ -238,6 +289,18 @@ public sealed interface Request extends Encodable {
       writer.writeLong(sessionVersion);
       writer.writeLong(version);
       writer.writeLong(durationMicros);
+    }
+  }
+
+  /**
+   * Asks a leader for its oldest undecided votes, and changes nothing; answered with {@link
+   * Reply.UndecidedReply}. The answer comes from memory, and does not prove leadership.
+   */
+  record ListUndecided(long minAgeMillis) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(20);
+      writer.writeVarLong(minAgeMillis);
     }
   }
 
@@ -334,7 +397,8 @@ public sealed interface Request extends Encodable {
               reader.readVarLong(),
               reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
               reader.readNullable(IntentClaim::decode),
-              reader.readVarInt());
+              reader.readVarInt(),
+              TransactionTag.decode(reader));
       case 3 ->
           new Prepare(
               AttemptId.decode(reader),
@@ -346,7 +410,8 @@ public sealed interface Request extends Encodable {
               reader.readVarInt(),
               reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
               reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readLong());
+              reader.readLong(),
+              TransactionTag.decode(reader));
       case 4 ->
           new Decide(
               AttemptId.decode(reader),
@@ -365,7 +430,8 @@ public sealed interface Request extends Encodable {
               ScanRange.decode(reader),
               reader.readVarInt(),
               reader.readBoolean(),
-              reader.readNullable(IntentClaim::decode));
+              reader.readNullable(IntentClaim::decode),
+              TransactionTag.decode(reader));
       case 10 ->
           new Enumerate(
               reader.readNonNegativeLong(),
@@ -385,6 +451,7 @@ public sealed interface Request extends Encodable {
       case 34 -> new AddNode(NodeInfo.decode(reader));
       case 35 -> new ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
       case 36 -> new ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+      case 20 -> new ListUndecided(reader.readVarLong());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

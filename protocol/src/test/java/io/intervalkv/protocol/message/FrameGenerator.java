@@ -8,6 +8,7 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -54,13 +55,16 @@ final class FrameGenerator {
                 generateInt(),
                 generateList(this::generateAccess),
                 generateList(() -> new ScanAccess(generateRange(), generateLong(), generateLong())),
-                generateLong()),
+                generateLong(),
+                generateTag()),
+            new Request.ListUndecided(generateLong()),
             new Request.Read(
                 generateLong(),
                 generateLong(),
                 generateList(this::generateKey),
                 generateClaim(),
-                generateInt()),
+                generateInt(),
+                generateTag()),
             new Request.UpdateIntents(random.nextLong(), random.nextBoolean()),
             new Request.Scan(
                 generateLong(),
@@ -68,7 +72,8 @@ final class FrameGenerator {
                 generateRange(),
                 generateInt(),
                 random.nextBoolean(),
-                generateClaim()),
+                generateClaim(),
+                generateTag()),
             new Request.Enumerate(
                 generateLong(),
                 generateKey(),
@@ -90,6 +95,7 @@ final class FrameGenerator {
             new Reply.StatusReply(
                 new NodeStatus(
                     generateInt(),
+                    generateList(this::generateLoopStatus),
                     generateList(this::generateReplicaStatus),
                     Map.of("a", generateLong(), "é", generateLong()))),
             new Reply.ReadReply(generateList(this::generateReadResult)),
@@ -104,6 +110,7 @@ final class FrameGenerator {
                 random.nextBoolean() ? generateKey() : null,
                 generateLong(),
                 generateLong()),
+            new Reply.UndecidedReply(generateList(this::generateUndecidedVote), generateInt()),
             new Reply.PinReply(generateLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
@@ -149,6 +156,32 @@ final class FrameGenerator {
         generateInt(),
         generateLong(),
         generateList(() -> new ContendedKey(generateKey(), generateLong())));
+  }
+
+  private LoopStatus generateLoopStatus() {
+    return new LoopStatus(
+        generateLong(),
+        random.nextBoolean(),
+        generateLong(),
+        generateLong(),
+        generateLong(),
+        random.nextLong(),
+        generateList(this::generateInt));
+  }
+
+  private UndecidedVote generateUndecidedVote() {
+    return new UndecidedVote(
+        generateId(),
+        generateTag(),
+        generateLong(),
+        generateList(this::generateInt),
+        generateList(this::generateKey),
+        generateInt(),
+        random.nextBoolean());
+  }
+
+  private TransactionTag generateTag() {
+    return TransactionTag.of("é".repeat(random.nextInt(33)));
   }
 
   private ScanRange generateRange() {

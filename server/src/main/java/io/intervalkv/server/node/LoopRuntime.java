@@ -3,9 +3,12 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.metadata.MetadataStateMachine;
+import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
@@ -47,6 +50,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   private final Map<String, long[]> counters = new HashMap<>();
   private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
   private final RowCache rowCache;
+  private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
 
   LoopRuntime(
@@ -55,8 +59,10 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
       ClusterMap map,
       int endpoint,
       NodeEnvironment.LoopResources resources,
-      LoopStorage storage) {
+      LoopStorage storage,
+      LoopDiagnostics diagnostics) {
     this.node = node;
+    this.diagnostics = diagnostics;
     this.tuning = tuning;
     this.map = map;
     this.endpoint = endpoint;
@@ -150,6 +156,21 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   }
 
   void addStatus(NodeStatus status) {
+    LoopHealth health = peerMonitor.getHealth();
+    status
+        .loops()
+        .add(
+            new LoopStatus(
+                getClusterMap().getEpoch(),
+                health.isDraining(),
+                loop.getBusyNanos() / 1000,
+                health.getMeanStorageNanos() / 1000,
+                health.getMeanLatenessNanos() / 1000,
+                loop.getWallClockMicros() - getClusterMicros(),
+                peerMonitor.listUnresponsiveNodeIds()));
+    status
+        .counters()
+        .merge(CounterNames.SLOW_STEPS, diagnostics.slowLog().getEntryCount(), Long::sum);
     status
         .counters()
         .merge(CounterNames.UNCHECKED_REPLICAS, (long) restartCheck.getUncheckedCount(), Long::sum);
@@ -186,6 +207,11 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   @Override
   public long getRoundTripNanos() {
     return peerMonitor.getRoundTripNanos();
+  }
+
+  @Override
+  public LoopDiagnostics getDiagnostics() {
+    return diagnostics;
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.server.metrics.NodeSnapshot;
+import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
@@ -17,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -152,26 +153,37 @@ public final class Node {
     return config.memoryBudgetBytes() / 8 / loops.size();
   }
 
-  /** Visits all loops in turn, and then runs {@code callback} on {@code callerLoop}. */
+  /** Runs {@code callback} on {@code callerLoop}. */
   void collectStatus(EventLoop callerLoop, Consumer<NodeStatus> callback) {
-    NodeStatus status =
-        new NodeStatus(
-            localNode.nodeId(), new ArrayList<>(), new TreeMap<>(environment.getProcessCounters()));
-    visitLoop(0, status, () -> callerLoop.execute(() -> callback.accept(status)));
+    collectSnapshot(snapshot -> callerLoop.execute(() -> callback.accept(snapshot.status())));
   }
 
-  private void visitLoop(int loopIndex, NodeStatus status, Runnable onComplete) {
+  /**
+   * Visits all loops in turn, and runs {@code callback} on the last one; never, if a loop has
+   * stopped. May be called on any thread.
+   */
+  public void collectSnapshot(Consumer<NodeSnapshot> callback) {
+    NodeStatus status = NodeStatus.createEmpty(localNode.nodeId());
+    status.counters().putAll(environment.getProcessCounters());
+    visitLoop(0, new NodeSnapshot(null, loops.size(), status, new TransactionMetrics()), callback);
+  }
+
+  private void visitLoop(int loopIndex, NodeSnapshot snapshot, Consumer<NodeSnapshot> callback) {
     if (loopIndex == loops.size()) {
-      status.replicas().sort(Comparator.comparingInt(ReplicaStatus::shardId));
-      onComplete.run();
+      snapshot.status().replicas().sort(Comparator.comparingInt(ReplicaStatus::shardId));
+      callback.accept(snapshot);
       return;
     }
     NodeLoop loop = loops.get(loopIndex);
     loop.getEventLoop()
         .execute(
             () -> {
-              loop.addStatus(status);
-              visitLoop(loopIndex + 1, status, onComplete);
+              loop.addStatus(snapshot.status());
+              snapshot.metrics().addMetrics(loop.getMetrics());
+              visitLoop(
+                  loopIndex + 1,
+                  loopIndex == 0 ? snapshot.withMap(loop.findClusterMap()) : snapshot,
+                  callback);
             });
   }
 }

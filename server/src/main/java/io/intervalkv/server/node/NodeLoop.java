@@ -1,11 +1,14 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.FoundingRecord;
 import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.request.AccessPolicy;
 import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.storage.state.ReplicaChecksum;
@@ -31,6 +34,7 @@ final class NodeLoop implements Acceptor {
   private final int endpoint;
   private final NodeEnvironment.LoopResources resources;
   private final RequestDispatcher dispatcher;
+  private final LoopDiagnostics diagnostics;
   private long clusterId;
   private @Nullable LoopRuntime runtime;
 
@@ -42,7 +46,9 @@ final class NodeLoop implements Acceptor {
     this.tuning = tuning;
     this.endpoint = endpoint;
     this.resources = resources;
-    this.dispatcher = new RequestDispatcher(resources.eventLoop(), tuning.requestLimits());
+    this.diagnostics = new LoopDiagnostics(resources.eventLoop(), tuning.slowThreshold());
+    this.dispatcher =
+        new RequestDispatcher(resources.eventLoop(), tuning.requestLimits(), diagnostics);
   }
 
   EventLoop getEventLoop() {
@@ -69,7 +75,9 @@ final class NodeLoop implements Acceptor {
               return storage;
             },
             storage -> {
-              runtime = new LoopRuntime(node, tuning, founding.map(), endpoint, resources, storage);
+              runtime =
+                  new LoopRuntime(
+                      node, tuning, founding.map(), endpoint, resources, storage, diagnostics);
               for (ShardInfo shard : shards) {
                 runtime.addReplica(shard);
               }
@@ -124,6 +132,15 @@ final class NodeLoop implements Acceptor {
       runtime.addStatus(status);
     }
     return runtime != null;
+  }
+
+  TransactionMetrics getMetrics() {
+    return diagnostics.metrics();
+  }
+
+  /** Returns null if the loop has not started. */
+  @Nullable ClusterMap findClusterMap() {
+    return runtime == null ? null : runtime.getClusterMap();
   }
 
   void computeChecksums(BiConsumer<Integer, ReplicaChecksum> callback) {

@@ -7,12 +7,15 @@ import io.intervalkv.server.request.RequestLimits;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
+import io.intervalkv.transport.diagnostics.SlowLog;
+import java.time.Duration;
 
 /**
  * The settings of a node that may differ between nodes and between restarts.
  *
  * @param maxReplayBytes the size of applied log entries per loop at which the state is flushed,
  *     which, with the write buffers, bounds the entries that a restart applies again
+ * @param slowThreshold the duration from which a request appears in the {@link SlowLog}
  */
 public record NodeTuning(
     RaftSettings raft,
@@ -22,7 +25,8 @@ public record NodeTuning(
     ShardSettings shard,
     SnapshotSettings snapshot,
     RequestLimits requestLimits,
-    long maxReplayBytes) {
+    long maxReplayBytes,
+    Duration slowThreshold) {
   public static final NodeTuning DEFAULT =
       new NodeTuning(
           RaftSettings.DEFAULT,
@@ -42,6 +46,40 @@ public record NodeTuning(
     }
   }
 
+  public NodeTuning(
+      RaftSettings raft,
+      LogSettings log,
+      StateStoreSettings stateStore,
+      FailureDetectionSettings failureDetection,
+      ShardSettings shard,
+      SnapshotSettings snapshot,
+      RequestLimits requestLimits,
+      long maxReplayBytes) {
+    this(
+        raft,
+        log,
+        stateStore,
+        failureDetection,
+        shard,
+        snapshot,
+        requestLimits,
+        maxReplayBytes,
+        SlowLog.DEFAULT_THRESHOLD);
+  }
+
+  public NodeTuning withSlowThreshold(Duration newThreshold) {
+    return new NodeTuning(
+        raft,
+        log,
+        stateStore,
+        failureDetection,
+        shard,
+        snapshot,
+        requestLimits,
+        maxReplayBytes,
+        newThreshold);
+  }
+
   public NodeTuning withBuffers(RaftSettings newRaft, RequestLimits newRequestLimits) {
     return new NodeTuning(
         newRaft,
@@ -51,6 +89,7 @@ public record NodeTuning(
         shard,
         snapshot,
         newRequestLimits,
-        maxReplayBytes);
+        maxReplayBytes,
+        slowThreshold);
   }
 }

@@ -81,6 +81,18 @@ public final class LoopHealth {
     return -StrictMath.expm1(-durationNanos / MEAN_TIME_CONSTANT_NANOS);
   }
 
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  public long getMeanStorageNanos() {
+    return (long) meanStorageNanos;
+  }
+
+  public long getMeanLatenessNanos() {
+    return (long) meanLatenessNanos;
+  }
+
   /** Returns the highest delay of the last seconds. */
   public long getPeakDelayNanos() {
     return peakDelayNanos;

@@ -11,7 +11,10 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,17 @@ public final class PeerMonitor {
   /** Returns the peer at {@code endpoint}, and monitors it from now on. */
   public Peer addPeer(int endpoint) {
     return peers.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  }
+
+  /** Returns the ids of the nodes that have a peer which is not responsive, in ascending order. */
+  public List<Integer> listUnresponsiveNodeIds() {
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (Peer peer : peers.values()) {
+      if (!peer.isResponsive()) {
+        nodeIds.add(Endpoints.getNodeId(peer.getEndpoint()));
+      }
+    }
+    return List.copyOf(nodeIds);
   }
 
   public TickTimer getTickTimer() {

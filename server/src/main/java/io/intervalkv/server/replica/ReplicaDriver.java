@@ -69,6 +69,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final SlowLeaderTransfer slowLeaderTransfer;
   private final int successionOffset;
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
+  private final LagDetector lagDetector = new LagDetector();
   private final long startupTimeoutNanos;
   private StateMachine stateMachine;
   private Membership appliedMembership;
@@ -145,6 +146,7 @@ public final class ReplicaDriver implements RequestTarget {
     electionBackoff.tick(raft.getLeaderId(), nowNanos);
     leaderFilter.tick();
     raft.tick(nowNanos);
+    recordProgress(nowNanos);
     startServiceIfReady();
     int successorId =
         raft.getRole() == RaftRole.LEADER
@@ -170,6 +172,12 @@ public final class ReplicaDriver implements RequestTarget {
     if (!isSteady()) {
       tickTimer.recordActivity();
     }
+  }
+
+  private void recordProgress(long nowNanos) {
+    long commitIndex =
+        raft.getRole() == RaftRole.LEADER ? raft.getCommitIndex() : raft.getLeaderCommitIndex();
+    lagDetector.recordProgress(raft.getAppliedIndex(), commitIndex, nowNanos);
   }
 
   /** Returns whether nothing depends on the next ticks, apart from requests. */
@@ -250,7 +258,12 @@ public final class ReplicaDriver implements RequestTarget {
     } else if (raft.isRecovering() || !raft.isStateMachineUsable()) {
       role = ReplicaStatus.Role.RECOVERING;
     } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != 0) {
-      role = ReplicaStatus.Role.FOLLOWER;
+      long nowNanos = loop.getMonotonicNanos();
+      recordProgress(nowNanos);
+      role =
+          lagDetector.isLagging(nowNanos)
+              ? ReplicaStatus.Role.LAGGING
+              : ReplicaStatus.Role.FOLLOWER;
     } else {
       role = ReplicaStatus.Role.CANDIDATE;
     }

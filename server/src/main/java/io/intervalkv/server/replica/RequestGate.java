@@ -14,6 +14,7 @@ import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +95,7 @@ final class RequestGate {
     service = startedService;
     successorId = Endpoints.NONE;
     for (InboundRequest request; (request = heldRequests.pollFirst()) != null; ) {
+      request.endPhase(Phase.LEADER_CHANGE, null);
       serveRequest(startedService, request);
     }
   }

@@ -42,7 +42,10 @@ public final class AccessPolicy {
           Request.GetStatus _ ->
           AccessRole.CLIENT;
       case Request.Decide decide -> decide.isFromResolver() ? AccessRole.NODE : AccessRole.CLIENT;
-      case Request.GetChecksum _, Request.ListNodes _, Request.SetNodeState _ ->
+      case Request.GetChecksum _,
+          Request.ListUndecided _,
+          Request.ListNodes _,
+          Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,
           Request.AddNode _,

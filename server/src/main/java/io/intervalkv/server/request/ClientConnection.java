@@ -61,7 +61,10 @@ final class ClientConnection implements ConnectionListener {
       // Closes the connection, which is the only way to tell the sender.
       throw new MalformedDataException(reason);
     }
-    sendReply(frame.requestId(), new Reply.Failure(ErrorCode.INVALID_REQUEST, reason));
+    sendReply(
+        frame.requestId(),
+        new Reply.Failure(ErrorCode.INVALID_REQUEST, reason),
+        getMonotonicNanos());
   }
 
   long getQueuedBytes() {
@@ -72,12 +75,18 @@ final class ClientConnection implements ConnectionListener {
     return dispatcher.transfers;
   }
 
-  void completeRequest(long requestId, long countedBytes, Reply reply) {
-    dispatcher.releaseRequest(countedBytes);
-    sendReply(requestId, reply);
+  long getMonotonicNanos() {
+    return dispatcher.getMonotonicNanos();
   }
 
-  private void sendReply(long requestId, Reply reply) {
+  void completeRequest(InboundRequest request, long requestId, Reply reply) {
+    long nowNanos = getMonotonicNanos();
+    dispatcher.timer.recordReply(request, reply, nowNanos);
+    dispatcher.releaseRequest(request.countedBytes);
+    sendReply(requestId, reply, nowNanos);
+  }
+
+  private void sendReply(long requestId, Reply reply, long nowNanos) {
     if (isClosed) {
       return;
     }
@@ -91,7 +100,7 @@ final class ClientConnection implements ConnectionListener {
             requestId,
             dispatcher.getServerMicros(),
             dispatcher.getMapEpoch(),
-            dispatcher.isSaturated(),
+            dispatcher.isSaturated(nowNanos),
             reply));
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }

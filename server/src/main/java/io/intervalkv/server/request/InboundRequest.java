@@ -3,7 +3,10 @@ package io.intervalkv.server.request;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,14 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
+
+  // For the RequestTimer.
+  @Nullable LatencyHistogram histogram;
+  long arrivalNanos;
+  Phase longestPhase = Phase.QUEUE;
+  long longestPhaseNanos = -1;
+  @Nullable Blocker longestBlocker;
+  private long phaseStartNanos;
 
   InboundRequest(
       RequestFrame frame,
@@ -48,7 +59,29 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   public InboundRequest detachResponder() {
     isAnswered = true;
     releaseTransfer();
-    return new InboundRequest(frame, frameBytes, countedBytes, connection);
+    InboundRequest successor = new InboundRequest(frame, frameBytes, countedBytes, connection);
+    successor.startTiming(histogram, arrivalNanos);
+    return successor;
+  }
+
+  void startTiming(@Nullable LatencyHistogram newHistogram, long nowNanos) {
+    histogram = newHistogram;
+    arrivalNanos = nowNanos;
+    phaseStartNanos = nowNanos;
+  }
+
+  @Override
+  public void endPhase(Phase phase, @Nullable Blocker blocker) {
+    if (histogram == null) {
+      return;
+    }
+    long nowNanos = getConnection().getMonotonicNanos();
+    if (nowNanos - phaseStartNanos > longestPhaseNanos) {
+      longestPhaseNanos = nowNanos - phaseStartNanos;
+      longestPhase = phase;
+      longestBlocker = blocker;
+    }
+    phaseStartNanos = nowNanos;
   }
 
   public RequestFrame getFrame() {
@@ -73,7 +106,7 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
     releaseTransfer();
     removeFromList();
     if (connection != null && hasReply()) {
-      connection.completeRequest(requestId, countedBytes, reply);
+      connection.completeRequest(this, requestId, reply);
     }
   }
 

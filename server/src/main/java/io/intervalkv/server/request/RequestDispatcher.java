@@ -9,6 +9,8 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.SaturationMeter;
+import io.intervalkv.server.metrics.LatencyHistogram;
+import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.Collection;
@@ -61,13 +63,16 @@ public final class RequestDispatcher {
   private final RequestScheduler scheduler;
   private final SaturationMeter saturation;
   final LargeTransfers transfers;
+  final RequestTimer timer;
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;
   private long unansweredBytes;
 
-  public RequestDispatcher(EventLoop loop, RequestLimits limits) {
+  public RequestDispatcher(EventLoop loop, RequestLimits limits, LoopDiagnostics diagnostics) {
     this.loop = loop;
+    this.timer =
+        new RequestTimer(diagnostics, () -> host == null ? 0 : host.getClusterMap().getClusterId());
     this.limits = limits;
     this.saturation = new SaturationMeter(loop);
     this.scheduler = new RequestScheduler(loop, this::serveRequest);
@@ -93,6 +98,10 @@ public final class RequestDispatcher {
     InboundRequest request =
         new InboundRequest(
             frame, frameBytes, estimateBytes(frame.request(), frameBytes), connection);
+    LatencyHistogram histogram = timer.selectHistogram(frame.request());
+    if (histogram != null) {
+      request.startTiming(histogram, loop.getMonotonicNanos());
+    }
     // Prepares complete running transactions, so the upper half of the count is reserved for them.
     int maxCount =
         frame.request() instanceof Request.Prepare
@@ -185,8 +194,12 @@ public final class RequestDispatcher {
     return host == null ? 0 : host.getClusterMap().getEpoch();
   }
 
-  boolean isSaturated() {
-    return saturation.isSaturated(loop.getMonotonicNanos());
+  long getMonotonicNanos() {
+    return loop.getMonotonicNanos();
+  }
+
+  boolean isSaturated(long nowNanos) {
+    return saturation.isSaturated(nowNanos);
   }
 
   void reportConnectionClosed(long connectionId) {

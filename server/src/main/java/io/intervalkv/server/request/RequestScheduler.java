@@ -2,6 +2,7 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -66,7 +67,9 @@ final class RequestScheduler {
     while (remainingCount > 0 && getQueuedCount() > 0) {
       boolean isReadDue =
           commits.isEmpty() || (remainingCount <= MIN_READ_COUNT && !reads.isEmpty());
-      serveRequest(isReadDue ? reads.remove() : commits.remove());
+      InboundRequest request = isReadDue ? reads.remove() : commits.remove();
+      request.endPhase(Phase.QUEUE, null);
+      serveRequest(request);
     }
   }
 }

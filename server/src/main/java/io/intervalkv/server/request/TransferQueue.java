@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -120,11 +121,13 @@ final class TransferQueue {
         continue;
       }
       if (nowNanos - transfer.deadlineNanos >= 0) {
+        transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
         refusal.accept(transfer.request);
       } else if (readinessCheck.test(transfer.request)) {
         if (!hasRoom(transfer)) {
           break;
         }
+        transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
         removeWaiting(transfer);
         startTransfer(transfer);
       }

@@ -1,6 +1,7 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.engine.StorageEngine;
@@ -10,7 +11,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,13 @@ final class NodeRun {
           .completeOnTimeout(null, MAX_DRAIN_MILLIS, TimeUnit.MILLISECONDS)
           .join();
     }
+  }
+
+  /** The result never completes if the node stops first. */
+  CompletableFuture<NodeSnapshot> collectSnapshot() {
+    CompletableFuture<NodeSnapshot> result = new CompletableFuture<>();
+    Objects.requireNonNull(startedNode).collectSnapshot(result::complete);
+    return result;
   }
 
   void requestStop() {

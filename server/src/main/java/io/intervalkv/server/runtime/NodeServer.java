@@ -2,6 +2,7 @@ package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
@@ -50,8 +51,9 @@ public final class NodeServer implements AutoCloseable {
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
   private volatile @Nullable NodeRun run;
 
+  private volatile String diskError = "";
+
   // Confined to the thread that calls start, and then to the supervisor thread.
-  private String diskError = "";
   private boolean isRebuildRequired;
   private Duration restartDelay = PROBE_INTERVAL;
 
@@ -133,6 +135,19 @@ public final class NodeServer implements AutoCloseable {
     closeSignal.requestStop();
     stopRunIfClosing();
     awaitTermination();
+  }
+
+  /**
+   * Asks the event loops for their state. The result fails with an {@link IllegalStateException}
+   * while the node waits for its disk or is closed. It has no timeout.
+   */
+  public CompletableFuture<NodeSnapshot> collectSnapshot() {
+    NodeRun currentRun = run;
+    return currentRun != null
+        ? currentRun.collectSnapshot()
+        : CompletableFuture.failedFuture(
+            new IllegalStateException(
+                closeSignal.isStopping() ? "the node has stopped" : diskError));
   }
 
   private void startFirstRun() {

@@ -5,9 +5,11 @@ import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.server.shard.ShardCommand.Accept;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +54,8 @@ final class Attempt {
   long blockingLimitNanos;
 
   boolean isResolving;
+
+  TransactionTag tag = TransactionTag.NONE;
 
   private @Nullable Accept accept;
 
@@ -119,6 +123,11 @@ final class Attempt {
   /** Returns the highest version at which this voted attempt can commit. */
   long getUpper() {
     return getAccept().vote().upper();
+  }
+
+  /** Describes this attempt to the slow log of a request that waits for {@code key}. */
+  Blocker createBlocker(@Nullable Key key) {
+    return new Blocker(key, id, tag);
   }
 
   /** Returns the entry that holds the latest transition. */

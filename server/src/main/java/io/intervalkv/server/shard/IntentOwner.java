@@ -1,6 +1,7 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Request;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class IntentOwner {
   int activeReadCount;
 
   boolean isReleased;
+  TransactionTag tag = TransactionTag.NONE;
 
   IntentOwner(IntentClaim claim) {
     this.ownerId = claim.ownerId();

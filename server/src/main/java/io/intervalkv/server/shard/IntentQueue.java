@@ -3,6 +3,7 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,9 @@ final class IntentQueue {
     final int firstStateIndex;
 
     long queuedAtNanos;
+
+    /** The holder of the intent at that time. */
+    @Nullable Blocker blocker;
 
     /** Whether it got an intent from a queue while the key had an undecided writer. */
     boolean isBehindWriter;

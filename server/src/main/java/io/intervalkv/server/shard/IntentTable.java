@@ -2,11 +2,14 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.IntentQueue.Acquisition;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +51,7 @@ final class IntentTable {
   /** Acquires the claimed intents of {@code request}, then serves it. */
   void startRead(Request.Read request, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
+    owner.tag = request.tag();
     continueAcquisition(
         new Acquisition(
             request, responder, owner, TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros())));
@@ -161,6 +165,9 @@ final class IntentTable {
     context.loop.countEvent("intent_waits");
     state.intentQueue = queue;
     acquisition.queuedAtNanos = nowNanos;
+    IntentOwner holder = state.getIntentOwner();
+    acquisition.blocker =
+        new Blocker(state.key, null, holder == null ? TransactionTag.NONE : holder.tag);
     acquisition.owner.queuedRequestCount++;
     queue.waiters.add(position, acquisition);
     if (position == 0) {
@@ -211,6 +218,7 @@ final class IntentTable {
     }
     for (Acquisition waiter : removedWaiters) {
       waiter.owner.queuedRequestCount--;
+      waiter.responder.endPhase(Phase.INTENT_WAIT, waiter.blocker);
       if (waiter.owner.isReleased || waiter.owner.equals(state.getIntentOwner())) {
         waiter.isBehindWriter |= state.writer != null;
         continueAcquisition(waiter);

@@ -32,6 +32,7 @@ final class LeaderContext {
   final VoteLedger ledger;
   final RecoveryService recovery;
   final ContentionTracker contention;
+  final LeaderDiagnostics diagnostics;
   final EffectiveRoundTrip roundTrip;
 
   /** A read version for all keys, which enumerations raise. */
@@ -79,6 +80,7 @@ final class LeaderContext {
     this.ledger = new VoteLedger(this);
     this.recovery = new RecoveryService(this);
     this.contention = new ContentionTracker(eventLoop);
+    this.diagnostics = new LeaderDiagnostics(this);
     this.roundTrip = new EffectiveRoundTrip(loop);
   }
 

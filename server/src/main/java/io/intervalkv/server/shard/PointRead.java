@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.StoredRow;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,13 +42,13 @@ final class PointRead extends ReadOperation {
     for (KeyState state : states) {
       state.raiseReadVersion(getVersion(), intentOwner);
       if (state.writer != null) {
-        waitForWriter(state.writer);
+        waitForWriter(state.writer, state.key);
       }
       if (state.escrow != null) {
-        state.escrow.getAdders().forEach(this::waitForWriter);
+        state.escrow.getAdders().forEach(adder -> waitForWriter(adder, state.key));
       }
     }
-    context.keys.loadStates(states, addStep());
+    context.keys.loadStates(states, addStep(Phase.STORAGE));
   }
 
   /** A committed write is in the latest row, but a committed add may not be readable there yet. */

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
@@ -13,6 +14,8 @@ import io.intervalkv.server.shard.ShardCommand.Accept;
 import io.intervalkv.server.shard.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.ShardCommand.PendingWrite;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,7 @@ final class PrepareValidation {
   private final List<Responder> responders = new ArrayList<>(1);
   private int pendingLoadCount;
   private boolean isFinished;
+  private boolean isLoadDeferred;
   private boolean isTimedOut;
   private EventLoop.@Nullable Timer waitTimer;
   private ValidationPass.@Nullable Blocker blocker;
@@ -62,6 +66,7 @@ final class PrepareValidation {
 
   void start() {
     attempt.validation = this;
+    attempt.tag = request.tag();
     pendingLoadCount = 1 + request.scans().size();
     for (int index = 0; index < states.length; index++) {
       states[index] = context.keys.pinState(request.accesses().get(index).key());
@@ -79,6 +84,7 @@ final class PrepareValidation {
       check.loadEarlierWrites(this::finishLoad);
     }
     context.keys.loadStates(states, this::finishLoad);
+    isLoadDeferred = true;
   }
 
   private void finishLoad() {
@@ -88,6 +94,9 @@ final class PrepareValidation {
     if (isFinished) {
       releaseStates();
     } else {
+      if (isLoadDeferred) {
+        responders.getFirst().endPhase(Phase.STORAGE, null);
+      }
       validate();
     }
   }
@@ -172,6 +181,14 @@ final class PrepareValidation {
 
   private void leaveQueue() {
     if (blocker != null) {
+      Attempt holder = blocker.holder();
+      responders
+          .getFirst()
+          .endPhase(
+              Phase.KEY_WAIT,
+              holder == null
+                  ? new Blocker(blocker.key(), null, TransactionTag.NONE)
+                  : holder.createBlocker(blocker.key()));
       blocker.queue().removeWaiter(this);
       context.ranges.handleChange(blocker.key());
       blocker = null;

@@ -1,11 +1,14 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * ordered after it. It then waits for its barrier to commit and for the undecided writers that may
  * precede it.
  */
-abstract class ReadOperation implements Attempt.DecisionWaiter {
+abstract class ReadOperation {
   final LeaderContext context;
   final Responder responder;
 
@@ -24,6 +27,7 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
   private boolean isFirstRound = true;
   private long maxAwaitedCommitVersion;
   private int pendingStepCount;
+  private boolean isStarting;
   private @Nullable String blockedMessage;
 
   ReadOperation(LeaderContext context, Responder responder, long sessionVersion, long atVersion) {
@@ -56,41 +60,62 @@ abstract class ReadOperation implements Attempt.DecisionWaiter {
 
   final void start() {
     pendingStepCount = 1;
+    isStarting = true;
     promiseVersion();
     // The commit of the barrier proves leadership, and binds later leaders to the promise.
     if ((isLatest && isFirstRound) || version > context.applied.getMaxVersion()) {
       context.raiseProposedMaxVersion(version);
-      context.log.joinBarrier(version).runAfterApplied(addStep());
+      context.log.joinBarrier(version).runAfterApplied(addStep(Phase.REPLICATION));
     }
+    isStarting = false;
     finishStep();
   }
 
   /** Delays the result until the returned action has run. */
-  final Runnable addStep() {
+  final Runnable addStep(Phase phase) {
     pendingStepCount++;
-    return this::finishStep;
+    return () -> {
+      if (!isStarting) {
+        responder.endPhase(phase, null);
+      }
+      finishStep();
+    };
   }
 
   final void waitForWriter(Attempt writer) {
+    waitForWriter(writer, null);
+  }
+
+  final void waitForWriter(Attempt writer, @Nullable Key key) {
     // A latest read waits for any writer, because its commit may be acknowledged already.
     if ((isLatest && isFirstRound) || writer.getLower() <= version) {
       pendingStepCount++;
-      context.recovery.waitForDecision(writer, this);
+      context.recovery.waitForDecision(writer, new WriterWait(writer.createBlocker(key)));
     }
   }
 
-  @Override
-  public final void handleDecision(Decision decision) {
-    if (decision instanceof Committed committed) {
-      maxAwaitedCommitVersion = Math.max(maxAwaitedCommitVersion, committed.version());
-    }
-    finishStep();
-  }
+  private final class WriterWait implements Attempt.DecisionWaiter {
+    private final Blocker blocker;
 
-  @Override
-  public final void handleTimeout(Attempt writer) {
-    blockedMessage = describeHeldKeys(writer) + " is held by the undecided attempt " + writer.id;
-    finishStep();
+    WriterWait(Blocker blocker) {
+      this.blocker = blocker;
+    }
+
+    @Override
+    public void handleDecision(Decision decision) {
+      responder.endPhase(Phase.KEY_WAIT, blocker);
+      if (decision instanceof Committed committed) {
+        maxAwaitedCommitVersion = Math.max(maxAwaitedCommitVersion, committed.version());
+      }
+      finishStep();
+    }
+
+    @Override
+    public void handleTimeout(Attempt writer) {
+      responder.endPhase(Phase.KEY_WAIT, blocker);
+      blockedMessage = describeHeldKeys(writer) + " is held by the undecided attempt " + writer.id;
+      finishStep();
+    }
   }
 
   private void finishStep() {

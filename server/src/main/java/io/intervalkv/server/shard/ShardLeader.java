@@ -107,6 +107,8 @@ final class ShardLeader implements LeaderService {
           context.attempts.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
         }
       }
+      case Request.ListUndecided list ->
+          responder.sendReply(context.diagnostics.listUndecidedVotes(list.minAgeMillis()));
       case Request.ReportResolved report -> retention.handleReport(report, responder);
       case Request.GetClusterMap _,
           Request.GetStatus _,

@@ -69,6 +69,7 @@ final class VoteLedger {
   /** Rejects an attempt that has no vote. If it is validating, its validation never votes. */
   void logRejection(Attempt attempt, Aborted rejection, boolean isFromResolver) {
     PrepareValidation validation = attempt.validation;
+    context.diagnostics.recordRejection(attempt, rejection);
     context.attempts.markDecided(
         attempt,
         rejection,
@@ -92,6 +93,7 @@ final class VoteLedger {
     long voteAgeMicros = getVoteAgeMicros(attempt);
     undecidedMicros.getCurrent().accept(voteAgeMicros);
     context.roundTrip.recordUndecidedMicros(voteAgeMicros);
+    context.diagnostics.recordDecision(attempt, version != ShardState.ABORTED, voteAgeMicros);
     context.attempts.markDecided(attempt, decision, batch);
     if (version != ShardState.ABORTED) {
       installEffects(accept, heldStates, version, batch);
@@ -119,7 +121,7 @@ final class VoteLedger {
   }
 
   /** The preferred version is the time of the vote, also for a vote of an earlier leader. */
-  private long getVoteAgeMicros(Attempt attempt) {
+  long getVoteAgeMicros(Attempt attempt) {
     return context.loop.getClusterMicros() - attempt.getAccept().vote().preferredVersion();
   }
 

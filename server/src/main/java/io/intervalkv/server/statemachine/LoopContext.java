@@ -2,6 +2,7 @@ package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.shard.ProposalScheduler;
 import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -33,6 +34,8 @@ public interface LoopContext {
   RowCache getRowCache();
 
   ProposalScheduler getProposalScheduler();
+
+  LoopDiagnostics getDiagnostics();
 
   /** Counts an event, for the node's status and the simulator's coverage report. */
   void countEvent(String counterName);

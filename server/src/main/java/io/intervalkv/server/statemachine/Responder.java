@@ -1,6 +1,9 @@
 package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one request. */
 public interface Responder {
@@ -20,6 +23,9 @@ public interface Responder {
   default void reservePage(Runnable lookup) {
     lookup.run();
   }
+
+  /** Attributes the time since the previous call, or since the arrival, for the slow log. */
+  default void endPhase(Phase phase, @Nullable Blocker blocker) {}
 
   /** Returns a positive number that identifies the request's connection within the event loop. */
   long getConnectionId();

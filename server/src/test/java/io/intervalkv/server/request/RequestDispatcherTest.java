@@ -17,8 +17,10 @@ import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
@@ -39,7 +41,10 @@ class RequestDispatcherTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final RequestDispatcher dispatcher =
-      new RequestDispatcher(loop, new RequestLimits(4, 1 << 20, 32 << 10, 2 << 20));
+      new RequestDispatcher(
+          loop,
+          new RequestLimits(4, 1 << 20, 32 << 10, 2 << 20),
+          new LoopDiagnostics(loop, SlowLog.DEFAULT_THRESHOLD));
   private final List<InboundRequest> servedRequests = new ArrayList<>();
   private final List<Long> closedConnectionIds = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();

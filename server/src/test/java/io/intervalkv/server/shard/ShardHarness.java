@@ -27,6 +27,8 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
+import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
@@ -36,6 +38,7 @@ import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
@@ -114,6 +117,11 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   RowCache rowCache = new RowCache(1 << 20);
 
   long roundTripNanos;
+
+  final List<String> slowLines = new ArrayList<>();
+  final LoopDiagnostics diagnostics =
+      new LoopDiagnostics(
+          new TransactionMetrics(), new SlowLog(loop, SlowLog.DEFAULT_THRESHOLD, slowLines::add));
 
   /** While false, proposals stay uncommitted. */
   boolean isCommitting = true;
@@ -366,6 +374,11 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   @Override
   public long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  @Override
+  public LoopDiagnostics getDiagnostics() {
+    return diagnostics;
   }
 
   @Override

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -195,7 +194,7 @@ public final class SimulatedNode {
   }
 
   private NodeStatus createEmptyStatus() {
-    return new NodeStatus(nodeId, new ArrayList<>(), new TreeMap<>());
+    return NodeStatus.createEmpty(nodeId);
   }
 
   /** Returns whether all loops have started. */

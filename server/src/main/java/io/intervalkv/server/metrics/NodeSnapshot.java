@@ -1,0 +1,68 @@
+package io.intervalkv.server.metrics;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.LoopStatus;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of a node's state for monitoring.
+ *
+ * @param map null until the node's first loop has started
+ * @param loopCount includes the loops that have not started
+ */
+public record NodeSnapshot(
+    @Nullable ClusterMap map, int loopCount, NodeStatus status, TransactionMetrics metrics) {
+  public NodeSnapshot withMap(@Nullable ClusterMap newMap) {
+    return new NodeSnapshot(newMap, loopCount, status, metrics);
+  }
+
+  /** Returns the role of each replica that the map lists on this node, by shard id. */
+  public Map<Integer, ReplicaStatus.Role> getMemberRoles() {
+    Map<Integer, ReplicaStatus.Role> roles = new TreeMap<>();
+    if (map != null) {
+      Stream.concat(Stream.of(map.getMetadataShard()), map.getDataShards().stream())
+          .filter(
+              shard ->
+                  shard.replicas().stream()
+                      .anyMatch(endpoint -> Endpoints.getNodeId(endpoint) == status.nodeId()))
+          .forEach(shard -> roles.put(shard.shardId(), ReplicaStatus.Role.RECOVERING));
+    }
+    status.replicas().forEach(replica -> roles.replace(replica.shardId(), replica.role()));
+    return roles;
+  }
+
+  /** Returns why the shards of this node could not yet lose another replica, or null. */
+  public @Nullable String findReadinessObstacle() {
+    if (status.loops().size() < loopCount) {
+      return "the node is starting, or waits for the other initial nodes";
+    }
+    if (status.loops().stream().anyMatch(LoopStatus::isStopping)) {
+      return "the node is stopping";
+    }
+    Map<ReplicaStatus.Role, List<Integer>> shardIdsByRole = new TreeMap<>();
+    getMemberRoles()
+        .forEach(
+            (shardId, role) -> {
+              if (!role.isHealthy()) {
+                shardIdsByRole.computeIfAbsent(role, _ -> new ArrayList<>()).add(shardId);
+              }
+            });
+    if (!shardIdsByRole.isEmpty()) {
+      return "replicas are not healthy: " + shardIdsByRole.toString().toLowerCase(Locale.ROOT);
+    }
+    long uncheckedCount = status.counters().getOrDefault(CounterNames.UNCHECKED_REPLICAS, 0L);
+    return uncheckedCount == 0
+        ? null
+        : uncheckedCount + " replicas have not finished the restart check";
+  }
+}

@@ -1,0 +1,93 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.metrics.LatencyHistogram;
+import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.transport.diagnostics.Phase;
+import io.intervalkv.transport.diagnostics.SlowLog;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Records the latency of answered reads and prepares, and logs the slow ones. */
+final class RequestTimer {
+  private final LoopDiagnostics diagnostics;
+  private final LongSupplier clusterIdSource;
+
+  RequestTimer(LoopDiagnostics diagnostics, LongSupplier clusterIdSource) {
+    this.diagnostics = diagnostics;
+    this.clusterIdSource = clusterIdSource;
+  }
+
+  void recordReply(InboundRequest request, Reply reply, long nowNanos) {
+    LatencyHistogram histogram = request.histogram;
+    if (histogram == null) {
+      return;
+    }
+    long durationNanos = nowNanos - request.arrivalNanos;
+    // Immediate refusals and redirects would lower the percentiles during an incident.
+    boolean isSlow = diagnostics.slowLog().isSlow(durationNanos);
+    if (isSlow || !(reply instanceof Reply.Failure)) {
+      histogram.recordMicros(durationNanos / 1000);
+    }
+    if (isSlow) {
+      logRequest(request, reply, durationNanos);
+    }
+  }
+
+  /** Returns null for a request that is not timed. */
+  @Nullable LatencyHistogram selectHistogram(Request request) {
+    if (request instanceof Request.Prepare) {
+      return diagnostics.metrics().prepares;
+    }
+    return request instanceof Request.Read || request instanceof Request.Scan
+        ? diagnostics.metrics().reads
+        : null;
+  }
+
+  private void logRequest(InboundRequest request, Reply reply, long durationNanos) {
+    Request body = request.getFrame().request();
+    request.endPhase(findLastPhase(request, reply), null);
+    if (body instanceof Request.Prepare prepare) {
+      addEntry("prepare", request, durationNanos, prepare.id(), prepare.tag());
+    } else if (body instanceof Request.Read read) {
+      addEntry("read", request, durationNanos, null, read.tag());
+    } else if (body instanceof Request.Scan scan) {
+      addEntry("scan", request, durationNanos, null, scan.tag());
+    }
+  }
+
+  /** The phase that ends with the reply is not reported, which saves a clock read. */
+  private static Phase findLastPhase(InboundRequest request, Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      return failure.code() == ErrorCode.NOT_LEADER ? Phase.LEADER_CHANGE : Phase.QUEUE;
+    }
+    return request.getFrame().request() instanceof Request.Prepare
+        ? Phase.REPLICATION
+        : Phase.STORAGE;
+  }
+
+  private void addEntry(
+      String step,
+      InboundRequest request,
+      long durationNanos,
+      @Nullable AttemptId id,
+      TransactionTag tag) {
+    diagnostics
+        .slowLog()
+        .addEntry(
+            clusterIdSource.getAsLong(),
+            new SlowLog.Entry(
+                step,
+                durationNanos,
+                request.longestPhase,
+                request.longestPhaseNanos,
+                request.getFrame().shardId(),
+                id,
+                tag,
+                request.longestBlocker));
+  }
+}

@@ -1,0 +1,111 @@
+package io.intervalkv.transport.diagnostics;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.PrintableText;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.TokenBucket;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The slow-transaction log of one event loop, to which it is confined. It writes at most 10 lines
+ * at once and then one a second. No entry has a field that could hold a value.
+ */
+public final class SlowLog {
+  public static final Duration DEFAULT_THRESHOLD = Duration.ofMillis(100);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SlowLog.class);
+  private static final int BURST_LINE_COUNT = 10;
+
+  /**
+   * One slow step of a transaction.
+   *
+   * @param phase the longest wait of the step, which took {@code phaseNanos}
+   * @param id null for a read, which precedes the id
+   */
+  public record Entry(
+      String step,
+      long durationNanos,
+      Phase phase,
+      long phaseNanos,
+      int shardId,
+      @Nullable AttemptId id,
+      TransactionTag tag,
+      @Nullable Blocker blocker) {}
+
+  private final EventLoop loop;
+  private final long thresholdNanos;
+  private final Consumer<String> output;
+  private final TokenBucket lineBucket = new TokenBucket(Duration.ofSeconds(1), BURST_LINE_COUNT);
+  private long entryCount;
+  private long suppressedCount;
+
+  public SlowLog(EventLoop loop, Duration threshold) {
+    this(loop, threshold, LOGGER::info);
+  }
+
+  public SlowLog(EventLoop loop, Duration threshold, Consumer<String> output) {
+    this.loop = loop;
+    this.thresholdNanos = threshold.toNanos();
+    this.output = output;
+  }
+
+  public boolean isSlow(long durationNanos) {
+    return durationNanos >= thresholdNanos;
+  }
+
+  /** Returns the count of all entries, also of the suppressed ones. */
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public void addEntry(long clusterId, Entry entry) {
+    entryCount++;
+    if (!lineBucket.tryAcquireToken(loop.getMonotonicNanos())) {
+      suppressedCount++;
+      return;
+    }
+    // The first use of a string concatenation would stall the loop to generate classes.
+    StringBuilder line = new StringBuilder("Slow ").append(entry.step());
+    line.append(": duration_ms=").append(TimeUnit.NANOSECONDS.toMillis(entry.durationNanos()));
+    line.append(" phase=").append(entry.phase().name().toLowerCase(Locale.ROOT));
+    line.append(" phase_ms=").append(TimeUnit.NANOSECONDS.toMillis(entry.phaseNanos()));
+    line.append(" shard=").append(entry.shardId());
+    appendId(line, " id=", clusterId, entry.id());
+    appendTag(line, " tag=", entry.tag());
+    Blocker blocker = entry.blocker();
+    if (blocker != null) {
+      Key key = blocker.key();
+      if (key != null) {
+        line.append(" key=").append(PrintableText.abbreviateKey(key));
+      }
+      appendId(line, " blocker=", clusterId, blocker.id());
+      appendTag(line, " blocker_tag=", blocker.tag());
+    }
+    if (suppressedCount > 0) {
+      line.append(" suppressed=").append(suppressedCount);
+      suppressedCount = 0;
+    }
+    output.accept(line.toString());
+  }
+
+  private static void appendId(
+      StringBuilder line, String prefix, long clusterId, @Nullable AttemptId id) {
+    if (id != null) {
+      line.append(prefix).append(id.formatWithCluster(clusterId));
+    }
+  }
+
+  private static void appendTag(StringBuilder line, String prefix, TransactionTag tag) {
+    if (!tag.isEmpty()) {
+      line.append(prefix).append(tag);
+    }
+  }
+}
