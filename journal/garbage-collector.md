@@ -61,3 +61,18 @@ its young generation is now a quarter of it. One quiet machine, 3 nodes with 5 l
 | 55,000/s | 38,719, 90 ms, 349 µs | 42,967, 70 ms, 321 µs |
 
 The runs on 90 servers precede this change.
+
+## The default heap is limited per core
+
+On 2 cores, the full-disk test once failed with "Connection refused" for 60 s. The disk was not involved: the default heap was a
+quarter of the machine's 126 GiB, and the JVM maps all of it before `main` runs. The time varies with whether the virtual machine's host
+has to supply the pages, which is why the failure was rare. One run each, on 2 cores that other builds also used:
+
+| Heap | `java -version` | `server`, until it listens |
+|---|---|---|
+| 31.5 GiB | 17.6 s | 55.7 s |
+| 4 GiB | 8.8 s | 1.4 s, directly after the larger run |
+
+The default heap is now at most 2 GiB per core, which changes nothing up to 8 GiB of memory per core. `--memory-mib` is not limited.
+`server --check` and `--help` map nothing. Limiting only the initial heap was rejected without a run, because the heap would then
+grow inside pauses again. The launcher counts the cores of its CPU affinity, and ignores a container's CPU quota.

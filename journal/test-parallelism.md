@@ -1,0 +1,34 @@
+# Running the tests in parallel
+
+## Problem
+
+`.ci/run` took 16 minutes on 32 cores. Maven ran one module and one test class at a time (14:40, of which `cli` 7:09), and
+`bin/check-release` followed. Most `cli` tests wait for child JVMs, elections and timeouts, so most cores were idle.
+
+## Changes
+
+The runs after the changes shared the machine with other builds, at a load average of 20 to 47. The run before did not.
+
+| Change | Before | After |
+|---|---|---|
+| One Surefire JVM per 5 cores; the `cli` module, with its compilation | 7:09 | 1:51 |
+| One module per 4 cores; the sum of the modules' times against the wall time of the same run | 8:55 | 6:54 |
+| `bin/check-release` beside the compilation of the first modules | 1:30 | hidden |
+| `javac` with C1 only and the serial collector; the `raft` module, both variants at once | 59 s of CPU, 22.9 s | 38 s of CPU, 21.4 s |
+| A [smaller heap](garbage-collector.md#the-default-heap-is-limited-per-core) for `server`; `ServerCommandTest` | 42 s | 18 s |
+| All of `.ci/run` | 16 min | 7:15 |
+
+Both counts round down to at least 1, so 2 cores run one test class at a time, and the release check before them.
+
+The critical path is now the chain of modules: a module starts after the tests of its dependencies. Compiling everything first and
+then testing all modules at once would shorten it, but was not tried: the tests of `server` have election timeouts of 100 ms, and
+would compete with the clusters of `cli`.
+
+## Ports
+
+A test selected a free port, and bound it later. The port is also unbound while a test has stopped its node, so another JVM could
+select it. No collision was observed; the change is a precaution. Options:
+
+- A fixed range per Surefire JVM does not cover child processes, parallel modules or a second checkout.
+- Lock files need a shared directory, with permissions for every user.
+- `PortAllocator` binds the UDP port of the same number. The kernel releases it when the process exits. This was chosen.
