@@ -66,7 +66,7 @@ The runs on 90 servers precede this change.
 
 On 2 cores, the full-disk test once failed with "Connection refused" for 60 s. The disk was not involved: the default heap was a
 quarter of the machine's 126 GiB, and the JVM maps all of it before `main` runs. The time varies with whether the virtual machine's host
-has to supply the pages, which is why the failure was rare. One run each, on 2 cores that other builds also used:
+has to supply the pages (not traced), which would explain why the failure was rare. One run each, on 2 cores that other builds also used:
 
 | Heap | `java -version` | `server`, until it listens |
 |---|---|---|

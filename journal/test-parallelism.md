@@ -7,12 +7,12 @@
 
 ## Changes
 
-The runs after the changes shared the machine with other builds, at a load average of 20 to 47. The run before did not.
+The runs after the changes shared the machine with other builds, at a load average of 20 to 47. Each figure is one run.
 
 | Change | Before | After |
 |---|---|---|
 | One Surefire JVM per 5 cores; the `cli` module, with its compilation | 7:09 | 1:51 |
-| One module per 4 cores; the sum of the modules' times against the wall time of the same run | 8:55 | 6:54 |
+| One module per 4 cores; the sum of the modules' times against the wall time of the same run | 8:53 | 6:54 |
 | `bin/check-release` beside the compilation of the first modules | 1:30 | hidden |
 | `javac` with C1 only and the serial collector; the `raft` module, both variants at once | 59 s of CPU, 22.9 s | 38 s of CPU, 21.4 s |
 | A [smaller heap](garbage-collector.md#the-default-heap-is-limited-per-core) for `server`; `ServerCommandTest` | 42 s | 18 s |
