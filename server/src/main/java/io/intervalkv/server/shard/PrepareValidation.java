@@ -46,6 +46,7 @@ final class PrepareValidation {
   private final Attempt attempt;
   private final long mapEpoch;
   private final List<Responder> responders = new ArrayList<>(1);
+  private @Nullable ValueStaging staging;
   private int pendingLoadCount;
   private boolean isFinished;
   private boolean isLoadDeferred;
@@ -83,6 +84,11 @@ final class PrepareValidation {
       scanChecks.add(check);
       check.loadEarlierWrites(this::finishLoad);
     }
+    staging = ValueStaging.createIfLarge(context, request, this::finishLoad);
+    if (staging != null) {
+      pendingLoadCount++;
+      staging.logFragments();
+    }
     context.keys.loadStates(states, this::finishLoad);
     isLoadDeferred = true;
   }
@@ -114,6 +120,9 @@ final class PrepareValidation {
   /** Ends the validation after the attempt's vote or rejection was logged, and reports that. */
   void finish() {
     isFinished = true;
+    if (staging != null) {
+      staging.cancel();
+    }
     if (waitTimer != null) {
       waitTimer.cancel();
     }
@@ -227,7 +236,8 @@ final class PrepareValidation {
             heldReads,
             heldRanges,
             writes,
-            adds));
+            adds),
+        /* isStaged= */ staging != null);
     context.recovery.watchVote(attempt, request);
     finish();
   }

@@ -10,7 +10,10 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +72,28 @@ sealed interface ShardCommand extends Encodable {
       return getModifiedKeys().anyMatch(key -> key.getNamespace().equals(namespace));
     }
 
+    /** Returns this vote with {@code mapper} applied to each value, in the order of the writes. */
+    Accept mapValues(UnaryOperator<byte[]> mapper) {
+      List<PendingWrite> newWrites = new ArrayList<>(writes.size());
+      for (PendingWrite write : writes) {
+        byte[] value = write.value();
+        newWrites.add(
+            value == null
+                ? write
+                : new PendingWrite(write.key(), write.previousVersion(), mapper.apply(value)));
+      }
+      return new Accept(
+          id,
+          mapEpoch,
+          decisionFunctionVersion,
+          participants,
+          vote,
+          heldReads,
+          heldRanges,
+          newWrites,
+          adds);
+    }
+
     Stream<Key> getModifiedKeys() {
       return Stream.concat(
           writes.stream().map(PendingWrite::key), adds.stream().map(PendingAdd::key));
@@ -77,6 +102,10 @@ sealed interface ShardCommand extends Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(0);
+      encodeFields(writer);
+    }
+
+    private void encodeFields(BinaryWriter writer) {
       id.encode(writer);
       writer.writeVarLong(mapEpoch);
       writer.writeVarLong(decisionFunctionVersion);
@@ -86,6 +115,19 @@ sealed interface ShardCommand extends Encodable {
       writer.writeList(heldRanges);
       writer.writeList(writes);
       writer.writeList(adds);
+    }
+
+    private static Accept decodeFields(BinaryReader reader) {
+      return new Accept(
+          AttemptId.decode(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readIntArray(),
+          ParticipantState.decode(reader, Vote.class),
+          reader.readList(Key::decode),
+          reader.readList(ScanRange::decode),
+          reader.readList(PendingWrite::decode),
+          reader.readList(PendingAdd::decode));
     }
   }
 
@@ -170,20 +212,63 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** The next part of the concatenated values of an attempt that has no vote yet. */
+  record Fragment(AttemptId id, byte[] bytes) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(8);
+      id.encode(writer);
+      writer.writeBytes(bytes);
+    }
+  }
+
+  /** Deletes the fragments that an earlier leader has logged for an attempt. */
+  record DiscardFragments(AttemptId id) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(9);
+      id.encode(writer);
+    }
+  }
+
+  /**
+   * Accepts an attempt whose values are in its fragments.
+   *
+   * @param accept each of its values is replaced by the value's length, in 4 bytes
+   */
+  record StagedAccept(Accept accept) implements ShardCommand {
+    static StagedAccept removeValues(Accept accept) {
+      return new StagedAccept(
+          accept.mapValues(
+              value -> ByteBuffer.allocate(Integer.BYTES).putInt(value.length).array()));
+    }
+
+    Accept restoreValues(ByteSequence values) {
+      return accept.mapValues(length -> values.readBytes(ByteBuffer.wrap(length).getInt()));
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(10);
+      accept.encodeFields(writer);
+    }
+  }
+
+  /** The fragments of an attempt so far. It is never logged, but stored in place of the vote. */
+  record StoredFragments(AttemptId id, List<byte[]> fragments) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(11);
+      id.encode(writer);
+      writer.writeVarLong(fragments.size());
+      fragments.forEach(writer::writeBytes);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 ->
-          new Accept(
-              AttemptId.decode(reader),
-              reader.readVarLong(),
-              reader.readVarInt(),
-              reader.readIntArray(),
-              ParticipantState.decode(reader, Vote.class),
-              reader.readList(Key::decode),
-              reader.readList(ScanRange::decode),
-              reader.readList(PendingWrite::decode),
-              reader.readList(PendingAdd::decode));
+      case 0 -> Accept.decodeFields(reader);
       case 1 -> new Reject(AttemptId.decode(reader), reader.readBoolean());
       case 2 -> new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
       case 3 -> new Barrier(reader.readLong());
@@ -194,6 +279,11 @@ sealed interface ShardCommand extends Encodable {
       case 7 ->
           new CommittedAdds(
               AttemptId.decode(reader), reader.readLong(), reader.readList(PendingAdd::decode));
+      case 8 -> new Fragment(AttemptId.decode(reader), reader.readBytes());
+      case 9 -> new DiscardFragments(AttemptId.decode(reader));
+      case 10 -> new StagedAccept(Accept.decodeFields(reader));
+      case 11 ->
+          new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param recoveryDelay how long a vote stays undecided before its leader resolves it
  * @param outcomeSlotCount the size of the filter with which a leader avoids lookups of new ids
  * @param maxCachedValueBytes the size of the largest value that a leader caches
+ * @param valueFragmentBytes the size of the log entries that carry the values of a large prepare
  */
 public record ShardSettings(
     Duration versionRetention,
@@ -27,7 +28,8 @@ public record ShardSettings(
     Duration maxClockLead,
     Duration recoveryDelay,
     int outcomeSlotCount,
-    int maxCachedValueBytes) {
+    int maxCachedValueBytes,
+    int valueFragmentBytes) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           Duration.ofSeconds(40),
@@ -39,5 +41,6 @@ public record ShardSettings(
           Duration.ofSeconds(10),
           Duration.ofMillis(500),
           16_384,
-          4 * 1024);
+          4 * 1024,
+          256 * 1024);
 }

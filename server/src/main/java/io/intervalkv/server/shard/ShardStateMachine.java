@@ -10,12 +10,14 @@ import io.intervalkv.server.shard.ShardCommand.Finish;
 import io.intervalkv.server.shard.ShardCommand.PendingWrite;
 import io.intervalkv.server.shard.ShardCommand.Reject;
 import io.intervalkv.server.shard.ShardCommand.SetBounds;
+import io.intervalkv.server.shard.ShardCommand.StoredFragments;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ public final class ShardStateMachine implements StateMachine {
           undecidedCount++;
         }
         case ShardCommand.CommittedAdds adds -> counters.restoreAdds(adds);
+        case StoredFragments stored -> state.putVote(stored.id(), stored);
         default -> throw createViolation("a stored vote has type " + voteBytes[0]);
       }
     }
@@ -83,7 +86,11 @@ public final class ShardStateMachine implements StateMachine {
         case SetBounds setBounds -> applyBounds(setBounds.bounds());
         case ShardCommand.Settle settle -> counters.applySettle(settle);
         case ShardCommand.SetPins setPins -> pins = setPins.pins();
+        case ShardCommand.Fragment fragment -> applyFragment(fragment);
+        case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
+        case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
         case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
+        case StoredFragments stored -> throw createViolation("the log holds " + stored);
       }
     }
     counters.finishEntry();
@@ -105,10 +112,32 @@ public final class ShardStateMachine implements StateMachine {
     undecidedCount++;
   }
 
-  private void applyReject(Reject reject) {
-    if (state.removeVote(reject.id()) != null) {
-      throw createViolation("rejection after a vote for id=" + reject.id());
+  private void applyFragment(ShardCommand.Fragment fragment) {
+    List<byte[]> fragments = new ArrayList<>(removeFragments(fragment.id()));
+    fragments.add(fragment.bytes());
+    state.putVote(fragment.id(), new StoredFragments(fragment.id(), fragments));
+  }
+
+  private void applyStagedAccept(ShardCommand.StagedAccept staged) {
+    AttemptId id = staged.accept().id();
+    ByteSequence values = new ByteSequence(removeFragments(id));
+    applyAccept(staged.restoreValues(values));
+    if (values.getRemainingBytes() != 0) {
+      throw createViolation("the fragments of id=" + id + " are longer than its values");
     }
+  }
+
+  /** Removes and returns the fragments of an attempt, which must not have a vote. */
+  private List<byte[]> removeFragments(AttemptId id) {
+    return switch (state.removeVote(id)) {
+      case null -> List.of();
+      case StoredFragments stored -> stored.fragments();
+      default -> throw createViolation("rejection or fragment after a vote for id=" + id);
+    };
+  }
+
+  private void applyReject(Reject reject) {
+    removeFragments(reject.id());
     recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
   }
 
@@ -176,6 +205,14 @@ public final class ShardStateMachine implements StateMachine {
     return state.getVotes().stream()
         .filter(Accept.class::isInstance)
         .map(Accept.class::cast)
+        .toList();
+  }
+
+  /** Returns the attempts that have fragments, and neither a vote nor a rejection. */
+  List<AttemptId> getStagedIds() {
+    return state.getVotes().stream()
+        .filter(StoredFragments.class::isInstance)
+        .map(stored -> ((StoredFragments) stored).id())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -34,6 +35,11 @@ final class VoteLedger {
    * once the rows of their counters are loaded, which every later step on a counter relies on.
    */
   void restoreState(Runnable callback) {
+    // Their requests ended with the earlier term, and a repeated one starts at its first fragment.
+    for (AttemptId id : context.applied.getStagedIds()) {
+      context.loop.countEvent("discarded_stagings");
+      context.log.appendCommand(new ShardCommand.DiscardFragments(id));
+    }
     List<KeyState> counterStates = new ArrayList<>();
     for (Accept accept : context.applied.getUndecidedVotes()) {
       context.loop.countEvent("restored_votes");
@@ -61,8 +67,12 @@ final class VoteLedger {
         });
   }
 
-  void logVote(Attempt attempt, Accept accept) {
-    attempt.setVoted(accept, context.log.appendCommand(accept));
+  /**
+   * @param isStaged whether the log already holds the values of {@code accept} as fragments
+   */
+  void logVote(Attempt attempt, Accept accept, boolean isStaged) {
+    ShardCommand command = isStaged ? ShardCommand.StagedAccept.removeValues(accept) : accept;
+    attempt.setVoted(accept, context.log.appendCommand(command));
     acquireHolds(attempt);
   }
 

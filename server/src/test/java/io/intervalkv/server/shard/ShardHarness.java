@@ -178,8 +178,20 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
 
   private void commitEntries() {
     while (isCommitting && !uncommittedEntries.isEmpty()) {
-      stateMachine.applyCommand(++appliedIndex, uncommittedEntries.poll());
-      state.markApplied(new LogPosition(appliedIndex, 1), MEMBERSHIP);
+      commitEntry();
+    }
+  }
+
+  private void commitEntry() {
+    stateMachine.applyCommand(++appliedIndex, uncommittedEntries.remove());
+    state.markApplied(new LogPosition(appliedIndex, 1), MEMBERSHIP);
+  }
+
+  /** Commits single entries while {@link #isCommitting} is false. */
+  void commitNextEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      commitEntry();
+      runPendingTasks();
     }
   }
 

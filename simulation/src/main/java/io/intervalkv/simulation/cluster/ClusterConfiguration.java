@@ -49,6 +49,9 @@ public record ClusterConfiguration(
           RestartQuorum.MAJORITY,
           createTuning());
 
+  /** The largest values of the workload take three fragments. */
+  private static final int VALUE_FRAGMENT_BYTES = 1500;
+
   /** Returns this configuration with {@code nodeCount} nodes of one loop each. */
   public ClusterConfiguration withSize(int nodeCount, int newShardCount) {
     return new ClusterConfiguration(
@@ -162,7 +165,8 @@ public record ClusterConfiguration(
         drawDuration(random, 1000, 10_000),
         drawDuration(random, 20, 1000),
         drawInt(random, 1, 256) - 1,
-        drawInt(random, 16, 512));
+        drawInt(random, 16, 512),
+        VALUE_FRAGMENT_BYTES);
   }
 
   private static int drawInt(RandomGenerator random, int min, int max) {
