@@ -1,8 +1,9 @@
 package io.intervalkv.client;
 
 /**
- * The session did not start the transaction, because a node that it needs is overloaded. Nothing
- * was read or written. Repeat it after a backoff, or pass the refusal on to the source of the load.
+ * The session did not admit the transaction, because a node that it needs is overloaded, or too
+ * many large transactions are running. Nothing was written. Repeat it after a backoff, or pass the
+ * refusal on to the source of the load.
  */
 public final class DatabaseOverloadedException extends DatabaseUnavailableException {
   public DatabaseOverloadedException(String message) {

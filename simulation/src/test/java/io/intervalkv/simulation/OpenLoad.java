@@ -73,6 +73,11 @@ final class OpenLoad {
     return phase;
   }
 
+  static boolean isRefusal(Throwable error) {
+    return error instanceof DatabaseOverloadedException
+        || (error != null && error.getCause() instanceof DatabaseOverloadedException);
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each result.
   private void startTransaction(Phase phase, List<Key> eligibleKeys) {
     List<Key> selectedKeys =
@@ -96,8 +101,7 @@ final class OpenLoad {
                 long latencyNanos = cluster.getScheduler().getNowNanos() - startNanos;
                 phase.maxLatencyMillis =
                     Math.max(phase.maxLatencyMillis, TimeUnit.NANOSECONDS.toMillis(latencyNanos));
-              } else if (error instanceof DatabaseOverloadedException
-                  || error.getCause() instanceof DatabaseOverloadedException) {
+              } else if (isRefusal(error)) {
                 phase.refusedCount++;
               }
             });

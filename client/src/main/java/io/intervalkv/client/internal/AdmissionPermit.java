@@ -8,10 +8,13 @@ import java.util.List;
 /** One attempt's share of the window of each endpoint that leads one of its shards. */
 final class AdmissionPermit {
   private final List<CongestionWindow> windows;
-  private final long acquireNanos;
+  final long acquireNanos;
+  final long largeBytes;
 
   /** Succeeds even if a window is full. */
-  AdmissionPermit(List<ShardCapacity> shards, long nowNanos) {
+  AdmissionPermit(AdmissionDemand demand, long nowNanos) {
+    List<ShardCapacity> shards = demand.shards();
+    largeBytes = demand.largeBytes();
     acquireNanos = nowNanos;
     windows = new ArrayList<>(Math.min(shards.size(), 16));
     for (ShardCapacity shard : shards) {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Holds back a session's new transactions while the window of one of their endpoints is full.
- * Confined to the session's loop. See docs/overload.md.
+ * Holds back a session's new transactions while the window of one of their endpoints, or the {@link
+ * ByteWindow}, is full. Confined to the session's loop. See docs/overload.md.
  *
  * <p>The newest transaction starts first, because it has the most time left. Transactions are
  * refused only if the backlog keeps growing, so a bulk load of fixed concurrency merely slows down.
@@ -48,10 +48,11 @@ final class AdmissionQueue {
   }
 
   private record Entry(
-      Waiter waiter, List<ShardCapacity> shards, long arrivalNanos, long deadlineNanos) {}
+      Waiter waiter, AdmissionDemand demand, long arrivalNanos, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ByteWindow byteWindow = new ByteWindow();
   private long periodEndNanos;
   private long periodBacklog;
   private long initialBacklog;
@@ -67,14 +68,23 @@ final class AdmissionQueue {
     this.loop = loop;
   }
 
-  AdmissionPermit acquirePermit(List<ShardCapacity> shards, long nowNanos) {
+  AdmissionPermit acquirePermit(AdmissionDemand demand, long nowNanos) {
     unreleasedCount++;
-    return new AdmissionPermit(shards, nowNanos);
+    AdmissionPermit permit = new AdmissionPermit(demand, nowNanos);
+    if (permit.largeBytes > 0) {
+      byteWindow.addPermit(permit);
+    }
+    return permit;
   }
 
   void releasePermit(AdmissionPermit permit) {
     unreleasedCount--;
-    if (permit.releaseWindows(loop.getMonotonicNanos()) && !entries.isEmpty() && !isAdmitting) {
+    boolean isLimited = permit.releaseWindows(loop.getMonotonicNanos());
+    if (permit.largeBytes > 0) {
+      byteWindow.removePermit(permit);
+      isLimited = true;
+    }
+    if (isLimited && !entries.isEmpty() && !isAdmitting) {
       // A task, because the caller is in the middle of ending its attempt.
       isAdmitting = true;
       loop.execute(
@@ -86,20 +96,23 @@ final class AdmissionQueue {
   }
 
   /** Never calls {@code waiter} before it returns. */
-  void addWaiter(Waiter waiter, List<ShardCapacity> shards, long deadlineNanos) {
+  void addWaiter(Waiter waiter, AdmissionDemand demand, long deadlineNanos) {
     long nowNanos = loop.getMonotonicNanos();
     if (entries.size() >= MAX_WAITING_COUNT) {
       Entry oldest = entries.removeFirst();
       loop.execute(() -> refuseEntry(oldest, nowNanos));
     }
-    entries.addLast(new Entry(waiter, shards, nowNanos, deadlineNanos));
+    // A large attempt that starts just before its deadline would waste its transfers.
+    long refusalNanos =
+        demand.largeBytes() > 0 ? nowNanos + (deadlineNanos - nowNanos) / 2 : deadlineNanos;
+    entries.addLast(new Entry(waiter, demand, nowNanos, refusalNanos));
     scheduleSweep();
   }
 
   /** Admits all waiters, whose requests then fail on the closed router. */
   void close() {
     for (Entry entry; (entry = entries.pollFirst()) != null; ) {
-      admitEntry(entry, acquirePermit(entry.shards, loop.getMonotonicNanos()));
+      admitEntry(entry, acquirePermit(entry.demand, loop.getMonotonicNanos()));
     }
   }
 
@@ -122,8 +135,8 @@ final class AdmissionQueue {
       Entry entry = isStarving ? entries.removeFirst() : entries.removeLast();
       if (isExpired(entry, nowNanos)) {
         results.add(() -> refuseEntry(entry, nowNanos));
-      } else if (hasCapacity(entry.shards, isStarving, nowNanos)) {
-        AdmissionPermit permit = acquirePermit(entry.shards, nowNanos);
+      } else if (hasCapacity(entry.demand, isStarving, nowNanos)) {
+        AdmissionPermit permit = acquirePermit(entry.demand, nowNanos);
         results.add(() -> admitEntry(entry, permit));
       } else {
         skippedEntries.push(entry);
@@ -138,8 +151,11 @@ final class AdmissionQueue {
         > Math.max(MAX_WAIT_NANOS, (entry.deadlineNanos - entry.arrivalNanos) / STARVATION_DIVISOR);
   }
 
-  static boolean hasCapacity(List<ShardCapacity> shards, boolean isStarving, long nowNanos) {
-    for (ShardCapacity shard : shards) {
+  boolean hasCapacity(AdmissionDemand demand, boolean isStarving, long nowNanos) {
+    if (demand.largeBytes() > 0 && !byteWindow.hasCapacity(demand.largeBytes(), nowNanos)) {
+      return false;
+    }
+    for (ShardCapacity shard : demand.shards()) {
       if (!shard.getWindow().hasCapacity(isStarving, nowNanos)
           || shard.hasSilentBacklog(nowNanos)) {
         return false;

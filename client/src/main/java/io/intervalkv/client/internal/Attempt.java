@@ -100,7 +100,10 @@ final class Attempt implements Transaction {
     long deadlineNanos = context.getDeadlineNanos();
     submitCall(
         call,
-        () -> admission.tryAdmit(Arrays.asList(call.entries)),
+        () ->
+            admission.tryAdmit(
+                Arrays.asList(call.entries),
+                session.getValueSizes().estimateReadBytes(call.entries)),
         deadlineNanos,
         () -> reader.startRead(call, deadlineNanos));
     return call.result;
@@ -302,7 +305,8 @@ final class Attempt implements Transaction {
           admission.releasePermit();
           resultHandler.accept(result);
         };
-    if (!accesses.hasWrites() || admission.tryAdmit(accesses.getEntries())) {
+    if (!accesses.hasWrites()
+        || admission.tryAdmit(accesses.getEntries(), accesses.getSizeBytes())) {
       commitAccesses(deadlineNanos, releasingHandler);
     } else {
       admission.runAfterWait(deadlineNanos, () -> commitAccesses(deadlineNanos, releasingHandler));

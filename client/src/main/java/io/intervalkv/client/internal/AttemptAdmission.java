@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits one attempt as a whole, at its first read or else at its commit. Refusing single requests
- * would waste the work of the attempt's other shards. Confined to the session's loop.
+ * would waste the work of the attempt's other shards. An attempt that starts small is admitted
+ * again at its first large access. Confined to the session's loop.
  */
 final class AttemptAdmission implements AdmissionQueue.Waiter {
   private final Session session;
   private final boolean isRetry;
   private final ConsistentReader reader;
   private boolean isDecided;
-  private List<ShardCapacity> shards = List.of();
+  private boolean isRefused;
+  private AdmissionDemand demand = AdmissionDemand.NONE;
   private @Nullable AdmissionPermit permit;
   private @Nullable List<Runnable> waitingTasks;
 
@@ -30,13 +32,23 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
     this.isRetry = isRetry;
   }
 
-  /** Returns false if the attempt has to wait before it accesses {@code entries}. */
-  boolean tryAdmit(Collection<KeyEntry> entries) {
+  /**
+   * Returns false if the attempt has to wait before it accesses {@code entries}.
+   *
+   * @param expectedBytes the size of the values that the access transfers
+   */
+  boolean tryAdmit(Collection<KeyEntry> entries, long expectedBytes) {
+    long largeBytes = expectedBytes < ByteWindow.MIN_ATTEMPT_BYTES ? 0 : expectedBytes;
+    if (isDecided && largeBytes > 0 && demand.largeBytes() == 0 && !isRefused) {
+      releasePermit();
+      isDecided = false;
+    }
     if (!isDecided && waitingTasks == null) {
-      shards = new ArrayList<>(entries.size());
+      List<ShardCapacity> shards = new ArrayList<>(entries.size());
       for (KeyEntry entry : entries) {
         shards.add(findShard(entry.key.getHashPosition()));
       }
+      demand = new AdmissionDemand(shards, largeBytes);
       isDecided = tryAcquirePermit();
     }
     return isDecided;
@@ -45,7 +57,7 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
   /** Returns false if the attempt has to wait before it scans at {@code hashPosition}. */
   boolean tryAdmitScan(int hashPosition) {
     if (!isDecided && waitingTasks == null) {
-      shards = List.of(findShard(hashPosition));
+      demand = new AdmissionDemand(List.of(findShard(hashPosition)), 0);
       isDecided = tryAcquirePermit();
     }
     return isDecided;
@@ -55,7 +67,7 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
   void runAfterWait(long deadlineNanos, Runnable task) {
     if (waitingTasks == null) {
       waitingTasks = new ArrayList<>(1);
-      session.getAdmissionQueue().addWaiter(this, shards, deadlineNanos);
+      session.getAdmissionQueue().addWaiter(this, demand, deadlineNanos);
     }
     waitingTasks.add(task);
   }
@@ -89,20 +101,23 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
   public void handleRefusal(long waitNanos) {
     reader.fail(
         new DatabaseOverloadedException(
-            "the cluster is overloaded; the transaction did not start within "
+            "the cluster is overloaded; the transaction was not admitted within "
                 + TimeUnit.NANOSECONDS.toMillis(waitNanos)
                 + " ms"));
+    isRefused = true;
     isDecided = true;
     runWaitingTasks();
   }
 
   private boolean tryAcquirePermit() {
     long nowNanos = session.getLoop().getMonotonicNanos();
-    if (!isRetry && !session.isClosed() && !AdmissionQueue.hasCapacity(shards, false, nowNanos)) {
+    if (!isRetry
+        && !session.isClosed()
+        && !session.getAdmissionQueue().hasCapacity(demand, false, nowNanos)) {
       return false;
     }
     // Without congestion, the permits only provide the initial sizes of the windows.
-    permit = session.getAdmissionQueue().acquirePermit(shards, nowNanos);
+    permit = session.getAdmissionQueue().acquirePermit(demand, nowNanos);
     return true;
   }
 

@@ -473,6 +473,7 @@ final class ConsistentReader {
         return false;
       }
       entry.read = result;
+      session.getValueSizes().recordValue(entry.key, result.value());
       narrowView(result.validFrom(), result.validThrough());
       return true;
     }

@@ -21,6 +21,7 @@ final class Session {
   private final ShardRouter router;
   private final DatabaseOptions options;
   private final AdmissionQueue admissionQueue;
+  private final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -55,6 +56,10 @@ final class Session {
 
   ShardRouter getRouter() {
     return router;
+  }
+
+  ValueSizeEstimator getValueSizes() {
+    return valueSizes;
   }
 
   AdmissionQueue getAdmissionQueue() {

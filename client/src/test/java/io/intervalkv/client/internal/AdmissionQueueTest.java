@@ -80,6 +80,22 @@ class AdmissionQueueTest {
     assertThat(refusalWaitsMillis).isEmpty();
   }
 
+  @Test
+  void boundsTheBytesOfLargeAttemptsWithoutDelayingSmallOnes() {
+    addWaiters(4, 12 << 20);
+    addWaiters(1, 100 << 20);
+    loop.advanceMillis(100);
+    assertThat(admittedIndexes).containsExactly(4);
+    assertThat(queue.hasCapacity(AdmissionDemand.NONE, false, loop.getMonotonicNanos())).isTrue();
+
+    queue.releasePermit(permits.remove());
+    loop.advanceMillis(1);
+    assertThat(admittedIndexes).containsExactly(4, 3, 2);
+
+    loop.advanceMillis(2100);
+    assertThat(admittedIndexes).as("after the permits have expired").hasSize(5);
+  }
+
   /** Runs for 10 ms on a congested cluster that completes 4 attempts, and returns their count. */
   private int completeAttempts() {
     reportCongestion();
@@ -98,10 +114,14 @@ class AdmissionQueueTest {
   }
 
   private void addWaiters(int count) {
+    addWaiters(count, 0);
+  }
+
+  private void addWaiters(int count, long largeBytes) {
     for (int index = 0; index < count; index++) {
       queue.addWaiter(
           new RecordingWaiter(waiterCount++),
-          List.of(shard),
+          new AdmissionDemand(List.of(shard), largeBytes),
           loop.getMonotonicNanos() + TIMEOUT_NANOS);
     }
   }

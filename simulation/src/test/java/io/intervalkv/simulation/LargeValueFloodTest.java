@@ -1,0 +1,81 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.OpenLoad.Phase;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Large writes beyond the capacity of the replication links. All times are simulated. */
+class LargeValueFloodTest {
+  private static final int VALUE_BYTES = 2 << 20;
+  private static final int FLOOD_RATE = 100;
+  private static final int FLOOD_SECONDS = 1;
+
+  /** One value takes 84 ms, and one fragment 10 ms. */
+  private static final int LINK_NANOS_PER_BYTE = 40;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+
+  @Test
+  void keepsSmallTransactionsFastAndRefusesTheExcessOfLargeOnes() {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setReplicationNanosPerByte(LINK_NANOS_PER_BYTE));
+    OpenLoad load = new OpenLoad(cluster, DatabaseOptions.DEFAULT.timeout());
+    load.runPhase(200, 1);
+
+    Phase large = startFlood();
+    Phase small = load.runPhase(200, FLOOD_SECONDS);
+    cluster.getScheduler().advanceTime(TIMEOUT.plusMillis(200));
+
+    assertThat(small.committedCount).isEqualTo(small.startedCount);
+    assertThat(small.maxLatencyMillis).isLessThan(80);
+    assertThat(large.committedCount).isGreaterThan(30);
+    assertThat(large.refusedCount).isPositive();
+    assertThat(large.committedCount + large.refusedCount)
+        .isGreaterThan(large.startedCount * 9 / 10);
+  }
+
+  private Phase startFlood() {
+    SimulatedClient client = cluster.startClient();
+    Database database =
+        cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT.withTimeout(TIMEOUT)));
+    byte[] value = new byte[VALUE_BYTES];
+    Phase phase = new Phase();
+    for (; phase.startedCount < FLOOD_RATE * FLOOD_SECONDS; phase.startedCount++) {
+      Key key = Key.of("large" + phase.startedCount);
+      client
+          .getLoop()
+          .schedule(
+              phase.startedCount * 1_000_000_000L / FLOOD_RATE,
+              () -> writeValue(database, key, value, phase));
+    }
+    return phase;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each result.
+  private static void writeValue(Database database, Key key, byte[] value, Phase phase) {
+    database
+        .runTransactionAsync(
+            transaction ->
+                transaction
+                    .getAllVersionedAsync(List.of(key))
+                    .thenRun(() -> transaction.put(key, value)))
+        .whenComplete(
+            (_, error) -> {
+              phase.committedCount += error == null ? 1 : 0;
+              phase.refusedCount += OpenLoad.isRefusal(error) ? 1 : 0;
+            });
+  }
+}
