@@ -1,7 +1,6 @@
 package io.intervalkv.gateway;
 
 import io.intervalkv.gateway.v1.Rows;
-import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.protocol.Limits;
 
 /**
@@ -15,6 +14,8 @@ final class AttemptMemory {
   /** Above the response's limit, because the client reads keys again to find a common version. */
   private static final long MAX_REPLY_BYTES = 3L * GatewaySettings.MAX_MESSAGE_BYTES;
 
+  private static final int FIELD_OVERHEAD_BYTES = 48;
+
   private final CallBudget.Account account;
   private long retainedBytes;
 
@@ -25,9 +26,10 @@ final class AttemptMemory {
     this.account = account;
   }
 
-  /** Takes over the bytes that the account charged when {@code request} arrived. */
-  void retainRequest(TransactRequest request) {
-    retainedBytes += (long) request.getSerializedSize() + CallBudget.OBJECT_OVERHEAD_BYTES;
+  /** Takes over the bytes that were charged when a request arrived, and charges its objects. */
+  void retainRequest(int sizeBytes, int fieldCount) {
+    retainedBytes += (long) sizeBytes + CallBudget.OBJECT_OVERHEAD_BYTES;
+    chargeBytes((long) fieldCount * FIELD_OVERHEAD_BYTES);
   }
 
   void chargeReply(long sizeBytes) {

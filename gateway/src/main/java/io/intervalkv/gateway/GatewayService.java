@@ -1,24 +1,24 @@
 package io.intervalkv.gateway;
 
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.Database;
-import io.intervalkv.client.SessionToken;
-import io.intervalkv.client.TransactionId;
-import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.GatewayGrpc;
-import io.intervalkv.gateway.v1.GetOutcomeRequest;
-import io.intervalkv.gateway.v1.GetOutcomeResponse;
-import io.intervalkv.gateway.v1.TransactRequest;
-import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Passes each call from gRPC's threads to the loop of one session. */
-final class GatewayService extends GatewayGrpc.GatewayImplBase {
+final class GatewayService implements BindableService {
+  private interface CallFactory<T> {
+    GatewayCall createCall(
+        SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<T> observer);
+  }
+
   private final List<SessionLoop> sessions;
 
   GatewayService(List<SessionLoop> sessions) {
@@ -26,77 +26,46 @@ final class GatewayService extends GatewayGrpc.GatewayImplBase {
   }
 
   @Override
-  public StreamObserver<TransactRequest> transact(StreamObserver<TransactResponse> responses) {
-    var observer = (ServerCallStreamObserver<TransactResponse>) responses;
-    SessionLoop session = selectSession();
+  public ServerServiceDefinition bindService() {
+    return ServerServiceDefinition.builder(GatewayGrpc.SERVICE_NAME)
+        .addMethod(defineMethod(GatewayGrpc.getTransactMethod(), TransactionStream::new))
+        .addMethod(defineMethod(GatewayGrpc.getGetOutcomeMethod(), OutcomeCall::new))
+        .build();
+  }
+
+  private <T> ServerMethodDefinition<EncodedRequest, T> defineMethod(
+      MethodDescriptor<?, T> method, CallFactory<T> factory) {
+    return ServerMethodDefinition.create(
+        method.toBuilder(EncodedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
+        ServerCalls.asyncBidiStreamingCall(
+            responses -> startCall((ServerCallStreamObserver<T>) responses, factory)));
+  }
+
+  private <T> StreamObserver<EncodedRequest> startCall(
+      ServerCallStreamObserver<T> observer, CallFactory<T> factory) {
+    SessionLoop session = sessions.get(ThreadLocalRandom.current().nextInt(sessions.size()));
     EventLoop loop = session.loop();
     CallBudget.Account account = CallBudget.getCurrentAccount();
-    TransactionStream stream = new TransactionStream(session, account, observer);
-    observer.setOnCancelHandler(() -> loop.execute(stream::handleCancellation));
-    observer.setOnReadyHandler(() -> loop.execute(stream::processRequests));
-    loop.execute(stream::start);
-    account.setRefusalHandler(refusal -> loop.execute(() -> stream.failStream(refusal)));
+    GatewayCall call = factory.createCall(session, account, observer);
+    observer.setOnCancelHandler(() -> loop.execute(call::handleCancellation));
+    observer.setOnReadyHandler(() -> loop.execute(call::handleReadiness));
+    loop.execute(call::start);
+    account.setRefusalHandler(refusal -> loop.execute(() -> call.failCall(refusal)));
     return new StreamObserver<>() {
       @Override
-      public void onNext(TransactRequest request) {
-        loop.execute(() -> stream.handleRequest(request));
+      public void onNext(EncodedRequest request) {
+        loop.execute(() -> call.handleRequest(request));
       }
 
       @Override
       public void onError(Throwable failure) {
-        loop.execute(stream::handleCancellation);
+        loop.execute(call::handleCancellation);
       }
 
       @Override
       public void onCompleted() {
-        loop.execute(stream::handleInputEnd);
+        loop.execute(call::handleInputEnd);
       }
     };
-  }
-
-  @Override
-  public void getOutcome(GetOutcomeRequest request, StreamObserver<GetOutcomeResponse> responses) {
-    // With a handler, a response to a cancelled call is discarded instead of throwing.
-    ((ServerCallStreamObserver<GetOutcomeResponse>) responses).setOnCancelHandler(() -> {});
-    SessionLoop session = selectSession();
-    CallBudget.Account account = CallBudget.getCurrentAccount();
-    account.addReference();
-    var _ =
-        CompletableFuture.runAsync(account::checkAdmitted, session.loop()::execute)
-            .thenCompose(
-                _ ->
-                    session
-                        .database()
-                        .getOutcomeAsync(TransactionId.parse(request.getTransactionId())))
-            .thenApply(outcome -> encodeOutcome(outcome, session.database()))
-            .exceptionally(
-                failure ->
-                    GetOutcomeResponse.newBuilder()
-                        .setError(Responses.encodeError(failure))
-                        .build())
-            .thenAccept(
-                response -> {
-                  account.releaseReference();
-                  responses.onNext(response);
-                  responses.onCompleted();
-                });
-  }
-
-  private static GetOutcomeResponse encodeOutcome(CommitResult outcome, Database database) {
-    SessionToken token = database.getSessionToken();
-    GetOutcomeResponse.Builder response = GetOutcomeResponse.newBuilder();
-    switch (outcome) {
-      case CommitResult.Committed committed -> {
-        token = new SessionToken(token.clusterId(), Math.max(token.version(), committed.version()));
-        response.setCommitted(Committed.newBuilder().setVersion(committed.version()));
-      }
-      case CommitResult.Aborted aborted -> response.setAborted(Responses.encodeAbort(aborted));
-      default -> throw new IllegalStateException("an outcome query returned " + outcome);
-    }
-    return response.setSessionToken(token.toString()).build();
-  }
-
-  private SessionLoop selectSession() {
-    return sessions.get(ThreadLocalRandom.current().nextInt(sessions.size()));
   }
 }

@@ -5,6 +5,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * so its retries get the client's backoff, age and intents. Confined to the session's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both results.
-final class TransactionStream {
+final class TransactionStream implements GatewayCall {
   private enum State {
     /** Waits for the first request, which has the options. */
     NEW,
@@ -51,11 +52,13 @@ final class TransactionStream {
   private final CallBudget.Account account;
   private final AttemptMemory memory;
   private final ServerCallStreamObserver<TransactResponse> observer;
-  private final ArrayDeque<TransactRequest> requests = new ArrayDeque<>();
+  private final ArrayDeque<EncodedRequest> requests = new ArrayDeque<>();
   private State state = State.NEW;
   private boolean isInputClosed;
   private boolean isProcessing;
   private boolean hasIdempotencyKey;
+  private boolean hasExecutedRequest;
+  private @Nullable SessionToken callerToken;
   private int retryCount;
   private EventLoop.@Nullable Timer timer;
 
@@ -76,30 +79,29 @@ final class TransactionStream {
     this.observer = observer;
   }
 
-  void start() {
+  @Override
+  public void start() {
     startTimer(Requests.DEFAULT_TIMEOUT, "before the first request");
   }
 
-  void handleRequest(TransactRequest request) {
+  @Override
+  public void handleRequest(EncodedRequest request) {
     if (state == State.CLOSED) {
-      return;
-    }
-    if (state != State.NEW && request.hasOptions()) {
-      failStream(new IllegalArgumentException("only the first request may have options"));
       return;
     }
     requests.add(request);
     if (state == State.NEW) {
       try {
-        beginTransaction(request.getOptions());
+        beginTransaction(request.parseTransact().message().getOptions());
       } catch (RuntimeException exception) {
-        failStream(exception);
+        failCall(exception);
       }
     }
     processRequests();
   }
 
-  void handleInputEnd() {
+  @Override
+  public void handleInputEnd() {
     isInputClosed = true;
     if (state == State.NEW) {
       closeStream(null);
@@ -108,12 +110,13 @@ final class TransactionStream {
   }
 
   /** A commit that has begun continues, and its outcome stays queryable. */
-  void handleCancellation() {
+  @Override
+  public void handleCancellation() {
     closeStream(null);
   }
 
-  /** Ends the stream for a cause that is not the client's verdict on the transaction. */
-  void failStream(Throwable failure) {
+  @Override
+  public void failCall(Throwable failure) {
     if (state == State.COMMITTING) {
       sendError(
           new RequestException(
@@ -123,8 +126,13 @@ final class TransactionStream {
     }
   }
 
+  @Override
+  public void handleReadiness() {
+    processRequests();
+  }
+
   /** Executes requests while the caller accepts responses, so that at most one is buffered. */
-  void processRequests() {
+  private void processRequests() {
     if (isProcessing) {
       return;
     }
@@ -137,7 +145,7 @@ final class TransactionStream {
         closeStream(null);
       }
     } catch (RuntimeException exception) {
-      failStream(exception);
+      failCall(exception);
     } finally {
       isProcessing = false;
     }
@@ -147,6 +155,7 @@ final class TransactionStream {
     account.checkAdmitted();
     TransactionOptions options =
         Requests.decodeOptions(message).withReadSizeListener(memory::chargeReply);
+    callerToken = options.sessionToken();
     if (message.getSnapshot()) {
       view = database.beginSnapshotTransaction(options);
       startTimer(Objects.requireNonNull(options.timeout()), "before the snapshot was closed");
@@ -188,8 +197,14 @@ final class TransactionStream {
     return bodyResult;
   }
 
-  private void executeRequest(TransactRequest request) {
+  private void executeRequest(EncodedRequest encodedRequest) {
     account.checkAdmitted();
+    EncodedRequest.Parsed<TransactRequest> parsedRequest = encodedRequest.parseTransact();
+    TransactRequest request = parsedRequest.message();
+    if (hasExecutedRequest && request.hasOptions()) {
+      throw new IllegalArgumentException("only the first request may have options");
+    }
+    hasExecutedRequest = true;
     if (request.getRetryCount() != retryCount) {
       throw new IllegalArgumentException(
           "retry_count is %s, but the stream has had %d retry responses"
@@ -198,7 +213,7 @@ final class TransactionStream {
     if (!(view instanceof Transaction)) {
       memory.releaseBytes();
     }
-    memory.retainRequest(request);
+    memory.retainRequest(encodedRequest.bytes().size(), parsedRequest.fieldCount());
     request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
@@ -242,7 +257,7 @@ final class TransactionStream {
               if (view instanceof Transaction) {
                 bodyResult.completeExceptionally(failure); // The client decides on a retry.
               } else {
-                failStream(failure);
+                failCall(failure);
               }
               return null;
             });
@@ -280,7 +295,7 @@ final class TransactionStream {
       }
       closeStream(TransactResponse.newBuilder().setCommitted(Responses.encodeCommit(result)));
     } else if (Responses.encodeError(Objects.requireNonNull(failure)).getCode() == Code.FAILED) {
-      failStream(failure); // For example, a closed session says nothing about the commit.
+      failCall(failure); // For example, a closed session says nothing about the commit.
     } else {
       sendError(failure);
     }
@@ -309,8 +324,18 @@ final class TransactionStream {
     observer.onNext(
         response
             .setTransactionId(transactionId)
-            .setSessionToken(database.getSessionToken().toString())
+            .setSessionToken(selectSessionToken().toString())
             .build());
+  }
+
+  /** The session has not observed the caller's version unless this stream has read or committed. */
+  private SessionToken selectSessionToken() {
+    SessionToken token = database.getSessionToken();
+    return callerToken != null
+            && callerToken.clusterId() == token.clusterId()
+            && callerToken.version() > token.version()
+        ? callerToken
+        : token;
   }
 
   /** Rolls back an attempt that has not begun to commit. */
@@ -337,7 +362,7 @@ final class TransactionStream {
         loop.schedule(
             timeout.toNanos(),
             () ->
-                failStream(
+                failCall(
                     new RequestException(
                         Code.UNAVAILABLE,
                         "the timeout of %d ms expired %s"

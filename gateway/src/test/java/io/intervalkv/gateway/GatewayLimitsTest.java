@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
 import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.GatewayGrpc;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
@@ -68,6 +69,31 @@ class GatewayLimitsTest {
         .hasMessageContaining("RESOURCE_EXHAUSTED");
     gateway.waitUntil(budget -> budget.getCallCount() == 1);
     assertThat(otherStream.sendRequest(createCommit()).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void refusesMillionsOfKeysOrWritesWithoutParsingThem() throws Exception {
+    for (TransactRequest.Builder request :
+        List.of(createRead(""), createWrites(Write.newBuilder()))) {
+      // Concatenated messages merge, and their repeated fields add up.
+      ByteString bytes = request.build().toByteString();
+      while (bytes.size() < 8 << 20) {
+        bytes = ByteString.copyFrom(bytes.concat(bytes).toByteArray());
+      }
+      var error = gateway.sendBytes(GatewayGrpc.getTransactMethod(), bytes).getError();
+      assertThat(error.getCode()).isEqualTo(Code.LIMIT_EXCEEDED);
+      assertThat(error.getMessage()).contains("fields");
+    }
+  }
+
+  @Test
+  void reportsATruncatedRequestAsInvalid() throws Exception {
+    ByteString bytes = createRead("key").build().toByteString().substring(0, 4);
+
+    assertThat(gateway.sendBytes(GatewayGrpc.getTransactMethod(), bytes).getError().getCode())
+        .isEqualTo(Code.INVALID_REQUEST);
+    assertThat(gateway.sendBytes(GatewayGrpc.getGetOutcomeMethod(), bytes).getError().getCode())
+        .isEqualTo(Code.INVALID_REQUEST);
   }
 
   @Test

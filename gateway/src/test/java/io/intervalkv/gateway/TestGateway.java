@@ -3,10 +3,13 @@ package io.intervalkv.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.StatusException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.intervalkv.gateway.v1.Commit;
 import io.intervalkv.gateway.v1.GatewayGrpc;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
@@ -94,6 +97,20 @@ final class TestGateway implements AutoCloseable {
       response = stream.sendRequest(createCommit(writes).setRetryCount(retryCount));
     }
     return response;
+  }
+
+  /** Sends {@code bytes} as the only request of a call, and returns the first response. */
+  <T> T sendBytes(MethodDescriptor<?, T> method, ByteString bytes) throws Exception {
+    var call =
+        ClientCalls.blockingBidiStreamingCall(
+            channel,
+            method.toBuilder(EncodedRequest.MARSHALLER, method.getResponseMarshaller())
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .build(),
+            CallOptions.DEFAULT);
+    call.write(new EncodedRequest(bytes));
+    call.halfClose();
+    return call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
   GetOutcomeResponse getOutcome(String id) throws StatusException {

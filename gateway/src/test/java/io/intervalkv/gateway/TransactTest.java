@@ -83,6 +83,20 @@ class TransactTest {
   }
 
   @Test
+  void returnsNoTokenBelowTheCallersFromAGatewayThatHasObservedNothing() throws Exception {
+    String token = gateway.commitWrites(createPut("token", "1")).getSessionToken();
+
+    try (TestGateway otherGateway = new TestGateway(CLUSTER)) {
+      TransactResponse response =
+          otherGateway.sendRequest(
+              createCommit().setOptions(TransactionOptions.newBuilder().setSessionToken(token)));
+
+      assertThat(response.hasCommitted()).isTrue();
+      assertThat(response.getSessionToken()).isGreaterThanOrEqualTo(token);
+    }
+  }
+
+  @Test
   void retriesOnTheSameStreamWithAnotherIdAndWithoutTheOldWrites() throws Exception {
     TestGateway.Stream stream = gateway.openStream();
     String firstId = stream.sendRequest(createRead("conflict")).getTransactionId();

@@ -1,0 +1,18 @@
+package io.intervalkv.gateway;
+
+/** The events of one call. All of them run on the loop of the call's session. */
+interface GatewayCall {
+  void start();
+
+  void handleRequest(EncodedRequest request);
+
+  void handleInputEnd();
+
+  void handleCancellation();
+
+  /** Reports that the caller accepts further responses. */
+  default void handleReadiness() {}
+
+  /** Ends the call for a cause that is not the client's verdict on a transaction. */
+  void failCall(Throwable failure);
+}
