@@ -100,6 +100,12 @@ public final class Backup {
     }
 
     @Override
+    public boolean isPublished(SnapshotToken token, List<FileSummary> files) throws IOException {
+      return Files.exists(Manifest.resolveManifest(directory))
+          && Manifest.readManifest(directory).snapshotToken().equals(token.toString());
+    }
+
+    @Override
     public void deleteUnpublishedFiles(int fileCount) throws IOException {
       if (!Files.exists(Manifest.resolveManifest(directory))) {
         for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {

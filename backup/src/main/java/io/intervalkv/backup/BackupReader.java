@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -19,11 +20,13 @@ public final class BackupReader {
   private final Path directory;
   private final Manifest manifest;
   private final TransferSettings settings;
+  private final List<VerifiedChecksums> verifiedChecksums;
 
   BackupReader(Path directory, TransferSettings settings) throws IOException {
     this.directory = directory;
     this.manifest = Manifest.readManifest(directory);
     this.settings = settings;
+    this.verifiedChecksums = manifest.files().stream().map(_ -> new VerifiedChecksums()).toList();
   }
 
   /**
@@ -53,11 +56,31 @@ public final class BackupReader {
                 .formatted(file, Files.size(file), expectedBytes));
       }
     }
-    visitBlocks("verification", new long[manifest.files().size()], (_, _, _) -> {});
+    visitBlocks(
+        "verification",
+        new long[manifest.files().size()],
+        (fileIndex, _, block) -> verifiedChecksums.get(fileIndex).addChecksum(block.checksum()));
   }
 
-  /** Visits the blocks of each file from its offset in {@code startOffsets}. */
-  void visitBlocks(String phase, long[] startOffsets, BlockVisitor visitor)
+  /**
+   * Visits the blocks of each file from its offset in {@code startOffsets}, and throws at the first
+   * one that {@link #verifyFiles} has not read.
+   */
+  void visitVerifiedBlocks(String phase, long[] startOffsets, BlockVisitor visitor)
+      throws IOException, InterruptedException {
+    visitBlocks(
+        phase,
+        startOffsets,
+        (fileIndex, offset, block) -> {
+          if (!verifiedChecksums.get(fileIndex).containsChecksum(block.checksum())) {
+            throw TransferException.createChangedInput(
+                Manifest.resolveRowFile(directory, fileIndex));
+          }
+          visitor.visitBlock(fileIndex, offset, block);
+        });
+  }
+
+  private void visitBlocks(String phase, long[] startOffsets, BlockVisitor visitor)
       throws IOException, InterruptedException {
     long totalBytes = manifest.createResult().byteCount();
     long[] offsets = startOffsets.clone();

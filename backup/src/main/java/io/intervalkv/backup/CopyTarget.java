@@ -36,6 +36,9 @@ interface CopyTarget {
   void publishFiles(SnapshotToken token, List<FileSummary> files, Path temporaryFile)
       throws IOException;
 
+  /** Returns whether {@link #publishFiles} has renamed the result of the same arguments. */
+  boolean isPublished(SnapshotToken token, List<FileSummary> files) throws IOException;
+
   /** Deletes the output files, unless they are published. */
   void deleteUnpublishedFiles(int fileCount) throws IOException;
 }

@@ -31,7 +31,9 @@ public final class Export {
       TransferSettings settings)
       throws IOException, InterruptedException {
     Target target = new Target(file, namespaces.stream().distinct().sorted().toList());
-    target.checkDestination(false);
+    if (!Files.exists(target.getWorkDirectory())) {
+      target.checkDestination(false);
+    }
     return SnapshotCopy.copySnapshot(database, target, pinDuration, settings);
   }
 
@@ -96,6 +98,13 @@ public final class Export {
         throws IOException {
       checkDestination(true);
       DurableFiles.moveFile(getOutputFile(0), file);
+    }
+
+    @Override
+    public boolean isPublished(SnapshotToken token, List<FileSummary> files) throws IOException {
+      return Files.notExists(getOutputFile(0))
+          && Files.exists(file)
+          && Files.size(file) == files.getFirst().byteCount();
     }
 
     @Override

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 public final class Import {
   private static final int MAX_REPORTED_LINE_COUNT = 100;
 
-  private record CheckedFile(String contentId, TransferResult result) {}
+  private record CheckedFile(
+      String contentId, VerifiedChecksums checksums, TransferResult result) {}
 
   private Import() {}
 
@@ -52,7 +53,8 @@ public final class Import {
                   ? " is not a regular file, which an import has to read twice"
                   : " does not exist"));
     }
-    JsonLinesReader reader = new JsonLinesReader(file);
+    VerifiedChecksums checksums = new VerifiedChecksums();
+    JsonLinesReader reader = new JsonLinesReader(file, checksums::addChecksum);
     try (Progress progress = createProgress("verification", reader, Files.size(file), settings)) {
       LineChecker checker = new LineChecker(progress, settings.log());
       String contentId = reader.visitLines(settings.parallelism(), checker);
@@ -65,18 +67,27 @@ public final class Import {
                     checker.errorCount == 1 ? "line" : "lines",
                     checker.firstError));
       }
+      if (checker.rowCount == 0) {
+        settings.log().accept("warning: " + file + " has no rows");
+      }
       return new CheckedFile(
-          contentId, new TransferResult(checker.rowCount, reader.getVisitedByteCount(), null));
+          contentId,
+          checksums,
+          new TransferResult(checker.rowCount, reader.getVisitedByteCount(), null));
     }
   }
 
   private static void writeRows(
       Path file, CheckedFile checkedFile, JobWriter writer, TransferSettings settings)
       throws IOException, InterruptedException {
-    String changeMessage =
-        file
-            + " changed during the import; discard the progress with --abandon, and import it again";
-    JsonLinesReader reader = new JsonLinesReader(file);
+    JsonLinesReader reader =
+        new JsonLinesReader(
+            file,
+            checksum -> {
+              if (!checkedFile.checksums().containsChecksum(checksum)) {
+                throw TransferException.createChangedInput(file);
+              }
+            });
     try (Progress progress =
             createProgress("import", reader, checkedFile.result().byteCount(), settings);
         ImportBatcher batcher = new ImportBatcher(writer, settings.parallelism(), progress)) {
@@ -90,11 +101,11 @@ public final class Import {
 
             @Override
             public void visitError(long lineNumber, String message) {
-              throw new TransferException(changeMessage);
+              throw TransferException.createChangedInput(file);
             }
           };
       if (!reader.visitLines(settings.parallelism(), visitor).equals(checkedFile.contentId())) {
-        throw new TransferException(changeMessage);
+        throw TransferException.createChangedInput(file);
       }
       batcher.flushRows();
     }

@@ -36,6 +36,10 @@ final class JsonLineDecoder {
           "value_base64",
           "counter");
   private static final Pattern COLUMN = Pattern.compile(" at line 1 column (\\d+)");
+
+  /** Data frames write integers as floating-point numbers, which round none of up to 15 digits. */
+  private static final Pattern EXACT_FLOAT = Pattern.compile("(-?\\d{1,15})\\.0+");
+
   private static final int MAX_QUOTED_LENGTH = 40;
 
   private JsonLineDecoder() {}
@@ -89,7 +93,11 @@ final class JsonLineDecoder {
     reader.setStrictness(Strictness.STRICT);
     try {
       if (reader.peek() != JsonToken.BEGIN_OBJECT) {
-        throw new IllegalArgumentException("the line is not a JSON object");
+        throw new IllegalArgumentException(
+            "the line is not a JSON object"
+                + (reader.peek() == JsonToken.BEGIN_ARRAY
+                    ? "; convert a JSON array to one object per line, such as with jq -c '.[]'"
+                    : ""));
       }
       reader.beginObject();
       while (reader.hasNext()) {
@@ -115,10 +123,19 @@ final class JsonLineDecoder {
       throw new IllegalArgumentException(
           (message.contains("surrogate")
                   ? "a string has an unpaired surrogate"
-                  : "the line is not exactly one JSON object")
+                  : describeSyntaxError(line))
               + (column.find() ? ", near column " + column.group(1) : ""),
           exception);
     }
+  }
+
+  private static String describeSyntaxError(String line) {
+    if (line.indexOf('\0') >= 0) {
+      return "the line has a zero byte; save a UTF-16 file as UTF-8";
+    }
+    return line.contains("}\r{")
+        ? "the line has several objects, because a carriage return alone does not end a line"
+        : "the line is not exactly one JSON object";
   }
 
   private static @Nullable String readField(JsonReader reader, String name) throws IOException {
@@ -147,7 +164,9 @@ final class JsonLineDecoder {
           "the line needs exactly one of the fields \"value\", \"value_base64\" and \"counter\"");
     }
     try {
-      return new Value.Counter(Long.parseLong(counter));
+      Matcher exactFloat = EXACT_FLOAT.matcher(counter);
+      return new Value.Counter(
+          Long.parseLong(exactFloat.matches() ? exactFloat.group(1) : counter));
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(
           "the field \"counter\" must be a signed 64-bit integer without a fraction or an exponent",

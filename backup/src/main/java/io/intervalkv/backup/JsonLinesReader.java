@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +35,22 @@ final class JsonLinesReader {
   private record PendingChunk(int byteCount, Future<List<Line>> lines) {}
 
   private final Path file;
+  private final LongConsumer checksumListener;
   private final CRC32C checksum = new CRC32C();
   private final AtomicLong visitedByteCount = new AtomicLong();
   private byte[] remainder = {};
   private long byteCount;
   private long lineNumber;
 
-  /** An instance reads the file once. */
-  JsonLinesReader(Path file) {
+  /**
+   * An instance reads the file once.
+   *
+   * @param checksumListener gets the checksum of all bytes so far, before the lines that end in
+   *     them are visited. It may throw.
+   */
+  JsonLinesReader(Path file, LongConsumer checksumListener) {
     this.file = file;
+    this.checksumListener = checksumListener;
   }
 
   long getVisitedByteCount() {
@@ -57,6 +65,7 @@ final class JsonLinesReader {
         WorkerPool pool = new WorkerPool(threadCount)) {
       for (Chunk next = readChunk(input); next.length() > 0; next = readChunk(input)) {
         Chunk chunk = next;
+        checksumListener.accept(checksum.getValue());
         chunks.add(new PendingChunk(chunk.length(), pool.submitCall(() -> decodeChunk(chunk))));
         pendingBytes += chunk.length();
         while (chunks.size() > 2 * threadCount || pendingBytes > MAX_PENDING_BYTES) {

@@ -38,7 +38,7 @@ public final class Restore {
     checkCluster(database, job, isOverwriteAllowed, settings);
     try {
       JobWriter writer = JobWriter.startJob(database, settings, job);
-      reader.visitBlocks(
+      reader.visitVerifiedBlocks(
           "restore",
           writer.readPositions(manifest.files().size()),
           (fileIndex, offset, block) ->

@@ -53,7 +53,9 @@ final class SnapshotCopy {
       throws IOException, InterruptedException {
     try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(target.getWorkDirectory())) {
       boolean isResumed = workDirectory.hasCheckpoint();
-      target.checkDestination(isResumed);
+      if (!isResumed) {
+        target.checkDestination(false);
+      }
       WorkDirectory.Checkpoint checkpoint =
           isResumed
               ? loadCheckpoint(workDirectory, target, settings)
@@ -70,7 +72,14 @@ final class SnapshotCopy {
               Throttle.createForReads(database, settings));
       try {
         if (isResumed) {
-          copy.renewPin();
+          if (checkpoint.hasAllRows()
+              && target.isPublished(snapshot.getToken(), checkpoint.getSummaries())) {
+            return copy.finishCopy(checkpoint.getSummaries());
+          }
+          target.checkDestination(true);
+          if (!checkpoint.hasAllRows()) {
+            copy.renewPin();
+          }
           settings.log().accept("resuming at version " + snapshot.getToken().version());
         }
         return copy.copyRows(checkpoint.files());
@@ -178,14 +187,20 @@ final class SnapshotCopy {
       }
       WorkerPool.runSequences(sequences, settings.parallelism(), this::runMaintenance);
     }
-    List<FileSummary> summaries = syncFiles().stream().map(OutputFile.State::summary).toList();
+    List<FileSummary> summaries = writeCheckpoint().getSummaries();
     target.publishFiles(snapshot.getToken(), summaries, workDirectory.getTemporaryFile());
-    workDirectory.deleteCheckpoint();
+    return finishCopy(summaries);
+  }
+
+  /** Runs again if the process ends after the publication, and before it deletes the checkpoint. */
+  private TransferResult finishCopy(List<FileSummary> summaries) throws IOException {
+    DurableFiles.syncPath(DurableFiles.getParent(target.getWorkDirectory()));
     try {
       snapshot.release();
     } catch (DatabaseException exception) {
       logRetainedPin(exception, settings.log());
     }
+    workDirectory.deleteCheckpoint();
     return FileSummary.createResult(summaries, snapshot.getToken());
   }
 
@@ -194,9 +209,7 @@ final class SnapshotCopy {
   }
 
   private void runMaintenance() throws IOException {
-    workDirectory.writeCheckpoint(
-        new WorkDirectory.Checkpoint(
-            snapshot.getToken().toString(), target.getSelection(), syncFiles()));
+    var _ = writeCheckpoint();
     if (System.nanoTime() - renewalNanos
         >= Math.min(pinDuration.toNanos() / 4, MAX_RENEWAL_INTERVAL.toNanos())) {
       renewPin();
@@ -213,12 +226,15 @@ final class SnapshotCopy {
     }
   }
 
-  private List<OutputFile.State> syncFiles() throws IOException {
+  private WorkDirectory.Checkpoint writeCheckpoint() throws IOException {
     List<OutputFile.State> states = new ArrayList<>();
     for (OutputFile file : files) {
       states.add(file.syncState());
     }
-    return states;
+    WorkDirectory.Checkpoint checkpoint =
+        new WorkDirectory.Checkpoint(snapshot.getToken().toString(), target.getSelection(), states);
+    workDirectory.writeCheckpoint(checkpoint);
+    return checkpoint;
   }
 
   private static void logRetainedPin(RuntimeException cause, Consumer<String> log) {

@@ -1,6 +1,7 @@
 package io.intervalkv.backup;
 
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 
 /** A backup, restore, export or import was refused or has stopped. The message says what to do. */
 public final class TransferException extends RuntimeException {
@@ -24,5 +25,12 @@ public final class TransferException extends RuntimeException {
   static TransferException createUnfinishedRefusal(String description) {
     return new TransferException(
         description + "; continue it with --resume, or discard its progress with --abandon");
+  }
+
+  static TransferException createChangedInput(Path file) {
+    return new TransferException(
+        file
+            + " has changed since its verification, and none of the changes was written; continue"
+            + " with the original content and --resume, or discard the progress with --abandon");
   }
 }

@@ -12,7 +12,15 @@ final class WorkDirectory implements AutoCloseable {
   /**
    * @param selection identifies the selected rows, which a resumed run must not change
    */
-  record Checkpoint(String snapshotToken, String selection, List<OutputFile.State> files) {}
+  record Checkpoint(String snapshotToken, String selection, List<OutputFile.State> files) {
+    boolean hasAllRows() {
+      return files.stream().allMatch(file -> file.cursors().isEmpty());
+    }
+
+    List<FileSummary> getSummaries() {
+      return files.stream().map(OutputFile.State::summary).toList();
+    }
+  }
 
   private final Path path;
   private final FileChannel lockChannel;

@@ -43,8 +43,9 @@ class BackupFormatTest {
   @Test
   void readsEachRowOnce() throws Exception {
     List<Row> readRows = Collections.synchronizedList(new ArrayList<>());
-    new BackupReader(directory, SETTINGS)
-        .visitBlocks("test", new long[3], (_, _, block) -> readRows.addAll(block.rows()));
+    BackupReader reader = new BackupReader(directory, SETTINGS);
+    reader.verifyFiles();
+    reader.visitVerifiedBlocks("test", new long[3], (_, _, block) -> readRows.addAll(block.rows()));
 
     assertThat(readRows).containsExactlyInAnyOrderElementsOf(rows);
     assertThat(BackupReader.verifyBackup(directory, SETTINGS).rowCount()).isEqualTo(9);
@@ -71,6 +72,19 @@ class BackupFormatTest {
     writeFile(2, rows.subList(6, 9).reversed());
 
     assertRefused("does not belong to this backup");
+  }
+
+  @Test
+  void visitsNoBlockOfAFileThatWasReplacedAfterItsVerification() throws Exception {
+    BackupReader reader = new BackupReader(directory, SETTINGS);
+    reader.verifyFiles();
+    writeFile(0, rows.subList(0, 3).reversed(), rows.subList(3, 5), rows.subList(5, 6));
+
+    assertThatThrownBy(
+            () ->
+                reader.visitVerifiedBlocks(
+                    "test", new long[3], (fileIndex, _, _) -> assertThat(fileIndex).isNotZero()))
+        .hasMessageContaining("rows-00000.bin has changed");
   }
 
   @Test

@@ -65,6 +65,22 @@ class JsonLinesTest {
         .isEqualTo(Map.of(2L, new Row(Key.of(""), new Value.Counter(Long.MAX_VALUE))));
   }
 
+  @Test
+  void acceptsCounterThatADataFrameWroteAsAFloat() throws Exception {
+    assertThat(
+            readRows("{\"partition\":\"k\",\"counter\":-800.0}".getBytes(StandardCharsets.UTF_8)))
+        .isEqualTo(Map.of(1L, new Row(Key.of("k"), new Value.Counter(-800))));
+  }
+
+  @Test
+  void namesUnsupportedEncodingsAndLineEndings() {
+    assertThatThrownBy(() -> readRows(VALID_LINE.getBytes(StandardCharsets.UTF_16LE)))
+        .hasMessageContaining("UTF-16");
+    assertThatThrownBy(
+            () -> readRows((VALID_LINE + "\r" + VALID_LINE).getBytes(StandardCharsets.UTF_8)))
+        .hasMessageContaining("carriage return");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -75,7 +91,8 @@ class JsonLinesTest {
           {"partition":"k","value":"v"} {"partition":"j"}         | not exactly one JSON object
           {"partition":"k","value":"v"},                          | not exactly one JSON object
           {partition:"k","value":"v"}                             | not exactly one JSON object
-          [{"partition":"k","value":"v"}]                         | not a JSON object
+          [{"partition":"k","value":"v"}]                         | convert a JSON array
+          {"partition":"k","counter":9007199254740993.0}          | 64-bit integer
           {"value":"secret"}                                      | is missing
           {"partition":"k"}                                       | exactly one of
           {"partition":"k","value":"v","counter":1}               | exactly one of
@@ -126,7 +143,7 @@ class JsonLinesTest {
 
   private Map<Long, Row> readRows(byte[] content) throws IOException, InterruptedException {
     Map<Long, Row> rows = new TreeMap<>();
-    new JsonLinesReader(Files.write(directory.resolve("rows"), content))
+    new JsonLinesReader(Files.write(directory.resolve("rows"), content), _ -> {})
         .visitLines(
             3,
             new JsonLinesReader.LineVisitor() {

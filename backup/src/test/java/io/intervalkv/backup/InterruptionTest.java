@@ -1,0 +1,127 @@
+package io.intervalkv.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.testkit.EmbeddedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** States that are too brief to reach by killing a command. */
+class InterruptionTest {
+  private static final Duration PIN_DURATION = Duration.ofMinutes(1);
+  private static final TransferSettings RESUMING = createResumingSettings(_ -> {});
+
+  @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start(1, 2);
+  @AutoClose private final Database database = CLUSTER.connect();
+
+  @TempDir Path directory;
+
+  @Test
+  void finishesBackupThatEndedAfterItsManifest() throws Exception {
+    TransferResult result = Backup.createBackup(database, directory, PIN_DURATION, RESUMING);
+    Manifest manifest = Manifest.readManifest(directory);
+    Path workDirectory = directory.resolve("incomplete");
+    writeLastCheckpoint(workDirectory, manifest.snapshotToken(), "all rows", manifest.files());
+
+    assertThat(Backup.createBackup(database, directory, PIN_DURATION, RESUMING)).isEqualTo(result);
+    assertThat(workDirectory).doesNotExist();
+
+    writeLastCheckpoint(workDirectory, createToken().toString(), "all rows", manifest.files());
+    assertThatThrownBy(() -> Backup.createBackup(database, directory, PIN_DURATION, RESUMING))
+        .hasMessageContaining("already holds a complete backup");
+  }
+
+  @Test
+  void finishesExportThatEndedBeforeOrAfterItsRename() throws Exception {
+    Path file = directory.resolve("rows");
+    Path workDirectory = directory.resolve("rows.incomplete");
+    for (Path content : List.of(workDirectory.resolve("rows.partial"), file)) {
+      Files.deleteIfExists(file);
+      // The pin is not needed any more, so the version may be one that no shard retains.
+      SnapshotToken token = new SnapshotToken(createToken().clusterId(), 1, 1);
+      writeLastCheckpoint(
+          workDirectory, token.toString(), "all namespaces", List.of(new FileSummary(1, 3, 0)));
+      Files.writeString(content, "{}\n");
+
+      assertThat(Export.exportRows(database, file, List.of(), PIN_DURATION, RESUMING).rowCount())
+          .isEqualTo(1);
+      assertThat(file).hasContent("{}\n");
+      assertThat(workDirectory).doesNotExist();
+    }
+  }
+
+  /** The position of a batch from the changed file would hide its rows from the resumed run. */
+  @Test
+  void importsNoRowOfAFileThatChangedAfterItsVerification() throws Exception {
+    String original = "{\"partition\":\"changed\",\"counter\":1}\n".repeat(3000);
+    Path file = Files.writeString(directory.resolve("rows"), original);
+    String contentId = new JsonLinesReader(file, _ -> {}).visitLines(1, new IgnoringVisitor());
+    JobWriter.startJob(database, RESUMING, WriteJob.createImport(file, contentId));
+    // A resumed import logs that between its two passes.
+    TransferSettings changingSettings =
+        createResumingSettings(
+            line -> {
+              if (line.startsWith("resuming")) {
+                writeFile(file, original.replace('1', '2'));
+              }
+            });
+
+    assertThatThrownBy(() -> Import.importRows(database, file, changingSettings))
+        .hasMessageContaining("has changed");
+    assertThat(database.beginSnapshotTransaction().getCounter(Key.of("changed"))).isEmpty();
+
+    writeFile(file, original);
+    Import.importRows(database, file, RESUMING);
+    assertThat(database.beginSnapshotTransaction().getCounter(Key.of("changed"))).hasValue(1);
+  }
+
+  private SnapshotToken createToken() {
+    try (PinnedSnapshot snapshot = database.pinSnapshot(PIN_DURATION)) {
+      return snapshot.getToken();
+    }
+  }
+
+  private static void writeLastCheckpoint(
+      Path path, String token, String selection, List<FileSummary> files) throws IOException {
+    try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(path)) {
+      workDirectory.writeCheckpoint(
+          new WorkDirectory.Checkpoint(
+              token,
+              selection,
+              files.stream().map(summary -> new OutputFile.State(summary, List.of())).toList()));
+    }
+  }
+
+  private static void writeFile(Path file, String content) {
+    try {
+      Files.writeString(file, content);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static TransferSettings createResumingSettings(Consumer<String> log) {
+    return new TransferSettings(2, 1e9, 1e9, /* isResumeAllowed= */ true, PIN_DURATION, log);
+  }
+
+  private static final class IgnoringVisitor implements JsonLinesReader.LineVisitor {
+    @Override
+    public void visitRow(long lineNumber, Row row) {}
+
+    @Override
+    public void visitError(long lineNumber, String message) {}
+  }
+}
