@@ -53,23 +53,6 @@ final class TransferOptions {
 
   private final long startNanos = System.nanoTime();
 
-  /** The flag of the commands that read a snapshot. */
-  static final class PinOptions {
-    @Option(
-        names = "--pin-seconds",
-        paramLabel = "N",
-        description = "How long an interrupted run stays resumable. Default: ${DEFAULT-VALUE}.")
-    int pinSeconds = 900;
-
-    Duration getDuration() {
-      if (pinSeconds < 10 || pinSeconds > 86_400) {
-        throw new IllegalArgumentException(
-            "--pin-seconds is " + pinSeconds + ", but must be from 10 to 86400");
-      }
-      return Duration.ofSeconds(pinSeconds);
-    }
-  }
-
   /**
    * @param isVerificationOnly the value of the command's {@code --verify-only}, if it has one
    */
