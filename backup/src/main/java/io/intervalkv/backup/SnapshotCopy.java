@@ -201,7 +201,11 @@ final class SnapshotCopy {
       logRetainedPin(exception, settings.log());
     }
     workDirectory.deleteCheckpoint();
-    return FileSummary.createResult(summaries, snapshot.getToken());
+    TransferResult result = FileSummary.createResult(summaries, snapshot.getToken());
+    if (result.rowCount() == 0) {
+      settings.log().accept("warning: the selection is empty: " + target.getSelection());
+    }
+    return result;
   }
 
   private String describeCompletion() {
