@@ -42,6 +42,22 @@ like a whole-file digest, but its state fits in a checkpoint. The test changes a
 Workers take one page of each shard in turn. Reading shards to their end, 8 at a time, would put a limit that is sized for 90
 nodes on 8 of them. The limits are fixed rates; nothing measures the application's latency.
 
+## Review
+
+A review by a reader who had not written the module went through each step at which a command can die.
+
+- **A wrong result.** Both writers read their input twice, and noticed a change only at the end of a file. The batches before
+  that had committed with their positions. After the original input was put back, `--resume` skipped those positions and printed
+  `COMPLETE`, with rows of the other input. A nightly copy over a backup directory during a restore is enough, since rows of one
+  size give the same block offsets. The first pass now keeps 4 bytes per block or 256 KiB, and the second checks each part before
+  it writes a row. Comparing modification times was rejected, because `rsync` and `cp -p` preserve them.
+- A crash between the publication and the deletion of the checkpoint made `--resume` fail on its own result, and left the pin.
+  A last checkpoint now precedes the publication, and the pin is released before it is deleted.
+- No misread among 48 variants of a JSON Lines file, as editors and other tools save it. Counters such as `800.0` were refused,
+  and the messages for a JSON array, UTF-16 without a byte order mark and carriage returns did not name the cause.
+- Checked by reading, without a finding: a read below an expired pin fails; each checkpoint follows the sync of its bytes and of
+  the directory. Checked by running: a gateway of the old cluster is refused by a restored one at the same address.
+
 ## Measurements
 
 One run each, on 12 cores of a machine with a load average of 20 to 75 from other work; 3 nodes with one loop each, 12 source

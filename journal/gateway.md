@@ -35,7 +35,13 @@ arrive. Reads were the larger gap: the store limits written bytes only, so one r
 it would weaken the freshness of a snapshot's first read. The client got `withReadSizeListener` instead, which charges each
 reply of a shard. Repeated keys are read once, because the client copies the value for each occurrence.
 
-Not charged: the objects of a request with millions of empty keys, between its parsing and its refusal.
+A review found two gaps. gRPC parsed a request before the gateway saw it, so 20 MiB of empty keys became 10 million objects, and a
+queued request was charged for its bytes only. Requests now stay encoded until they run, and a pass over the wire format counts
+their fields first. Counting only the keys would have left unknown fields, which the parser also keeps. And `GetOutcome` was a
+unary handler, which starts after its request has arrived, so a refused call went on buffering without a charge.
+
+The same review found that a response's session token could be below the one that the caller had sent, if the stream neither read
+nor wrote. A caller that kept the latest token instead of the greatest then lost its session order.
 
 ## What failed
 
