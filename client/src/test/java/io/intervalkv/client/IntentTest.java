@@ -155,6 +155,22 @@ class IntentTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void delaysClaimsOfTransactionThatReadsHotKeyUntilItHoldsAnIntent() {
+    var refused = transaction.getForUpdateAsync(KEY_2);
+    takeCall(Read.class, 2).sendReply(new Reply.KeyOverloaded(KEY_2, 90_000));
+    assertThatThrownBy(() -> getResult(refused)).hasCauseInstanceOf(KeyOverloadedException.class);
+
+    Transaction reader = database.beginTransaction();
+    var values = reader.getAllForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
+    assertThat(getClaim(answerRead(1, createRead(1, 9))).queueDelayMicros()).isEqualTo(270_000);
+    answerRead(2, createRead(1, 9));
+    getResult(values);
+    var value = reader.getForUpdateAsync(OTHER_KEY_1);
+    assertThat(getClaim(answerRead(1, createRead(1, 9))).queueDelayMicros()).isZero();
+    getResult(value);
+  }
+
+  @Test
   void doesNotRepeatAQueuedReadAtTheLeader() {
     cluster.script =
         call -> {

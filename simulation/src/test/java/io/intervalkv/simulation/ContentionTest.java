@@ -75,6 +75,21 @@ class ContentionTest {
   }
 
   @Test
+  void servesSaturatedKeyFirstToTransactionsThatAvoidOverloadedKey() {
+    Key sharedKey = Key.of("shared");
+    scheduleLoad(400, () -> new Accesses(List.of(HOT_KEY), List.of()));
+    Results readers = scheduleLoad(110, () -> new Accesses(List.of(sharedKey), List.of(HOT_KEY)));
+    Results unaffected = scheduleLoad(30, () -> new Accesses(List.of(sharedKey), List.of()));
+    waitForResults();
+
+    assertThat(readers.latenciesMillis).hasSize(110 * LOAD_SECONDS);
+    assertThat(unaffected.latenciesMillis)
+        .hasSize(30 * LOAD_SECONDS)
+        .filteredOn(latencyMillis -> latencyMillis > 100)
+        .hasSizeLessThanOrEqualTo(LOAD_SECONDS);
+  }
+
+  @Test
   void serves120ClientsOfOneKeyWhoseQueueTakesMostOfTheTimeout() {
     client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(10));
     Results results = startClosedLoad(120, 3);

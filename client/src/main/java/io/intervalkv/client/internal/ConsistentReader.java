@@ -196,6 +196,7 @@ final class ConsistentReader {
         queueForEntry(queuedEntry);
         return;
       }
+      intents.updateQueueDelay(sentEntries, unsentEntries, queuedEntry, scope.deadlineNanos);
     }
     sentEntries.addAll(unsentEntries);
     Collection<EntryRead> reads = groupEntries(unsentEntries, Request.Read.LATEST);
@@ -207,16 +208,14 @@ final class ConsistentReader {
   private void queueForEntry(KeyEntry entry) {
     queuedEntry = entry;
     queueStartNanos = session.getLoop().getMonotonicNanos();
+    intents.updateQueueDelay(sentEntries, unsentEntries, entry, scope.deadlineNanos);
     queueListener.run();
     new GrantRequest(entry.key).sendClaim();
   }
 
   private void finishQueueWait() {
     if (queuedEntry != null) {
-      long nowNanos = session.getLoop().getMonotonicNanos();
-      if (nowNanos - queueStartNanos > intents.getShortWaitNanos()) {
-        session.getHotKeys().addKey(queuedEntry.key, nowNanos - queueStartNanos, nowNanos);
-      }
+      intents.recordGrant(queuedEntry.key, session.getLoop().getMonotonicNanos() - queueStartNanos);
       queuedEntry = null;
     }
   }
@@ -310,12 +309,7 @@ final class ConsistentReader {
   /** Gives up all intents and queues for the refused key alone, unless that was refused. */
   private void handleOverload(Reply.KeyOverloaded overload) {
     Key key = overload.key();
-    session
-        .getHotKeys()
-        .addKey(
-            key,
-            TimeUnit.MICROSECONDS.toNanos(overload.expectedWaitMicros()),
-            session.getLoop().getMonotonicNanos());
+    intents.recordRefusal(key, TimeUnit.MICROSECONDS.toNanos(overload.expectedWaitMicros()));
     KeyEntry refusedEntry =
         sentEntries.stream()
             .filter(entry -> entry.key.equals(key) && !entry.isShown)
@@ -332,7 +326,6 @@ final class ConsistentReader {
       return;
     }
     discardUnshownReads();
-    intents.recordRefusal();
     intents.releaseIntents();
     queueForEntry(refusedEntry);
   }

@@ -24,6 +24,10 @@ final class HotKeys {
     }
   }
 
+  boolean isEmpty() {
+    return observationsByKey.isEmpty();
+  }
+
   /** Returns the last recorded wait for {@code key}, or 0 if it is not known to be hot. */
   long getWaitNanos(Key key, long nowNanos) {
     Observation observation = observationsByKey.isEmpty() ? null : observationsByKey.get(key);

@@ -30,12 +30,16 @@ final class IntentSet {
   /** A long wait leaves this fraction of the remaining timeout for the reads and the commit. */
   private static final int RESERVED_TIMEOUT_DIVISOR = 8;
 
+  /** The queue delay as a multiple of the longest known wait for another key. */
+  private static final int QUEUE_DELAY_FACTOR = 3;
+
   private final Session session;
   private final AttemptContext context;
   private final BitSet shardIds = new BitSet(0);
   private long ownerId = IntentClaim.NO_OWNER;
   private EventLoop.@Nullable Timer renewalTimer;
   private int refusalCount;
+  private long queueDelayNanos;
   private boolean isEnded;
 
   IntentSet(Session session, AttemptContext context) {
@@ -80,8 +84,72 @@ final class IntentSet {
     return selected;
   }
 
+  /**
+   * Sets the queue delay of the next claims. A transaction that also accesses another hot key holds
+   * its intents longer and aborts more often. So it queues behind those that do not, and a full
+   * queue refuses it first. An attempt that holds an intent has no delay, because others wait for
+   * it. See journal/hot-keys.md.
+   *
+   * @param queuedEntry the entry that is claimed alone, or null
+   */
+  void updateQueueDelay(
+      List<KeyEntry> sentEntries,
+      List<KeyEntry> unsentEntries,
+      @Nullable KeyEntry queuedEntry,
+      long deadlineNanos) {
+    queueDelayNanos = 0;
+    if (shardIds.isEmpty() && !session.getHotKeys().isEmpty()) {
+      long waitNanos =
+          Math.max(
+              findMaxWaitNanos(sentEntries, queuedEntry),
+              findMaxWaitNanos(unsentEntries, queuedEntry));
+      queueDelayNanos =
+          Math.min(QUEUE_DELAY_FACTOR * waitNanos, computeLongWaitNanos(deadlineNanos) / 2);
+    }
+  }
+
+  private long findMaxWaitNanos(List<KeyEntry> entries, @Nullable KeyEntry excludedEntry) {
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    long maxWaitNanos = 0;
+    for (KeyEntry entry : entries) {
+      if (!entry.equals(excludedEntry)) {
+        maxWaitNanos =
+            Math.max(maxWaitNanos, session.getHotKeys().getWaitNanos(entry.key, nowNanos));
+      }
+    }
+    return maxWaitNanos;
+  }
+
+  /** Records the duration of a long wait that ended with the intent of {@code key}. */
+  void recordGrant(Key key, long waitNanos) {
+    if (waitNanos > getShortWaitNanos()) {
+      recordHotKey(key, waitNanos);
+    }
+  }
+
+  /** Records a refused claim of {@code key}. */
+  void recordRefusal(Key key, long expectedWaitNanos) {
+    refusalCount++;
+    recordHotKey(key, expectedWaitNanos);
+  }
+
+  /** Subtracts the queue delay, which would otherwise spread from key to key and never decay. */
+  private void recordHotKey(Key key, long waitNanos) {
+    HotKeys hotKeys = session.getHotKeys();
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    long minWaitNanos = Math.max(1, waitNanos - queueDelayNanos);
+    if (queueDelayNanos == 0 || minWaitNanos > hotKeys.getWaitNanos(key, nowNanos)) {
+      hotKeys.addKey(key, minWaitNanos, nowNanos);
+    }
+  }
+
+  private long computeLongWaitNanos(long deadlineNanos) {
+    long remainingNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos());
+    return remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
+  }
+
   /** Returns how long a request may wait for one key while the attempt holds others. */
-  long getShortWaitNanos() {
+  private long getShortWaitNanos() {
     long waitNanos =
         Math.max(
             MIN_SHORT_WAIT_NANOS,
@@ -102,8 +170,7 @@ final class IntentSet {
     if (context.isProtected() && renewalTimer == null) {
       scheduleRenewal();
     }
-    long remainingNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos());
-    long longWaitNanos = remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
+    long longWaitNanos = computeLongWaitNanos(deadlineNanos);
     long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
     return new IntentClaim(
         ownerId,
@@ -111,12 +178,8 @@ final class IntentSet {
         context.isProtected(),
         readMode,
         isLongWait,
-        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)));
-  }
-
-  /** Counts a refused short wait. */
-  void recordRefusal() {
-    refusalCount++;
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)));
   }
 
   /** Releases all intents. Later claims get a new owner, which no late message can affect. */

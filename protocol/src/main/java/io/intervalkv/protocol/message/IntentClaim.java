@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param isLongWait whether {@code maxWaitMicros} derives from the transaction's deadline, so that
  *     a refusal fails the transaction
  * @param maxWaitMicros how long the request may queue for one key
+ * @param queueDelayMicros the request queues as if its transaction had started this much later
  */
 public record IntentClaim(
     long ownerId,
@@ -22,7 +23,8 @@ public record IntentClaim(
     boolean isRenewed,
     ReadMode readMode,
     boolean isLongWait,
-    int maxWaitMicros)
+    int maxWaitMicros,
+    int queueDelayMicros)
     implements Encodable {
   /**
    * A request that reads nothing gets an empty reply, and keeps its intents. Its client then reads
@@ -50,6 +52,7 @@ public record IntentClaim(
     writer.writeEnum(readMode);
     writer.writeBoolean(isLongWait);
     writer.writeVarLong(maxWaitMicros);
+    writer.writeVarLong(queueDelayMicros);
   }
 
   public static IntentClaim decode(BinaryReader reader) {
@@ -59,6 +62,7 @@ public record IntentClaim(
         reader.readBoolean(),
         reader.readEnum(READ_MODES),
         reader.readBoolean(),
+        reader.readVarInt(),
         reader.readVarInt());
   }
 }

@@ -196,6 +196,7 @@ final class FrameGenerator {
         random.nextBoolean(),
         READ_MODES.get(random.nextInt(READ_MODES.size())),
         random.nextBoolean(),
+        generateInt(),
         generateInt());
   }
 

@@ -1,16 +1,16 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.diagnostics.Blocker;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The reads that wait for the intent of one key, oldest transaction first. */
+/** The reads that wait for the intent of one key, in the order of their {@code orderMicros}. */
 final class IntentQueue {
   private static final int SMOOTHING_DIVISOR = 8;
   private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -23,7 +23,11 @@ final class IntentQueue {
     final Request.Read request;
     final Responder responder;
     final IntentOwner owner;
+    final IntentClaim claim;
     final long maxWaitNanos;
+
+    /** The start of the transaction plus the claim's queue delay. */
+    final long orderMicros;
 
     /** The index of the key whose intent is acquired next. */
     int keyIndex;
@@ -39,20 +43,18 @@ final class IntentQueue {
     /** Whether it got an intent from a queue while the key had an undecided writer. */
     boolean isBehindWriter;
 
-    Acquisition(Request.Read request, Responder responder, IntentOwner owner, long maxWaitNanos) {
+    Acquisition(Request.Read request, Responder responder, IntentOwner owner, IntentClaim claim) {
       this.request = request;
       this.responder = responder;
       this.owner = owner;
-      this.maxWaitNanos = maxWaitNanos;
+      this.claim = claim;
+      this.maxWaitNanos = TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros());
+      this.orderMicros = owner.startMicros + claim.queueDelayMicros();
       this.firstStateIndex = owner.states.size();
     }
 
-    boolean isLongWait() {
-      return Objects.requireNonNull(request.claim()).isLongWait();
-    }
-
     boolean shouldRead() {
-      return switch (Objects.requireNonNull(request.claim()).readMode()) {
+      return switch (claim.readMode()) {
         case ALWAYS -> true;
         case UNLESS_QUEUED -> !isBehindWriter;
         case NEVER -> false;
@@ -76,10 +78,10 @@ final class IntentQueue {
     this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
   }
 
-  /** Returns the index at which a transaction that started at {@code startMicros} would queue. */
-  int findPosition(long startMicros) {
+  /** Returns the index at which {@code acquisition} would queue. */
+  int findPosition(Acquisition acquisition) {
     int position = waiters.size();
-    while (position > 0 && waiters.get(position - 1).owner.startMicros > startMicros) {
+    while (position > 0 && waiters.get(position - 1).orderMicros > acquisition.orderMicros) {
       position--;
     }
     return position;
@@ -88,6 +90,21 @@ final class IntentQueue {
   /** Returns whether {@code owner}, which would queue at {@code position}, is queued already. */
   boolean hasWaiter(IntentOwner owner, int position) {
     return position > 0 && waiters.get(position - 1).owner.equals(owner);
+  }
+
+  /**
+   * Returns the first waiter that is older than {@code holder} and may be in a deadlock with it, or
+   * null. A transaction with a long wait holds no intent.
+   */
+  @Nullable Acquisition findOlderIntentHolder(IntentOwner holder) {
+    for (Acquisition waiter : waiters) {
+      if (waiter.owner.startMicros < holder.startMicros
+          && !waiter.claim.isLongWait()
+          && !waiter.owner.isReleased) {
+        return waiter;
+      }
+    }
+    return null;
   }
 
   /** The refusal of a long wait fails a transaction, so its estimate is the optimistic one. */

@@ -21,8 +21,9 @@ import java.util.function.Predicate;
  * Write intents: advisory, expiring claims that make transactions take turns on a key instead of
  * reading the same version and aborting. They are not logged, and losing one is always safe.
  *
- * <p>An intent passes to the oldest waiter when its owner votes, releases it, or lets its lease
- * expire. An older waiter also takes it after a shorter delay, which ends any deadlock.
+ * <p>An intent passes to the first waiter when its owner votes, releases it, or lets its lease
+ * expire. It passes after a shorter delay if an older waiter has other intents, which ends any
+ * deadlock.
  */
 final class IntentTable {
   private static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -52,9 +53,7 @@ final class IntentTable {
   void startRead(Request.Read request, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     owner.tag = request.tag();
-    continueAcquisition(
-        new Acquisition(
-            request, responder, owner, TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros())));
+    continueAcquisition(new Acquisition(request, responder, owner, claim));
   }
 
   /** Starts the owner's lease: only now can its transaction proceed. */
@@ -153,12 +152,12 @@ final class IntentTable {
     if (queue == null) {
       queue = new IntentQueue(nowNanos, HANDOVER_ROUND_TRIP_COUNT * context.roundTrip.getNanos());
     }
-    int position = queue.findPosition(acquisition.owner.startMicros);
-    long waitNanos = queue.estimateWaitNanos(position, acquisition.isLongWait());
+    int position = queue.findPosition(acquisition);
+    long waitNanos = queue.estimateWaitNanos(position, acquisition.claim.isLongWait());
     // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
     boolean isTooSlow =
         waitNanos > acquisition.maxWaitNanos && !queue.hasWaiter(acquisition.owner, position);
-    if (isTooSlow || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
+    if (isTooSlow || position >= MAX_QUEUE_LENGTH) {
       refuseAcquisition(acquisition, state, waitNanos);
       return;
     }
@@ -170,6 +169,13 @@ final class IntentTable {
         new Blocker(state.key, null, holder == null ? TransactionTag.NONE : holder.tag);
     acquisition.owner.queuedRequestCount++;
     queue.waiters.add(position, acquisition);
+    if (queue.waiters.size() > MAX_QUEUE_LENGTH) {
+      Acquisition last = queue.waiters.removeLast();
+      last.owner.queuedRequestCount--;
+      last.responder.endPhase(Phase.INTENT_WAIT, last.blocker);
+      refuseAcquisition(
+          last, state, queue.estimateWaitNanos(MAX_QUEUE_LENGTH, last.claim.isLongWait()));
+    }
     if (position == 0) {
       scheduleQueue(state, queue, 0);
     }
@@ -198,7 +204,7 @@ final class IntentTable {
     List<Acquisition> removedWaiters = new ArrayList<>();
     Acquisition first =
         queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
-    if (first != null && computeDueNanos(state, queue, first, nowNanos) <= nowNanos) {
+    if (first != null && computeDueNanos(state, queue, nowNanos) <= nowNanos) {
       queue.recordGrant(nowNanos);
       grantIntent(first.owner, context.keys.pinState(state.key));
     }
@@ -213,7 +219,7 @@ final class IntentTable {
     if (queue.waiters.isEmpty()) {
       state.intentQueue = null;
     } else {
-      long dueNanos = computeDueNanos(state, queue, queue.waiters.getFirst(), nowNanos);
+      long dueNanos = computeDueNanos(state, queue, nowNanos);
       scheduleQueue(state, queue, Math.clamp(dueNanos - nowNanos, 0, graceNanos));
     }
     for (Acquisition waiter : removedWaiters) {
@@ -229,16 +235,16 @@ final class IntentTable {
     }
   }
 
-  /** Returns when {@code waiter} may take the intent, unless the holder extends its lease. */
-  private long computeDueNanos(
-      KeyState state, IntentQueue queue, Acquisition waiter, long nowNanos) {
+  /** Returns when the first waiter may take the intent, unless the holder extends its lease. */
+  private long computeDueNanos(KeyState state, IntentQueue queue, long nowNanos) {
     IntentOwner holder = state.getIntentOwner();
     if (holder == null) {
       return nowNanos;
     }
     long expiryNanos =
         holder.activeReadCount > 0 ? nowNanos + holder.leaseNanos : holder.expiryNanos;
-    if (waiter.owner.startMicros >= holder.startMicros) {
+    Acquisition waiter = queue.findOlderIntentHolder(holder);
+    if (waiter == null) {
       return expiryNanos;
     }
     // Not at once: a younger holder that is not in a deadlock usually finishes within this delay.

@@ -151,6 +151,7 @@ final class RequestFuzzer {
             chooseBoolean(),
             READ_MODES.get(chooseIndex(READ_MODES.size())),
             chooseBoolean(),
+            (int) Math.min(Integer.MAX_VALUE, chooseNumber()),
             (int) Math.min(Integer.MAX_VALUE, chooseNumber()))
         : null;
   }

@@ -296,7 +296,8 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
         isRenewed,
         IntentClaim.ReadMode.ALWAYS,
         /* isLongWait= */ false,
-        maxWaitMillis * 1000);
+        maxWaitMillis * 1000,
+        /* queueDelayMicros= */ 0);
   }
 
   Call readForUpdate(IntentClaim claim, Key... keys) {

@@ -37,7 +37,20 @@ class ShardIntentTest {
         claim.isRenewed(),
         readMode,
         claim.isLongWait(),
-        claim.maxWaitMicros());
+        claim.maxWaitMicros(),
+        claim.queueDelayMicros());
+  }
+
+  private IntentClaim createLongClaim(int queueDelayMicros) {
+    IntentClaim claim = createClaim();
+    return new IntentClaim(
+        claim.ownerId(),
+        claim.startMicros(),
+        claim.isRenewed(),
+        claim.readMode(),
+        /* isLongWait= */ true,
+        claim.maxWaitMicros(),
+        queueDelayMicros);
   }
 
   private ParticipantState.Vote prepareUpdate(IntentClaim claim) {
@@ -216,6 +229,37 @@ class ShardIntentTest {
   }
 
   @Test
+  void servesDelayedClaimAfterThoseThatStartWithinItsDelay() {
+    IntentClaim holder = createClaim();
+    shard.readForUpdate(holder, key);
+    Call delayedRead = shard.readForUpdate(createLongClaim(2000), key);
+    IntentClaim early = createClaim();
+    Call earlyRead = shard.readForUpdate(early, key);
+    shard.advanceMillis(3);
+    Call lateRead = shard.readForUpdate(createClaim(), key);
+    releaseIntents(holder);
+    assertThat(earlyRead.reply).isInstanceOf(Reply.ReadReply.class);
+    assertThat(delayedRead.reply).isNull();
+    releaseIntents(early);
+    assertThat(delayedRead.reply).isInstanceOf(Reply.ReadReply.class);
+    assertThat(lateRead.reply).isNull();
+  }
+
+  @Test
+  void fullQueueRefusesItsLastWaiter() {
+    shard.readForUpdate(shard.createClaim(true, 1000), key);
+    Call delayedRead = shard.readForUpdate(createLongClaim(1_000_000), key);
+    for (int index = 1; index < 256; index++) {
+      shard.readForUpdate(createLongClaim(0), key);
+    }
+    assertThat(delayedRead.reply).isNull();
+    assertThat(shard.readForUpdate(createLongClaim(0), key).reply).isNull();
+    assertThat(delayedRead.reply).isInstanceOf(Reply.KeyOverloaded.class);
+    assertThat(shard.readForUpdate(createLongClaim(0), key).reply)
+        .isInstanceOf(Reply.KeyOverloaded.class);
+  }
+
+  @Test
   void intentOfSilentClientExpires() {
     shard.readForUpdate(createClaim(), key);
     Call read = shard.readForUpdate(createClaim(), key);
@@ -263,6 +307,19 @@ class ShardIntentTest {
     assertThat(youngerRead.reply).isNull();
     assertThat(shard.prepare(shard.createHomeId(), 0, List.of(), younger, update).getState())
         .isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, key));
+  }
+
+  @Test
+  void passesIntentEarlyOnlyIfOlderWaiterMayHoldOtherIntents() {
+    IntentClaim oldest = createLongClaim(0);
+    IntentClaim older = createClaim();
+    shard.readForUpdate(shard.createClaim(true, 1000), key);
+    Call oldestRead = shard.readForUpdate(oldest, key);
+    shard.advanceMillis(40);
+    assertThat(oldestRead.reply).isNull();
+    shard.readForUpdate(older, key);
+    shard.advanceMillis(30);
+    assertThat(oldestRead.reply).isInstanceOf(Reply.ReadReply.class);
   }
 
   @Test
