@@ -39,7 +39,6 @@
       <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-testkit</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -19,7 +19,7 @@ final class ClusterCommand {
       sortOptions = false,
       description = {
         "Start the nodes that do not run, wait until all shards serve, and print the connect"
-            + " string. An existing cluster keeps the settings that it was created with."
+            + " string. An existing cluster keeps its settings, but can grow."
       })
   static final class Start implements Runnable {
     @Option(
@@ -29,7 +29,10 @@ final class ClusterCommand {
         description = "Directory of the nodes' data, pid files and logs.")
     Path directory;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Node count. Default: 3.")
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        description = "Node count. A higher count than before adds nodes. Default: 3.")
     @Nullable Integer nodeCount;
 
     @Option(names = "--shards", paramLabel = "N", description = "Shard count. Default: 12.")
@@ -57,7 +60,14 @@ final class ClusterCommand {
     public void run() {
       LocalClusterSettings settings =
           LocalClusterSettings.load(directory).orElseGet(this::createSettings);
-      checkUnchanged("--nodes", nodeCount, settings.nodeCount());
+      if (nodeCount != null) {
+        if (nodeCount < settings.nodeCount()) {
+          throw new IllegalArgumentException(
+              "--nodes is %d, but the cluster in %s has %d; 'intervalkv node remove' removes a node"
+                  .formatted(nodeCount, directory, settings.nodeCount()));
+        }
+        settings = settings.withNodeCounts(nodeCount, settings.initialNodeCount());
+      }
       checkUnchanged("--shards", shardCount, settings.shardCount());
       checkUnchanged("--base-port", basePort, settings.basePort());
       checkUnchanged("--loops", loopCount, settings.loopCount());

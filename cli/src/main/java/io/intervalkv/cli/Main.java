@@ -18,6 +18,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          NodeCommand.class,
           SimulateCommand.class,
           CertificatesCommand.class,
           ServerCommand.class,

@@ -5,6 +5,7 @@ import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -53,6 +54,9 @@ final class ServerCommand implements Callable<Integer> {
     if (isCheckOnly) {
       printSettings(options);
       return ExitCode.SUCCESS;
+    }
+    if (options.warmupSeconds > 0) {
+      ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds));
     }
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     return ForegroundService.runService(

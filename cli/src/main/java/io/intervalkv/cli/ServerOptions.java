@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
 /** The settings of one node. Each flag is also a key of the configuration file. */
 final class ServerOptions {
   static final String DEFAULT_ADDRESS = "127.0.0.1:" + LocalClusterSettings.DEFAULT_BASE_PORT;
+  private static final int MAX_WARMUP_SECONDS = 60;
 
   @Option(
       names = "--data-directory",
@@ -108,6 +109,13 @@ final class ServerOptions {
     return tls;
   }
 
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description =
+          "Seconds of load on a temporary in-process cluster before the node starts, so that its first leaderships run compiled code. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = LocalClusterSettings.DEFAULT_SERVER_WARMUP_SECONDS;
+
   Path getDataDirectory() {
     if (dataDirectory == null || dataDirectory.toString().isEmpty()) {
       throw new IllegalArgumentException("server needs --data-directory");
@@ -116,6 +124,11 @@ final class ServerOptions {
   }
 
   NodeConfig createNodeConfig() {
+    if (warmupSeconds < 0 || warmupSeconds > MAX_WARMUP_SECONDS) {
+      throw new IllegalArgumentException(
+          "--warmup-seconds is %d, but must be from 0 to %d"
+              .formatted(warmupSeconds, MAX_WARMUP_SECONDS));
+    }
     NodeAddress address =
         NodeAddress.parse(Objects.requireNonNullElse(advertisedAddress, listenAddress));
     if (address.host().matches("[0.:]+")) {

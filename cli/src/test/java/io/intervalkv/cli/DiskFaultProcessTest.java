@@ -131,6 +131,7 @@ class DiskFaultProcessTest {
     ProcessBuilder builder =
         Commands.createCommand(
             "server",
+            "--warmup-seconds=0",
             "--data-directory=" + mountPoint,
             "--listen=" + address,
             "--loops=1",

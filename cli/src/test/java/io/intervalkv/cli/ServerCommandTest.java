@@ -26,10 +26,14 @@ class ServerCommandTest {
     String configFlag =
         "--config="
             + writeConfig(
-                "data-directory=" + dataDirectory, "listen=" + address, "shards=7", "loops=1");
+                "data-directory=" + dataDirectory,
+                "listen=" + address,
+                "shards=7",
+                "loops=1",
+                "warmup-seconds=0");
     Path logFile = directory.resolve("log");
     Process server =
-        Commands.createCommand("server", configFlag, "--shards=2")
+        Commands.createCommand("server", configFlag, "--shards=2", "--warmup-seconds=1")
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -47,8 +51,9 @@ class ServerCommandTest {
       assertThat(server.exitValue()).isEqualTo(ExitCode.SUCCESS);
       assertThat(logFile)
           .content()
-          .contains("Listening on " + address)
-          .doesNotContain("WARNING", "ERROR");
+          .contains("Warming up for 1 s", "Listening on " + address)
+          .containsOnlyOnce("has started with")
+          .doesNotContain("WARNING", "ERROR", "warm-up is incomplete");
     } finally {
       server.destroyForcibly();
     }

@@ -4,6 +4,7 @@ import io.intervalkv.client.internal.DatabaseFactory;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import java.time.Duration;
@@ -167,6 +168,16 @@ public interface Database extends AutoCloseable {
   ClusterStatus getClusterStatus();
 
   CompletableFuture<ClusterStatus> getClusterStatusAsync();
+
+  /**
+   * Starts or cancels the drain or the removal of a node. With TLS, only administrators may call
+   * it. Repeating a call has no further effect.
+   *
+   * @return the map after the change; the replicas move afterwards
+   * @throws DatabaseException if the cluster refuses the change
+   * @throws DatabaseUnavailableException after a timeout; the change may have been made
+   */
+  ClusterMap setNodeState(int nodeId, NodeState state);
 
   /** Returns the newest cluster map that this session has loaded. */
   ClusterMap getClusterMap();

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts a cluster in a new directory under {@code java.io.tmpdir}, and waits until it serves.
-   * {@link #close} and the shutdown of this JVM kill its nodes and delete the directory.
+   * Only the initial nodes run; {@link #start} adds the others. {@link #close} and the shutdown of
+   * this JVM kill its nodes and delete the directory.
    */
   public static LocalCluster startTemporary(LocalClusterSettings settings) {
     return startTemporary(settings, Set.of());
@@ -93,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     try {
       cluster.startProxy();
-      cluster.start();
+      cluster.startNodes(settings.initialNodeCount());
       return cluster;
     } catch (RuntimeException exception) {
       cluster.close();
@@ -117,9 +119,17 @@ public final class LocalCluster implements AutoCloseable {
    * nodes that this call started are stopped again.
    */
   public void start() {
+    startNodes(nodes.size());
+  }
+
+  private void startNodes(int nodeCount) {
     runWithDirectoryLock(
         () -> {
-          List<NodeProcess> missingNodes = nodes.stream().filter(n -> !n.isRunning()).toList();
+          List<NodeProcess> missingNodes =
+              nodes.stream()
+                  .limit(nodeCount)
+                  .filter(node -> !node.isRunning() && !node.isRetired())
+                  .toList();
           // Otherwise another cluster on these ports could pass for this one.
           missingNodes.forEach(LocalCluster::checkPortIsFree);
           storeSettings();
@@ -127,7 +137,16 @@ public final class LocalCluster implements AutoCloseable {
             LocalCertificates.createIfAbsent(directory);
           }
           try {
-            missingNodes.forEach(NodeProcess::start);
+            List<NodeProcess> newNodes =
+                missingNodes.stream().filter(this::isJoinRequired).toList();
+            missingNodes.stream()
+                .filter(node -> !newNodes.contains(node))
+                .forEach(NodeProcess::start);
+            // One at a time, so that the id of each node equals its number.
+            for (NodeProcess node : newNodes) {
+              node.start();
+              waitForProbe(probe -> probe.isMember(node.getAddress()));
+            }
             waitUntilServing();
           } catch (RuntimeException exception) {
             missingNodes.forEach(NodeProcess::stop);
@@ -142,12 +161,26 @@ public final class LocalCluster implements AutoCloseable {
    * @throws LocalClusterException if a node exits, or after 120 s
    */
   public void waitUntilServing() {
+    waitForProbe(ReadinessProbe::isReady);
+  }
+
+  /** Throws with its error message if a node that this object has started has failed. */
+  public void checkNoNodeFailed() {
+    nodes.forEach(NodeProcess::checkNotExited);
+  }
+
+  private boolean isJoinRequired(NodeProcess node) {
+    return node.getNumber() > settings.initialNodeCount()
+        && Files.notExists(node.getDataDirectory());
+  }
+
+  private void waitForProbe(Predicate<ReadinessProbe> condition) {
     try (ReadinessProbe probe = new ReadinessProbe(getConnectString())) {
       boolean isServing =
           Polling.waitUntil(
               () -> {
-                nodes.forEach(NodeProcess::checkNotExited);
-                return probe.isReady();
+                checkNoNodeFailed();
+                return condition.test(probe);
               },
               START_TIMEOUT);
       if (!isServing) {
@@ -257,16 +290,19 @@ public final class LocalCluster implements AutoCloseable {
 
   private void storeSettings() {
     Optional<LocalClusterSettings> storedSettings = LocalClusterSettings.load(directory);
-    if (storedSettings.isEmpty()) {
-      try {
-        settings.store(directory);
-      } catch (IOException exception) {
+    LocalClusterSettings newSettings = settings.withExtraServerFlags(List.of());
+    if (storedSettings.isPresent()) {
+      LocalClusterSettings stored = storedSettings.get();
+      int nodeCount = Math.max(stored.nodeCount(), settings.nodeCount());
+      if (!stored.withNodeCounts(nodeCount, stored.initialNodeCount()).equals(newSettings)) {
         throw new LocalClusterException(
-            "cannot write to " + directory + ": " + exception, exception);
+            directory + " holds a cluster with " + stored + ", not " + newSettings);
       }
-    } else if (!storedSettings.get().equals(settings)) {
-      throw new LocalClusterException(
-          directory + " holds a cluster with " + storedSettings.get() + ", not " + settings);
+    }
+    try {
+      newSettings.store(directory);
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot write to " + directory + ": " + exception, exception);
     }
   }
 

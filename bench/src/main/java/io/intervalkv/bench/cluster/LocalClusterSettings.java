@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -17,17 +18,26 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The parameters that are fixed when a local cluster is created.
+ * The parameters of a local cluster. Only {@code nodeCount} may change after its creation.
  *
+ * @param initialNodeCount the nodes that form the cluster; the others join it
  * @param basePort the port of node 1; node {@code i} listens on {@code basePort + i - 1}
  * @param loopCount the event loops of each node
+ * @param extraServerFlags for all nodes; not stored
  * @param hasTls whether all connections use mutual TLS, with {@link LocalCertificates}
  */
 public record LocalClusterSettings(
-    int nodeCount, int shardCount, int basePort, int loopCount, boolean hasTls) {
+    int nodeCount,
+    int initialNodeCount,
+    int shardCount,
+    int basePort,
+    int loopCount,
+    List<String> extraServerFlags,
+    boolean hasTls) {
   public static final int DEFAULT_NODE_COUNT = 3;
   public static final int DEFAULT_SHARD_COUNT = 12;
   public static final int DEFAULT_BASE_PORT = 7400;
+  public static final int DEFAULT_SERVER_WARMUP_SECONDS = 3;
 
   private static final String FILE_NAME = "cluster.properties";
   private static final int MAX_NODE_COUNT = 100;
@@ -37,6 +47,7 @@ public record LocalClusterSettings(
 
   public LocalClusterSettings {
     checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    checkRange("initial node count", initialNodeCount, nodeCount);
     checkRange("shard count", shardCount, MAX_SHARD_COUNT);
     checkRange("base port", basePort, 65_536 - nodeCount);
     checkRange("loop count", loopCount, Endpoints.MAX_LOOP_COUNT);
@@ -47,7 +58,13 @@ public record LocalClusterSettings(
     checkRange("node count", nodeCount, MAX_NODE_COUNT);
     int loopCount = Runtime.getRuntime().availableProcessors() / (2 * nodeCount);
     return new LocalClusterSettings(
-        nodeCount, shardCount, basePort, Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT), false);
+        nodeCount,
+        nodeCount,
+        shardCount,
+        basePort,
+        Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT),
+        List.of(),
+        false);
   }
 
   /** Returns default settings with ports that are free now. */
@@ -62,11 +79,29 @@ public record LocalClusterSettings(
   }
 
   public LocalClusterSettings withLoopCount(int newLoopCount) {
-    return new LocalClusterSettings(nodeCount, shardCount, basePort, newLoopCount, hasTls);
+    return new LocalClusterSettings(
+        nodeCount, initialNodeCount, shardCount, basePort, newLoopCount, extraServerFlags, hasTls);
   }
 
   public LocalClusterSettings withTls(boolean newHasTls) {
-    return new LocalClusterSettings(nodeCount, shardCount, basePort, loopCount, newHasTls);
+    return new LocalClusterSettings(
+        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, newHasTls);
+  }
+
+  public LocalClusterSettings withNodeCounts(int newNodeCount, int newInitialNodeCount) {
+    return new LocalClusterSettings(
+        newNodeCount,
+        newInitialNodeCount,
+        shardCount,
+        basePort,
+        loopCount,
+        extraServerFlags,
+        hasTls);
+  }
+
+  public LocalClusterSettings withExtraServerFlags(List<String> flags) {
+    return new LocalClusterSettings(
+        nodeCount, initialNodeCount, shardCount, basePort, loopCount, List.copyOf(flags), hasTls);
   }
 
   /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
@@ -81,9 +116,11 @@ public record LocalClusterSettings(
       return Optional.of(
           new LocalClusterSettings(
               Integer.parseInt(properties.getProperty("nodes")),
+              Integer.parseInt(properties.getProperty("initial-nodes")),
               Integer.parseInt(properties.getProperty("shards")),
               Integer.parseInt(properties.getProperty("base-port")),
               Integer.parseInt(properties.getProperty("loops")),
+              List.of(),
               Boolean.parseBoolean(properties.getProperty("tls"))));
     } catch (IOException | IllegalArgumentException exception) {
       throw new LocalClusterException("cannot read " + file + ": " + exception, exception);
@@ -93,8 +130,8 @@ public record LocalClusterSettings(
   void store(Path directory) throws IOException {
     Path partialFile = directory.resolve(FILE_NAME + ".partial");
     String text =
-        "nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\ntls=%b\n"
-            .formatted(nodeCount, shardCount, basePort, loopCount, hasTls);
+        "nodes=%d\ninitial-nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\ntls=%b\n"
+            .formatted(nodeCount, initialNodeCount, shardCount, basePort, loopCount, hasTls);
     Files.writeString(
         partialFile,
         text,
@@ -110,7 +147,11 @@ public record LocalClusterSettings(
   }
 
   String getConnectString() {
-    return IntStream.rangeClosed(1, nodeCount)
+    return formatAddresses(IntStream.rangeClosed(1, nodeCount));
+  }
+
+  private String formatAddresses(IntStream nodeNumbers) {
+    return nodeNumbers
         .mapToObj(nodeNumber -> getAddress(nodeNumber).toString())
         .collect(Collectors.joining(","));
   }
@@ -120,12 +161,24 @@ public record LocalClusterSettings(
    * files or processes.
    */
   List<String> createServerFlags(int nodeNumber) {
-    return List.of(
-        "--advertise=" + getAddress(nodeNumber),
-        "--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1),
-        "--initial-nodes=" + getConnectString(),
-        "--shards=" + shardCount,
-        "--loops=" + loopCount);
+    List<String> flags = new ArrayList<>(extraServerFlags);
+    flags.add("--advertise=" + getAddress(nodeNumber));
+    flags.add("--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1));
+    flags.add("--loops=" + loopCount);
+    if (nodeNumber <= initialNodeCount) {
+      flags.add("--initial-nodes=" + formatAddresses(IntStream.rangeClosed(1, initialNodeCount)));
+      flags.add("--shards=" + shardCount);
+    } else {
+      flags.add(
+          "--join="
+              + formatAddresses(
+                  IntStream.rangeClosed(1, nodeCount).filter(number -> number != nodeNumber)));
+    }
+    // The nodes share the cores, so their warm-ups would delay the start several times over.
+    if (flags.stream().noneMatch(flag -> flag.startsWith("--warmup-seconds="))) {
+      flags.add("--warmup-seconds=0");
+    }
+    return flags;
   }
 
   /** Divides a third of this machine's memory among the heaps of the nodes. */

@@ -101,7 +101,8 @@ public final class NodeProcess {
   /** Starts the process unless it runs. Returns before the node serves. */
   public synchronized void start() {
     if (isRetired) {
-      throw new LocalClusterException("cannot start " + this + ": its cluster is closed");
+      throw new LocalClusterException(
+          "cannot start " + this + ": it is retired, or its cluster is closed");
     }
     if (isRunning()) {
       return;
@@ -231,14 +232,18 @@ public final class NodeProcess {
   }
 
   /** Kills the process and refuses later starts, which would recreate a deleted directory. */
-  synchronized void retire() {
+  public synchronized void retire() {
     isRetired = true;
     kill();
   }
 
+  synchronized boolean isRetired() {
+    return isRetired;
+  }
+
   /** Throws with the node's own error message if the last started process has exited. */
   synchronized void checkNotExited() {
-    if (child != null && !child.isAlive()) {
+    if (child != null && !child.isAlive() && !isRetired) {
       throw new LocalClusterException(
           "%s exited with code %d: %s".formatted(this, child.exitValue(), readErrorMessage()));
     }

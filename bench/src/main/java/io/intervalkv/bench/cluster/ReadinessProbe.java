@@ -4,6 +4,7 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,20 +30,36 @@ final class ReadinessProbe implements AutoCloseable {
 
   /** Returns true if all shards serve, and all replicas vote or have had 30 s to catch up. */
   boolean isReady() {
-    try {
-      if (database == null) {
-        database = Database.connect(connectString, OPTIONS);
-      }
-      ClusterStatus status = database.getClusterStatus();
+    ClusterStatus status = fetchStatus();
+    if (status != null) {
       if (status.isServing()) {
         return isRedundantOrTimedOut(status);
       }
       lastProblem = "the shards " + status.getLeaderlessShardIds() + " have no leader";
-    } catch (DatabaseUnavailableException exception) {
-      lastProblem = String.valueOf(exception.getMessage());
     }
     lastLeaderlessNanos = System.nanoTime();
     return false;
+  }
+
+  boolean isMember(NodeAddress address) {
+    ClusterStatus status = fetchStatus();
+    if (status == null) {
+      return false;
+    }
+    lastProblem = "the node at " + address + " has not joined";
+    return status.map().findNode(address).isPresent();
+  }
+
+  private @Nullable ClusterStatus fetchStatus() {
+    try {
+      if (database == null) {
+        database = Database.connect(connectString, OPTIONS);
+      }
+      return database.getClusterStatus();
+    } catch (DatabaseUnavailableException exception) {
+      lastProblem = String.valueOf(exception.getMessage());
+      return null;
+    }
   }
 
   private boolean isRedundantOrTimedOut(ClusterStatus status) {

@@ -12,7 +12,6 @@ import io.intervalkv.client.Database;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -53,7 +52,7 @@ public final class DocumentBenchmark {
   public static DocumentResult runBenchmark(DocumentSettings settings, Consumer<String> progress)
       throws InterruptedException, ExecutionException {
     DocumentBenchmark benchmark = new DocumentBenchmark(settings, progress);
-    try (LocalCluster cluster = settings.cluster().startIfTemporary(Set.of(), progress);
+    try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
         ClusterMonitor monitor = new ClusterMonitor(settings.cluster().getConnectString(cluster))) {
       try {
         while (benchmark.sessions.size() < settings.sessionCount()) {

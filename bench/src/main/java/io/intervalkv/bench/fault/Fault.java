@@ -1,8 +1,11 @@
 package io.intervalkv.bench.fault;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -32,10 +35,14 @@ public enum Fault {
   KILL_ALL(null),
   /** SIGTERM and a restart for one node after the other. */
   ROLLING_RESTART(null),
+  /** The node count doubles, one node is lost, another is drained, and the others are restarted. */
+  MEMBERSHIP(null),
   /** A seeded sequence of {@link NodeFault}s, one at a time. */
   RANDOM(null),
   /** Sessions die in the middle of commits, and one client process gets SIGKILL. */
   CLIENT_DEATH(null);
+
+  private static final int MIN_REBUILD_DELAY_SECONDS = 5;
 
   private final @Nullable NodeFault nodeFault;
 
@@ -60,7 +67,7 @@ public enum Fault {
 
   /** Returns whether the fault loses a disk, whose data must then exist on two other nodes. */
   public boolean canWipeDisk() {
-    return this == RANDOM || nodeFault == NodeFault.WIPE_DISK;
+    return this == RANDOM || this == MEMBERSHIP || nodeFault == NodeFault.WIPE_DISK;
   }
 
   /** Returns what a temporary cluster must offer for this fault. */
@@ -75,6 +82,30 @@ public enum Fault {
       features.add(ClusterFeature.FOLLOWER_NODE);
     }
     return features;
+  }
+
+  /** Returns whether the fault is a sequence of an operator's procedures. */
+  public boolean isMaintenance() {
+    return this == ROLLING_RESTART || this == MEMBERSHIP;
+  }
+
+  /** Returns how many nodes a cluster that starts with {@code initialNodeCount} has at most. */
+  public int computeMaxNodeCount(int initialNodeCount) {
+    return this == MEMBERSHIP ? 2 * initialNodeCount : initialNodeCount;
+  }
+
+  /** Returns flags for the nodes of a temporary cluster, for a run of these durations. */
+  public List<String> createServerFlags(int warmupSeconds, int seconds) {
+    List<String> flags = new ArrayList<>();
+    if (isMaintenance() && warmupSeconds > 0) {
+      flags.add(
+          "--warmup-seconds="
+              + Math.min(warmupSeconds, LocalClusterSettings.DEFAULT_SERVER_WARMUP_SECONDS));
+    }
+    if (this == MEMBERSHIP) {
+      flags.add("--rebuild-delay=" + Math.max(MIN_REBUILD_DELAY_SECONDS, seconds / 12));
+    }
+    return flags;
   }
 
   boolean isFollowerFault() {

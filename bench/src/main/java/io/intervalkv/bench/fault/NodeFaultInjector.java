@@ -44,9 +44,16 @@ public final class NodeFaultInjector {
     if (fault == Fault.RANDOM) {
       return injectRandomFaults(new SplittableRandom(seed));
     }
-    if (fault == Fault.ROLLING_RESTART) {
-      Timeline.sleepUntil(timeline.getMeasurementMillis(0.1));
-      new MaintenanceScenario(cluster, eventConsumer).restartNodes();
+    if (fault.isMaintenance()) {
+      Timeline.sleepUntil(timeline.getMeasurementMillis(0.03));
+      try (MaintenanceScenario scenario =
+          new MaintenanceScenario(cluster, timeline, eventConsumer)) {
+        if (fault == Fault.MEMBERSHIP) {
+          scenario.changeMembership();
+        } else {
+          scenario.restartNodes();
+        }
+      }
       return 0;
     }
     Timeline.sleepUntil(timeline.getMeasurementMillis(1.0 / 3));

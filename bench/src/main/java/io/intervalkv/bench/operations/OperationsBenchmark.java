@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
@@ -47,7 +46,7 @@ public final class OperationsBenchmark {
   /** Runs the benchmark. It throws if a call fails. */
   public static OperationsResult runBenchmark(Settings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
-    try (LocalCluster cluster = settings.cluster().startIfTemporary(Set.of(), progress);
+    try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
         Database database = Database.connect(settings.cluster().getConnectString(cluster));
         GatewayInterface gateway =
             GatewayInterface.start(settings.cluster().getConnectString(cluster))) {

@@ -58,6 +58,10 @@ public record BenchmarkResult(
     if (performance.getSoldOutRatio() >= 0.01) {
       limits.add("sold out < 1%");
     }
+    if (settings.fault().isMaintenance()
+        && faults.events().getLast().seconds() > timeline.seconds()) {
+      limits.add("all steps end within --seconds");
+    }
     if (verification.violationCount() > 0) {
       limits.add("no violation");
     }

@@ -4,10 +4,12 @@ import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.protocol.cluster.ConnectString;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -56,8 +58,14 @@ public record ClusterSelection(
   }
 
   /** Returns null for a running cluster. */
+  public @Nullable LocalCluster startIfTemporary(Consumer<String> progress) {
+    return startIfTemporary(Fault.NONE, List.of(), progress);
+  }
+
+  /** Like {@link #startIfTemporary(Consumer)}, with what {@code fault} requires. */
   public @Nullable LocalCluster startIfTemporary(
-      Set<ClusterFeature> faultFeatures, Consumer<String> progress) {
+      Fault fault, List<String> serverFlags, Consumer<String> progress) {
+    Set<ClusterFeature> faultFeatures = fault.getRequiredFeatures();
     if (connectString != null) {
       return null;
     }
@@ -65,8 +73,12 @@ public record ClusterSelection(
       throw new IllegalArgumentException(
           "--tls cannot be used with --round-trip-ms or a network fault, whose proxy reads handshakes");
     }
+    int maxNodeCount = fault.computeMaxNodeCount(nodeCount);
     LocalClusterSettings settings =
-        LocalClusterSettings.createWithFreePorts(nodeCount, shardCount).withTls(hasTls);
+        LocalClusterSettings.createWithFreePorts(maxNodeCount, shardCount)
+            .withNodeCounts(maxNodeCount, nodeCount)
+            .withExtraServerFlags(serverFlags)
+            .withTls(hasTls);
     if (loopCount != null) {
       settings = settings.withLoopCount(loopCount);
     } else if (!serverCpus.isInherited()) {

@@ -7,7 +7,6 @@ import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Repeats the reservation benchmark on one cluster, at the rates of a {@link RateSearch}. */
@@ -36,7 +35,7 @@ public final class HighestRateBenchmark {
     // A search that needs a much lower rate has another problem than the load.
     int minRate = Math.max(firstSettings.clientProcessCount(), firstSettings.rate() / 10);
     RateSearch search = new RateSearch(firstSettings.rate(), minRate, BenchmarkSettings.MAX_RATE);
-    try (LocalCluster cluster = firstSettings.cluster().startIfTemporary(Set.of(), progress)) {
+    try (LocalCluster cluster = firstSettings.cluster().startIfTemporary(progress)) {
       ClusterSelection runningCluster =
           new ClusterSelection(
               firstSettings.cluster().getConnectString(cluster),

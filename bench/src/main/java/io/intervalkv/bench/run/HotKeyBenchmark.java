@@ -12,7 +12,6 @@ import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.Database;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -68,7 +67,7 @@ public final class HotKeyBenchmark {
   public static Result runBenchmark(Settings settings, Consumer<String> progress)
       throws InterruptedException, ExecutionException {
     HotKeyBenchmark benchmark = new HotKeyBenchmark(settings);
-    try (LocalCluster cluster = settings.cluster().startIfTemporary(Set.of(), progress);
+    try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
         ClusterMonitor monitor = new ClusterMonitor(settings.cluster().getConnectString(cluster))) {
       try {
         while (benchmark.sessions.size() < SESSION_COUNT) {

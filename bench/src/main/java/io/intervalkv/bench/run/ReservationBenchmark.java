@@ -70,8 +70,10 @@ public final class ReservationBenchmark {
   public static Optional<BenchmarkResult> runBenchmark(
       BenchmarkSettings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
+    List<String> serverFlags =
+        settings.fault().createServerFlags(settings.warmupSeconds(), settings.seconds());
     try (LocalCluster cluster =
-        settings.cluster().startIfTemporary(settings.fault().getRequiredFeatures(), progress)) {
+        settings.cluster().startIfTemporary(settings.fault(), serverFlags, progress)) {
       return MachineGroup.runGroup(
           settings.machine(),
           MachineGroup.Timeouts.DEFAULT,

@@ -15,6 +15,8 @@ import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -159,6 +161,15 @@ final class SessionDatabase implements Database {
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
     session.submit(result, () -> new StatusQuery(session, result).sendRequests());
     return result;
+  }
+
+  @Override
+  public ClusterMap setNodeState(int nodeId, NodeState state) {
+    session.checkBlockingAllowed();
+    Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
+    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+    session.submit(result, () -> new NodeStateCall(session, result).sendRequest(request));
+    return Futures.awaitResult(result);
   }
 
   @Override

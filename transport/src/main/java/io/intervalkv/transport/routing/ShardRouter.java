@@ -358,7 +358,7 @@ public final class ShardRouter implements ShardRequester {
   }
 
   private List<RequestChannel> getReplicaChannels(int shardId) {
-    return map.getShard(shardId).replicas().stream()
+    return map.getShard(shardId).listMembers().stream()
         .map(endpoint -> channels.getChannel(map, endpoint))
         .toList();
   }
