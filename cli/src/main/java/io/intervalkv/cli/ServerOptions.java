@@ -4,6 +4,8 @@ import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.MemoryLimit;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
@@ -12,6 +14,7 @@ import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,14 +53,22 @@ final class ServerOptions {
   @Option(
       names = "--avoid-leadership",
       description =
-          "Prefer other nodes as shard leaders, for a remote or weak zone. Fixed when the cluster forms.")
+          "Prefer other nodes as shard leaders, for a remote or weak zone. Fixed at the first start.")
   boolean avoidsLeadership;
 
   @Option(
       names = "--initial-nodes",
       paramLabel = "ADDRESSES",
-      description = "Advertised addresses of all nodes, separated by commas. Default: this node.")
+      description =
+          "Advertised addresses of the nodes that form the cluster, separated by commas. Default: this node.")
   @Nullable String initialNodes;
+
+  @Option(
+      names = "--join",
+      paramLabel = "ADDRESSES",
+      description =
+          "Join the running cluster of these nodes, instead of forming one with --initial-nodes. --shards and --replicas are then ignored.")
+  @Nullable String joinAddresses;
 
   @Option(
       names = "--shards",
@@ -91,6 +102,13 @@ final class ServerOptions {
           "Replicas that must answer before a restarted one votes. 'all' also detects volume rollbacks that no reachable node witnessed, but one dead node and one restart then stop a shard. Default: ${DEFAULT-VALUE}.")
   String restartQuorum = "majority";
 
+  @Option(
+      names = "--rebuild-delay",
+      paramLabel = "SECONDS",
+      description =
+          "How long another node must be unreachable before its replicas are rebuilt elsewhere. The lowest value of any node applies. Default: ${DEFAULT-VALUE}.")
+  int rebuildDelaySeconds = (int) MembershipSettings.DEFAULT.rebuildDelay().toSeconds();
+
   @Mixin TlsOptions tlsOptions = new TlsOptions();
 
   @Option(
@@ -123,6 +141,18 @@ final class ServerOptions {
     return dataDirectory;
   }
 
+  private ClusterSource createClusterSource(NodeAddress address) {
+    if (joinAddresses == null) {
+      List<NodeAddress> nodes =
+          initialNodes == null ? List.of(address) : NodeAddress.parseList(initialNodes);
+      return new ClusterSettings(nodes, shardCount, replicationFactor);
+    }
+    if (initialNodes != null) {
+      throw new IllegalArgumentException("--join and --initial-nodes exclude each other");
+    }
+    return new ClusterSource.Join(NodeAddress.parseList(joinAddresses));
+  }
+
   NodeConfig createNodeConfig() {
     if (warmupSeconds < 0 || warmupSeconds > MAX_WARMUP_SECONDS) {
       throw new IllegalArgumentException(
@@ -135,16 +165,20 @@ final class ServerOptions {
       throw new IllegalArgumentException(
           "other machines cannot connect to the wildcard address " + address + "; set --advertise");
     }
-    List<NodeAddress> nodes =
-        initialNodes == null ? List.of(address) : NodeAddress.parseList(initialNodes);
+    if (rebuildDelaySeconds < 1) {
+      throw new IllegalArgumentException(
+          "--rebuild-delay is " + rebuildDelaySeconds + ", but must be at least 1");
+    }
     NodeConfig config =
         new NodeConfig(
             address,
             zone,
-            new ClusterSettings(nodes, shardCount, replicationFactor),
+            createClusterSource(address),
             loopCount,
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
-            NodeTuning.DEFAULT);
+            NodeTuning.DEFAULT.withMembership(
+                MembershipSettings.DEFAULT.withRebuildDelay(
+                    Duration.ofSeconds(rebuildDelaySeconds))));
     long heapBytes = Runtime.getRuntime().maxMemory();
     return config
         .withMemoryLimit(

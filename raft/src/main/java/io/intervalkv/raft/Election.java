@@ -43,6 +43,6 @@ final class Election {
   }
 
   boolean isWon() {
-    return supporterIds.size() >= context.getQuorumSize();
+    return context.log.getMembership().isQuorum(supporterIds::contains);
   }
 }

@@ -113,6 +113,6 @@ final class ElectionTimer {
           voterId == context.memberId ? 0 : context.host.getElectionTimeoutNanos(voterId);
     }
     Arrays.sort(timeoutsNanos);
-    return timeoutsNanos[context.getQuorumSize() - 1];
+    return timeoutsNanos[voters.size() / 2];
   }
 }

@@ -6,6 +6,7 @@ import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: proposals, commitment, membership changes and the transfer. */
@@ -17,6 +18,7 @@ final class Leader {
   private final RaftLog log;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long termStartIndex;
+  private final IntPredicate activityCheck = this::isActive;
   private boolean isVoter;
 
   /** The no-op that must be applied before the host is told that the leader is ready. */
@@ -99,12 +101,14 @@ final class Leader {
 
   /** Returns whether this leader has lost its quorum, or is no voter and has committed that. */
   boolean isStepDownRequired() {
-    int activeCount = isVoter ? 1 : 0;
-    for (FollowerProgress follower : followers) {
-      activeCount += follower.isInActiveQuorum() ? 1 : 0;
-    }
+
     boolean isLogCommitted = log.getCommitIndex() >= termStartIndex && log.isMembershipCommitted();
-    return activeCount < context.getQuorumSize() || (!isVoter && isLogCommitted);
+    return !log.getMembership().isQuorum(activityCheck) || (!isVoter && isLogCommitted);
+  }
+
+  private boolean isActive(int voterId) {
+    FollowerProgress follower = findFollower(voterId);
+    return follower == null ? voterId == context.memberId : follower.isInActiveQuorum();
   }
 
   void sendHeartbeats() {
@@ -196,12 +200,17 @@ final class Leader {
     if (index <= log.getCommitIndex() || index < termStartIndex) {
       return;
     }
+    Membership membership = log.getMembership();
     int holderCount = isVoter && log.getDurableIndex() >= index ? 1 : 0;
+    boolean hasSwappedHolder = holderCount > 0 && membership.isSwapped(context.memberId);
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
-      holderCount += follower.isVoter && follower.getQuorumIndex() >= index ? 1 : 0;
+      if (follower.isVoter && follower.getQuorumIndex() >= index) {
+        holderCount++;
+        hasSwappedHolder |= membership.isSwapped(follower.memberId);
+      }
     }
-    if (holderCount >= context.getQuorumSize()) {
+    if (membership.isQuorum(holderCount, hasSwappedHolder)) {
       log.advanceCommitIndex(index);
     }
   }
@@ -217,7 +226,7 @@ final class Leader {
   }
 
   private void updateFollowers() {
-    List<Integer> memberIds = MembershipRules.listMembers(log.getMembership());
+    List<Integer> memberIds = log.getMembership().listMembers();
     for (FollowerProgress follower : List.copyOf(followers)) {
       if (!memberIds.contains(follower.memberId)) {
         follower.stream.close();

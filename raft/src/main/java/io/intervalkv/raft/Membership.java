@@ -3,20 +3,97 @@ package io.intervalkv.raft;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** The positive member ids of a group. Learners receive the log, but are in no quorum. */
-public record Membership(List<Integer> voters, List<Integer> learners) {
+/**
+ * The positive member ids of a group. Learners receive the log, but are in no quorum.
+ *
+ * <p>A <em>joint</em> membership replaces one voter with another. Both are among the voters, and a
+ * quorum needs a majority without the one and a majority without the other. Unlike a plain group
+ * with one more voter, it survives the loss of both.
+ *
+ * @param joiningId the new voter of a joint membership, otherwise 0
+ * @param leavingId the replaced voter of a joint membership, otherwise 0
+ * @param generation the host's label; Raft does not interpret it
+ */
+public record Membership(
+    List<Integer> voters, List<Integer> learners, int joiningId, int leavingId, long generation) {
+  private static final int HEADER_BYTES = Long.BYTES + 3 * Integer.BYTES;
+
   public Membership {
     voters = List.copyOf(voters);
     learners = List.copyOf(learners);
   }
 
+  public Membership(List<Integer> voters, List<Integer> learners) {
+    this(voters, learners, 0, 0, 0);
+  }
+
+  public Membership withLearners(List<Integer> newLearners, long newGeneration) {
+    return new Membership(voters, newLearners, joiningId, leavingId, newGeneration);
+  }
+
+  /** Returns the joint membership in which {@code learnerId} replaces {@code voterId}. */
+  public Membership startReplacement(int voterId, int learnerId) {
+    return new Membership(
+        Stream.concat(voters.stream(), Stream.of(learnerId)).toList(),
+        removeId(learners, learnerId),
+        learnerId,
+        voterId,
+        generation);
+  }
+
+  /** Returns the membership that follows this joint one. */
+  public Membership finishReplacement() {
+    return new Membership(removeId(voters, leavingId), learners, 0, 0, generation);
+  }
+
+  static List<Integer> removeId(List<Integer> memberIds, int removedId) {
+    return memberIds.stream().filter(id -> id != removedId).toList();
+  }
+
+  public boolean isJoint() {
+    return joiningId != 0;
+  }
+
+  public List<Integer> listMembers() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  /** Returns whether the voters that match {@code isIncluded} form a quorum. */
+  public boolean isQuorum(IntPredicate isIncluded) {
+    int includedCount = 0;
+    boolean isSwappedVoterIncluded = false;
+    for (int index = 0; index < voters.size(); index++) {
+      int voterId = voters.get(index);
+      if (isIncluded.test(voterId)) {
+        includedCount++;
+        isSwappedVoterIncluded |= isSwapped(voterId);
+      }
+    }
+    return isQuorum(includedCount, isSwappedVoterIncluded);
+  }
+
+  /**
+   * @param isSwappedVoterIncluded whether the joining or the leaving voter is among the counted
+   *     ones
+   */
+  boolean isQuorum(int voterCount, boolean isSwappedVoterIncluded) {
+    return 2 * (voterCount - (isSwappedVoterIncluded ? 1 : 0))
+        > voters.size() - (isJoint() ? 1 : 0);
+  }
+
+  boolean isSwapped(int memberId) {
+    return memberId == joiningId || memberId == leavingId;
+  }
+
   /** Returns the payload of a {@link LogEntry.Type#MEMBERSHIP} entry. */
   public byte[] encodeToBytes() {
-    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES * (1 + voters.size() + learners.size()));
-    buffer.putInt(voters.size());
-    voters.forEach(buffer::putInt);
-    learners.forEach(buffer::putInt);
+    List<Integer> memberIds = listMembers();
+    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES * memberIds.size());
+    buffer.putLong(generation).putInt(joiningId).putInt(leavingId).putInt(voters.size());
+    memberIds.forEach(buffer::putInt);
     return buffer.array();
   }
 
@@ -26,19 +103,25 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
    * @throws IllegalArgumentException if {@code bytes} is not a valid encoding
    */
   public static Membership decode(byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    List<Integer> values = new ArrayList<>();
-    while (buffer.remaining() >= Integer.BYTES) {
-      values.add(buffer.getInt());
+    if (bytes.length >= HEADER_BYTES && bytes.length % Integer.BYTES == 0) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      long generation = buffer.getLong();
+      int joiningId = buffer.getInt();
+      int leavingId = buffer.getInt();
+      int voterCount = buffer.getInt();
+      List<Integer> memberIds = new ArrayList<>();
+      while (buffer.hasRemaining()) {
+        memberIds.add(buffer.getInt());
+      }
+      if (voterCount >= 0 && voterCount <= memberIds.size()) {
+        return new Membership(
+            memberIds.subList(0, voterCount),
+            memberIds.subList(voterCount, memberIds.size()),
+            joiningId,
+            leavingId,
+            generation);
+      }
     }
-    if (buffer.hasRemaining()
-        || values.isEmpty()
-        || values.getFirst() < 0
-        || values.getFirst() >= values.size()) {
-      throw new IllegalArgumentException("invalid membership of " + bytes.length + " bytes");
-    }
-    int learnerStart = 1 + values.getFirst();
-    return new Membership(
-        values.subList(1, learnerStart), values.subList(learnerStart, values.size()));
+    throw new IllegalArgumentException("invalid membership of " + bytes.length + " bytes");
   }
 }

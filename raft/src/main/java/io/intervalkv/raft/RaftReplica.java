@@ -103,7 +103,8 @@ public final class RaftReplica {
    *
    * @return the entry's index, or {@link #REFUSED} if proposals are refused or the previous change
    *     is not committed
-   * @throws IllegalArgumentException if more than one voter changes, or an id is invalid
+   * @throws IllegalArgumentException if more than one voter changes other than through a joint
+   *     membership, or an id is invalid
    */
   public long changeMembership(Membership membership) {
     Leader leader = roles.getLeader();
@@ -264,6 +265,10 @@ public final class RaftReplica {
   /** Returns the membership in effect, which may not be committed. */
   public Membership getMembership() {
     return log.getMembership();
+  }
+
+  public boolean isMembershipCommitted() {
+    return log.isMembershipCommitted();
   }
 
   public boolean isRecovering() {

@@ -61,11 +61,6 @@ final class ReplicaContext {
     return stateMachineStatus == StateMachineStatus.USABLE;
   }
 
-  /** Returns the size of a majority of the voters in effect. */
-  int getQuorumSize() {
-    return log.getMembership().voters().size() / 2 + 1;
-  }
-
   boolean isVoter(int id) {
     return log.getMembership().voters().contains(id);
   }

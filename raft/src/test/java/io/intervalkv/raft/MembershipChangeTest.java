@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MembershipChangeTest {
@@ -26,6 +28,37 @@ class MembershipChangeTest {
     followers.getFirst().store.isStalled = false;
     cluster.waitUntilApplied(
         learner, leader.replica.changeMembership(new Membership(List.of(1, 2, 3, 4), List.of())));
+  }
+
+  @Test
+  void commitsInJointMembershipWithoutBothSwappedVoters() {
+    SimulatedMember leaving = cluster.listOtherMembers(leader).getFirst();
+    SimulatedMember joining = cluster.startMember(4, cluster.createEmptyDisk(4));
+    cluster.waitUntilApplied(joining, leader.replica.changeMembership(WITH_LEARNER));
+    cluster.waitUntilApplied(
+        joining, leader.replica.changeMembership(WITH_LEARNER.startReplacement(leaving.id, 4)));
+
+    cluster.crashMember(leaving, 0);
+    cluster.crashMember(joining, 0);
+    cluster.runFor(500);
+
+    cluster.waitUntilApplied(leader, cluster.proposeCommands(leader, 1, 4));
+    assertThatThrownBy(() -> leader.replica.changeMembership(WITH_LEARNER))
+        .hasMessageContaining("does not finish");
+  }
+
+  @Test
+  void requiresOldAndNewMajorityInJointMembership() {
+    Membership joint = WITH_LEARNER.startReplacement(3, 4);
+    for (int subset = 0; subset < 1 << 5; subset++) {
+      int bits = subset;
+      IntPredicate isIncluded = id -> (bits >> id & 1) != 0;
+      assertThat(joint.isQuorum(isIncluded))
+          .isEqualTo(
+              IntStream.of(1, 2, 3).filter(isIncluded).count() >= 2
+                  && IntStream.of(1, 2, 4).filter(isIncluded).count() >= 2);
+    }
+    assertThat(Membership.decode(joint.encodeToBytes())).isEqualTo(joint);
   }
 
   @Test

@@ -135,9 +135,22 @@ final class RandomFaultRun {
     if (isMembershipFixed) {
       return;
     }
-    List<Integer> voters = new ArrayList<>(leader.replica.getMembership().voters());
-    List<Integer> learners = new ArrayList<>(leader.replica.getMembership().learners());
+    Membership next = drawMembership(leader.replica.getMembership());
+    if (leader.replica.changeMembership(next) != RaftReplica.REFUSED) {
+      membershipChangeCount++;
+    }
+  }
+
+  private Membership drawMembership(Membership current) {
+    if (current.isJoint()) {
+      return current.finishReplacement();
+    }
+    List<Integer> voters = new ArrayList<>(current.voters());
+    List<Integer> learners = new ArrayList<>(current.learners());
     Integer id = drawMember().id;
+    if (!learners.isEmpty() && voters.contains(id) && random.nextBoolean()) {
+      return current.startReplacement(id, learners.getFirst());
+    }
     if (learners.remove(/* element */ id)) {
       voters.add(id);
     } else if (!voters.contains(id)) {
@@ -148,9 +161,7 @@ final class RandomFaultRun {
         learners.add(id);
       }
     }
-    if (leader.replica.changeMembership(new Membership(voters, learners)) != RaftReplica.REFUSED) {
-      membershipChangeCount++;
-    }
+    return new Membership(voters, learners);
   }
 
   private void clearFaults() {
@@ -183,7 +194,7 @@ final class RandomFaultRun {
     }
     SimulatedMember leader = cluster.waitForLeader();
     long index = cluster.proposeCommands(leader, 1, 4);
-    for (int id : MembershipRules.listMembers(leader.replica.getMembership())) {
+    for (int id : leader.replica.getMembership().listMembers()) {
       SimulatedMember member = cluster.getMember(id);
       cluster.waitUntilApplied(member, index);
       cluster.waitUntil(() -> !member.disk.isRecovering);

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -20,6 +21,8 @@ public final class Simulation {
   private static final double EARLY_FAULT_PROBABILITY = 0.25;
 
   private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MAP_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private Simulation() {}
 
@@ -49,6 +52,11 @@ public final class Simulation {
     return new SimulationResult(seed, trace.getHash(), failure, trace.getCounters());
   }
 
+  private static void checkMapsPeriodically(SimulatedCluster cluster) {
+    cluster.findLatestMap();
+    cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
+  }
+
   private static void runPhases(SimulatedCluster cluster, RandomGenerator random) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -64,14 +72,17 @@ public final class Simulation {
     workload.start();
     faults.start();
     comparator.samplePeriodically();
+    checkMapsPeriodically(cluster);
     scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
 
     faults.stop();
     workload.waitForProgress();
+    PlacementConvergence.waitForConvergence(cluster);
     cluster.waitUntilHealthy();
     workload.stop();
     cluster.waitUntil("all votes to be decided", () -> cluster.getUndecidedVoteCount() == 0);
     workload.runAudit();
+    PlacementConvergence.waitForConvergence(cluster);
     comparator.waitForConvergence();
     workload.verifyHistory();
     cluster.getObserver().verifyReadRanges();

@@ -18,6 +18,8 @@ public record Handshake(Purpose purpose, long clusterId, int sourceEndpoint, int
     /** Heartbeats and elections between nodes, which must not queue behind log entries. */
     CONTROL,
     /** Cluster formation. */
-    BOOTSTRAP
+    BOOTSTRAP,
+    /** The exchange of cluster maps between nodes. */
+    GOSSIP
   }
 }

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -24,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a node its cluster: from its own disk, from another initial node, or by creating it. Runs
- * on loop 0.
+ * Gives a node its cluster: from its own disk, from another node, or by creating it. Runs on loop
+ * 0.
  *
  * <p>An unformatted node polls other initial nodes, and adopts a cluster that any of them reports.
  * Only the <em>founder</em>, node 1, polls all of them and creates a cluster. Each other node polls
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
  *   <li>The founder needs two consecutive rounds in which all nodes are unformatted and keep their
  *       disk ids. All of them were then unformatted at one instant, between the rounds.
  * </ol>
+ *
+ * <p>A node with {@link ClusterSource.Join} polls its contacts, and answers no poll until it has a
+ * cluster. If the reported map lacks its address, it registers as a new member.
  */
 public final class ClusterFormation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
@@ -62,7 +66,7 @@ public final class ClusterFormation {
   private final EventLoop loop;
   private final Connector connector;
   private final NodeRecordStore store;
-  private final ClusterSettings settings;
+  private final ClusterSource source;
   private final NodeInfo localNode;
   private final Consumer<NodeRecord> onJoined;
   private final List<PolledNode> polledNodes = new ArrayList<>();
@@ -73,6 +77,7 @@ public final class ClusterFormation {
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
 
+  private boolean isRegistering;
   private long roundId;
   private List<Long> previousRoundDiskIds = List.of();
   private long nextLogNanos;
@@ -85,13 +90,13 @@ public final class ClusterFormation {
       EventLoop loop,
       Connector connector,
       NodeRecordStore store,
-      ClusterSettings settings,
+      ClusterSource source,
       NodeInfo localNode,
       Consumer<NodeRecord> onJoined) {
     this.loop = loop;
     this.connector = connector;
     this.store = store;
-    this.settings = settings;
+    this.source = source;
     this.localNode = localNode;
     this.onJoined = onJoined;
   }
@@ -110,30 +115,33 @@ public final class ClusterFormation {
    *
    * @throws NodeStartupException if they contradict the record
    */
-  public static void verifyRecord(NodeRecord record, ClusterSettings settings, NodeInfo localNode) {
-    if (record.founding() != null) {
-      verifyMembership(
-          "the data directory", record.founding(), record.nodeId(), settings, localNode);
+  public static void verifyRecord(NodeRecord record, ClusterSource source, NodeInfo localNode) {
+    if (record.cluster() != null) {
+      verifySettings("the data directory", record.cluster(), source);
+      verifyMember("the data directory", record.requireMember(), localNode);
     }
   }
 
-  private static void verifyMembership(
-      String source,
-      FoundingRecord founding,
-      int nodeId,
-      ClusterSettings settings,
-      NodeInfo localNode) {
-    if (!founding.settings().equals(settings)) {
+  private static void verifySettings(String holder, KnownCluster cluster, ClusterSource source) {
+    ClusterSettings foundingSettings = cluster.founding().settings();
+    if (source instanceof ClusterSettings settings && !settings.equals(foundingSettings)) {
       throw new NodeStartupException(
-          "%s belongs to cluster %016x with %s, but this node was started with %s"
-              .formatted(source, founding.map().getClusterId(), founding.settings(), settings));
+          "%s belongs to cluster %016x with %s, but this node was started with %s. A node that was added later needs --join"
+              .formatted(holder, cluster.map().getClusterId(), foundingSettings, settings));
     }
-    NodeInfo member = founding.map().getNode(nodeId);
-    if (!member.equals(localNode)) {
+  }
+
+  private static void verifyMember(String holder, NodeInfo member, NodeInfo localNode) {
+    if (!member.withNodeId(0).equals(localNode.withNodeId(0))) {
       throw new NodeStartupException(
           "%s records node %d with %s, but this node was started with %s"
-              .formatted(source, nodeId, describeNode(member), describeNode(localNode)));
+              .formatted(holder, member.nodeId(), describeNode(member), describeNode(localNode)));
     }
+  }
+
+  /** Makes later reports hold {@code record}, which is durable and has a cluster. */
+  public void updateRecord(NodeRecord record) {
+    durableRecord = record;
   }
 
   private static String describeNode(NodeInfo node) {
@@ -163,14 +171,19 @@ public final class ClusterFormation {
     if (record == null || record.isLostMember() || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       return;
     }
-    if (record.founding() == null
-        && settings.findNodeId(poll.sender()) == FOUNDER_NODE_ID
-        && localNode.nodeId() != FOUNDER_NODE_ID) {
-      roundId = loop.getRandom().nextLong();
+    KnownCluster cluster = record.cluster();
+    if (cluster != null) {
+      connection.send(
+          new FormationReport(
+              poll.roundId(), record.diskId(), localNode, cluster.founding().settings(), cluster));
+    } else if (source instanceof ClusterSettings settings) {
+      if (settings.findNodeId(poll.sender()) == FOUNDER_NODE_ID
+          && localNode.nodeId() != FOUNDER_NODE_ID) {
+        roundId = loop.getRandom().nextLong();
+      }
+      connection.send(
+          new FormationReport(poll.roundId(), record.diskId(), localNode, settings, null));
     }
-    connection.send(
-        new FormationReport(
-            poll.roundId(), record.diskId(), localNode, settings, record.founding()));
   }
 
   private void storeRecord(NodeRecord record) {
@@ -181,15 +194,21 @@ public final class ClusterFormation {
   }
 
   private void resumeFrom(NodeRecord record) {
-    verifyRecord(record, settings, localNode);
+    verifyRecord(record, source, localNode);
     durableRecord = record;
-    if (record.founding() != null) {
+    if (record.cluster() != null) {
       onJoined.accept(record);
       return;
     }
-    selectPolledNodes();
-    if (polledNodes.isEmpty()) {
-      createCluster(record, List.of(localNode), List.of(record.diskId()));
+    switch (source) {
+      case ClusterSettings settings -> selectPolledNodes(settings);
+      case ClusterSource.Join join ->
+          join.contacts().stream()
+              .filter(address -> !address.equals(localNode.address()))
+              .forEach(address -> polledNodes.add(new PolledNode(address)));
+    }
+    if (polledNodes.isEmpty() && source instanceof ClusterSettings settings) {
+      createCluster(settings, record, List.of(localNode), List.of(record.diskId()));
       return;
     }
     roundId = loop.getRandom().nextLong();
@@ -197,7 +216,7 @@ public final class ClusterFormation {
     pollPeriodically();
   }
 
-  private void selectPolledNodes() {
+  private void selectPolledNodes(ClusterSettings settings) {
     List<NodeAddress> addresses = new ArrayList<>(settings.initialNodes());
     addresses.remove(localNode.address());
     if (localNode.nodeId() == FOUNDER_NODE_ID) {
@@ -229,15 +248,21 @@ public final class ClusterFormation {
     if (!waitingAddresses.isEmpty() && loop.getMonotonicNanos() >= nextRotationNanos) {
       rotatePolledNodes();
     }
-    polledNodes.forEach(PolledNode::sendPoll);
+    if (!isRegistering) {
+      polledNodes.forEach(PolledNode::sendPoll);
+    }
     if (loop.getMonotonicNanos() >= nextLogNanos) {
       nextLogNanos = loop.getMonotonicNanos() + LOG_INTERVAL_NANOS;
-      LOGGER.info("Cluster formation is waiting for {}", describeObstacles());
+      LOGGER.info(
+          "{} is waiting for {}",
+          source instanceof ClusterSettings ? "Cluster formation" : "The join",
+          describeObstacles());
     }
+    int addressCount = 1 + polledNodes.size() + waitingAddresses.size();
     long intervalNanos =
         Math.max(
             polledNodes.size() * POLL_INTERVAL_PER_NODE_NANOS,
-            settings.initialNodes().size() * POLL_INTERVAL_PER_ADDRESS_NANOS);
+            addressCount * POLL_INTERVAL_PER_ADDRESS_NANOS);
     loop.schedule(Math.max(MIN_POLL_INTERVAL_NANOS, intervalNanos), this::pollPeriodically);
   }
 
@@ -247,35 +272,68 @@ public final class ClusterFormation {
             .filter(node -> node.obstacle != null)
             .map(node -> node.address + " (" + node.obstacle + ")")
             .collect(Collectors.joining(", "));
-    return obstacles.isEmpty()
+    return obstacles.isEmpty() && source instanceof ClusterSettings settings
         ? settings.initialNodes().getFirst() + " to create the cluster"
         : obstacles;
   }
 
-  private void handleReport(PolledNode source, FormationReport report) {
+  private void handleReport(PolledNode sender, FormationReport report) {
     NodeRecord record = durableRecord;
-    if (record == null || record.founding() != null) {
+    if (record == null || record.cluster() != null || isRegistering) {
       return;
     }
-    FoundingRecord founding = report.founding();
-    if (founding != null) {
+    KnownCluster cluster = report.cluster();
+    if (cluster != null) {
       if (report.roundId() == roundId) {
-        verifyMembership(
-            "the node at " + source.address, founding, localNode.nodeId(), settings, localNode);
-        storeRecord(record.joinCluster(founding, localNode.nodeId()));
+        adoptCluster(record, sender, cluster);
       }
-      return;
-    }
-    source.obstacle = findMismatch(source.address, report);
-    if (report.roundId() == roundId
-        && localNode.nodeId() == FOUNDER_NODE_ID
-        && !record.isLostMember()) {
-      source.roundReport = source.obstacle == null ? report : null;
-      completeRound(record);
+    } else if (source instanceof ClusterSettings settings) {
+      sender.obstacle = findMismatch(settings, sender.address, report);
+      if (report.roundId() == roundId
+          && localNode.nodeId() == FOUNDER_NODE_ID
+          && !record.isLostMember()) {
+        sender.roundReport = sender.obstacle == null ? report : null;
+        completeRound(settings, record);
+      }
+    } else {
+      sender.obstacle = "its cluster has not formed yet";
     }
   }
 
-  private @Nullable String findMismatch(NodeAddress address, FormationReport report) {
+  /** An empty disk at the address of a member replaces that member's disk. */
+  private void adoptCluster(NodeRecord record, PolledNode sender, KnownCluster cluster) {
+    String holder = "the node at " + sender.address;
+    verifySettings(holder, cluster, source);
+    Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
+    if (member.isPresent()) {
+      verifyMember(holder, member.get(), localNode);
+      storeRecord(record.joinCluster(cluster, member.get().nodeId()));
+      return;
+    }
+    if (source instanceof ClusterSettings) {
+      throw new NodeStartupException(
+          "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
+              .formatted(holder, localNode.address(), cluster.map().getClusterId()));
+    }
+    isRegistering = true;
+    sender.obstacle = "its metadata shard has not added this node yet";
+    NodeRegistration.registerNode(
+        loop,
+        connector,
+        cluster.map(),
+        localNode,
+        map -> {
+          isRegistering = false;
+          adoptCluster(record, sender, cluster.withMap(map));
+        },
+        error -> {
+          isRegistering = false;
+          LOGGER.warn("The metadata shard has not added this node yet: {}", error);
+        });
+  }
+
+  private @Nullable String findMismatch(
+      ClusterSettings settings, NodeAddress address, FormationReport report) {
     if (!report.settings().equals(settings)) {
       return "it has " + report.settings() + ", but this node has " + settings;
     }
@@ -287,7 +345,7 @@ public final class ClusterFormation {
   }
 
   /** Ends the founder's round if all nodes have reported that they are unformatted. */
-  private void completeRound(NodeRecord record) {
+  private void completeRound(ClusterSettings settings, NodeRecord record) {
     List<NodeInfo> nodes = new ArrayList<>(List.of(localNode));
     List<Long> diskIds = new ArrayList<>(List.of(record.diskId()));
     for (PolledNode node : polledNodes) {
@@ -298,7 +356,7 @@ public final class ClusterFormation {
       diskIds.add(node.roundReport.diskId());
     }
     if (diskIds.equals(previousRoundDiskIds)) {
-      createCluster(record, nodes, diskIds);
+      createCluster(settings, record, nodes, diskIds);
       return;
     }
     previousRoundDiskIds = diskIds;
@@ -309,15 +367,18 @@ public final class ClusterFormation {
     }
   }
 
-  private void createCluster(NodeRecord record, List<NodeInfo> nodes, List<Long> diskIds) {
+  private void createCluster(
+      ClusterSettings settings, NodeRecord record, List<NodeInfo> nodes, List<Long> diskIds) {
     long clusterId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     ClusterMap map =
         Placement.createMap(clusterId, nodes, settings.shardCount(), settings.replicationFactor());
     LOGGER.info("Creating cluster {} with {}", HexFormat.of().toHexDigits(clusterId), settings);
-    storeRecord(record.joinCluster(new FoundingRecord(settings, map, diskIds), FOUNDER_NODE_ID));
+    storeRecord(
+        record.joinCluster(
+            new KnownCluster(new FoundingRecord(settings, map, diskIds), map), FOUNDER_NODE_ID));
   }
 
-  /** The connection to another initial node, and what it has reported. */
+  /** The connection to another node, and what it has reported. */
   private final class PolledNode implements ConnectionListener {
     private final NodeAddress address;
     private @Nullable Connection connection;

@@ -17,7 +17,7 @@ import java.util.List;
  * @param replicationFactor capped at the count of initial nodes
  */
 public record ClusterSettings(List<NodeAddress> initialNodes, int shardCount, int replicationFactor)
-    implements Encodable {
+    implements ClusterSource, Encodable {
   public static final int DEFAULT_REPLICATION_FACTOR = 3;
   public static final int MAX_SHARD_COUNT = 65_536;
 
@@ -40,7 +40,7 @@ public record ClusterSettings(List<NodeAddress> initialNodes, int shardCount, in
     replicationFactor = Math.min(replicationFactor, initialNodes.size());
   }
 
-  /** Returns the id of the initial node at {@code address}, or 0 if there is none. */
+  @Override
   public int findNodeId(NodeAddress address) {
     return initialNodes.indexOf(address) + 1;
   }

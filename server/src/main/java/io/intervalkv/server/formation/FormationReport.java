@@ -9,16 +9,16 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable state and the settings of an initial node.
+ * The durable state and the settings of a node.
  *
- * @param founding null if the node is unformatted
+ * @param cluster null if the node is unformatted
  */
 record FormationReport(
     long roundId,
     long diskId,
     NodeInfo node,
     ClusterSettings settings,
-    @Nullable FoundingRecord founding)
+    @Nullable KnownCluster cluster)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
@@ -26,10 +26,7 @@ record FormationReport(
     writer.writeLong(diskId);
     node.encode(writer);
     settings.encode(writer);
-    writer.writeBoolean(founding != null);
-    if (founding != null) {
-      founding.encode(writer);
-    }
+    writer.writeNullable(cluster);
   }
 
   static FormationReport decode(BinaryReader reader) {
@@ -39,7 +36,7 @@ record FormationReport(
             reader.readLong(),
             NodeInfo.decode(reader),
             ClusterSettings.decode(reader),
-            reader.readBoolean() ? FoundingRecord.decode(reader) : null);
+            reader.readNullable(KnownCluster::decode));
     reader.requireEnd();
     if (report.node.loopCount() < 1 || report.node.loopCount() > Endpoints.MAX_LOOP_COUNT) {
       throw new MalformedDataException("invalid loop count " + report.node.loopCount());

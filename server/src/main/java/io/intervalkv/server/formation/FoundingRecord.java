@@ -2,12 +2,10 @@ package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,13 +17,6 @@ public record FoundingRecord(ClusterSettings settings, ClusterMap map, List<Long
     implements Encodable {
   public FoundingRecord {
     diskIds = List.copyOf(diskIds);
-  }
-
-  /** Returns the metadata shard and the data shards. */
-  public List<ShardInfo> listAllShards() {
-    List<ShardInfo> shards = new ArrayList<>(List.of(map.getMetadataShard()));
-    shards.addAll(map.getDataShards());
-    return shards;
   }
 
   @Override

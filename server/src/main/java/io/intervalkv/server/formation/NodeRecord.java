@@ -1,12 +1,11 @@
 package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The durable identity of a data directory.
  *
  * @param diskId random; chosen at the first start on the directory
- * @param founding null until the node has joined a cluster
+ * @param cluster null until the node has joined a cluster
  * @param nodeId 0 until the node has joined a cluster
  * @param recoveringShardIds the shards whose replicas lost their data and have not caught up
  */
 public record NodeRecord(
-    long diskId, @Nullable FoundingRecord founding, int nodeId, List<Integer> recoveringShardIds)
+    long diskId, @Nullable KnownCluster cluster, int nodeId, List<Integer> recoveringShardIds)
     implements Encodable {
   public NodeRecord {
     recoveringShardIds = List.copyOf(recoveringShardIds);
@@ -31,19 +30,28 @@ public record NodeRecord(
   }
 
   /**
-   * Returns the record of this disk as a member of {@code cluster}. A disk other than the founding
+   * Returns the record of this disk as a member of {@code joined}. A disk other than the founding
    * one replaces a disk that may have voted and acknowledged entries, so its replicas must recover.
    */
-  NodeRecord joinCluster(FoundingRecord cluster, int memberNodeId) {
-    List<Integer> lostShardIds = new ArrayList<>();
-    if (cluster.diskIds().get(memberNodeId - 1) != diskId) {
-      for (ShardInfo shard : cluster.listAllShards()) {
-        if (shard.replicas().stream().map(Endpoints::getNodeId).toList().contains(memberNodeId)) {
-          lostShardIds.add(shard.shardId());
-        }
-      }
-    }
-    return new NodeRecord(diskId, cluster, memberNodeId, lostShardIds);
+  NodeRecord joinCluster(KnownCluster joined, int memberNodeId) {
+    List<Long> diskIds = joined.founding().diskIds();
+    boolean isFoundingDisk =
+        memberNodeId <= diskIds.size() && diskIds.get(memberNodeId - 1) == diskId;
+    List<Integer> lostShardIds =
+        isFoundingDisk
+            ? List.of()
+            : joined.map().listHostedShards(memberNodeId).stream().map(ShardInfo::shardId).toList();
+    return new NodeRecord(diskId, joined, memberNodeId, lostShardIds);
+  }
+
+  public NodeRecord withMap(ClusterMap map) {
+    List<Integer> hostedIds =
+        map.listHostedShards(nodeId).stream().map(ShardInfo::shardId).toList();
+    return new NodeRecord(
+        diskId,
+        requireCluster().withMap(map),
+        nodeId,
+        recoveringShardIds.stream().filter(hostedIds::contains).toList());
   }
 
   /**
@@ -56,26 +64,37 @@ public record NodeRecord(
 
   /** Returns whether this node belonged to a cluster, so that it must not help to create one. */
   public boolean isLostMember() {
-    return founding == null && !recoveringShardIds.isEmpty();
+    return cluster == null && !recoveringShardIds.isEmpty();
   }
 
   public NodeRecord completeRecovery(int shardId) {
     return new NodeRecord(
-        diskId, founding, nodeId, recoveringShardIds.stream().filter(id -> id != shardId).toList());
+        diskId, cluster, nodeId, recoveringShardIds.stream().filter(id -> id != shardId).toList());
   }
 
-  /** Returns the founding record of a node that has joined a cluster. */
-  public FoundingRecord requireFounding() {
-    return Objects.requireNonNull(founding, "the node has not joined a cluster");
+  public KnownCluster requireCluster() {
+    return Objects.requireNonNull(cluster, "the node has not joined a cluster");
+  }
+
+  /**
+   * Returns the entry of this node in its map.
+   *
+   * @throws NodeStartupException if the node was removed
+   */
+  public NodeInfo requireMember() {
+    ClusterMap map = requireCluster().map();
+    if (!map.hasNode(nodeId)) {
+      throw new NodeStartupException(
+          "node %d was removed from cluster %016x. To add this machine again, empty its data directory and start it with --join"
+              .formatted(nodeId, map.getClusterId()));
+    }
+    return map.getNode(nodeId);
   }
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(diskId);
-    writer.writeBoolean(founding != null);
-    if (founding != null) {
-      founding.encode(writer);
-    }
+    writer.writeNullable(cluster);
     writer.writeVarLong(nodeId);
     writer.writeIntArray(recoveringShardIds.stream().mapToInt(Integer::intValue).toArray());
   }
@@ -84,7 +103,7 @@ public record NodeRecord(
     NodeRecord record =
         new NodeRecord(
             reader.readLong(),
-            reader.readBoolean() ? FoundingRecord.decode(reader) : null,
+            reader.readNullable(KnownCluster::decode),
             reader.readVarInt(),
             reader.readList(BinaryReader::readVarInt));
     reader.requireEnd();

@@ -49,8 +49,8 @@ public final class NodeRecordFile implements NodeRecordStore {
     NodeRecord lost = NodeRecord.createLostMember(diskId);
     NodeRecord record =
         readIntactRecord(directory)
-            .filter(stored -> stored.founding() != null)
-            .map(stored -> lost.joinCluster(stored.requireFounding(), stored.nodeId()))
+            .filter(stored -> stored.cluster() != null)
+            .map(stored -> lost.joinCluster(stored.requireCluster(), stored.nodeId()))
             .orElse(lost);
     new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(record);
   }

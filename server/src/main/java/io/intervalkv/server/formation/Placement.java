@@ -5,11 +5,11 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.server.placement.LeaderBalancer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,33 +125,15 @@ public final class Placement {
     for (List<Integer> column : columns) {
       columnsByEndpoints.computeIfAbsent(List.copyOf(column), _ -> new ArrayList<>()).add(column);
     }
-    Map<Integer, Integer> leaderCountsByNode = new HashMap<>();
+
     int row = 0;
     for (List<List<Integer>> equalColumns : columnsByEndpoints.values()) {
       for (List<Integer> column : equalColumns) {
         Collections.rotate(column, -row++);
         moveFollowersToEnd(column, followerNodeIds);
-        leaderCountsByNode.merge(Endpoints.getNodeId(column.getFirst()), 1, Integer::sum);
       }
     }
     // Nodes of a small zone host more replicas, and have therefore received more leaders.
-    boolean hasMovedLeader = true;
-    while (hasMovedLeader) {
-      hasMovedLeader = false;
-      for (List<Integer> column : columns) {
-        for (int index = 1; index < column.size(); index++) {
-          int sourceNodeId = Endpoints.getNodeId(column.getFirst());
-          int targetNodeId = Endpoints.getNodeId(column.get(index));
-          if (!followerNodeIds.contains(targetNodeId)
-              && leaderCountsByNode.getOrDefault(sourceNodeId, 0)
-                  > leaderCountsByNode.getOrDefault(targetNodeId, 0) + 1) {
-            Collections.swap(column, 0, index);
-            leaderCountsByNode.merge(sourceNodeId, -1, Integer::sum);
-            leaderCountsByNode.merge(targetNodeId, 1, Integer::sum);
-            hasMovedLeader = true;
-          }
-        }
-      }
-    }
+    LeaderBalancer.balanceLeaders(columns, nodeId -> followerNodeIds.contains(nodeId) ? 1 : 0);
   }
 }

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.peer.LoopHealth;
@@ -25,8 +26,6 @@ import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, RequestDispatcher.Host {
   private final Node node;
   private final NodeTuning tuning;
-  private final ClusterMap map;
+
   private final int endpoint;
   private final EventLoop loop;
   private final LoopStorage storage;
@@ -46,17 +45,20 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   private final RestartCheck restartCheck;
   private final ShardRouter router;
   private final SnapshotScheduler snapshotScheduler;
-  private final List<ReplicaDriver> replicas = new ArrayList<>();
+  private final HostedReplicas hostedReplicas;
+  private final List<ReplicaDriver> replicas;
+  private final HealthReporter healthReporter;
   private final Map<String, long[]> counters = new HashMap<>();
-  private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
+
   private final RowCache rowCache;
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
+  private ClusterMap map;
 
   LoopRuntime(
       Node node,
       NodeTuning tuning,
-      ClusterMap map,
+      KnownCluster cluster,
       int endpoint,
       NodeEnvironment.LoopResources resources,
       LoopStorage storage,
@@ -64,7 +66,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
     this.node = node;
     this.diagnostics = diagnostics;
     this.tuning = tuning;
-    this.map = map;
+    this.map = cluster.map();
     this.endpoint = endpoint;
     this.loop = resources.eventLoop();
     this.storage = storage;
@@ -83,28 +85,26 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
         new RestartCheck(this, storage.getLog(), peerMonitor, endpoint, node.getRestartQuorum());
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler = new SnapshotScheduler(tuning.snapshot());
+    this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
+    this.replicas = hostedReplicas.getReplicas();
+    this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());
+    router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
 
-  void addReplica(ShardInfo shard) {
-    int shardId = shard.shardId();
-    ReplicaDriver replica =
-        new ReplicaDriver(
-            this,
-            new ReplicaDriver.Settings(tuning.raft(), tuning.snapshot(), tuning.failureDetection()),
-            shard,
-            storage.takeReplicaStorage(shardId));
-    replicas.add(replica);
-    if (shardId >= replicasByShardId.length) {
-      replicasByShardId = Arrays.copyOf(replicasByShardId, shardId + 1);
-    }
-    replicasByShardId[shardId] = replica;
+  void updateMap(ClusterMap newMap) {
+    map = newMap;
+    router.updateClusterMap(newMap);
+    peerMonitor.updateMap(newMap);
+    hostedReplicas.applyMap();
+    peerMonitor.getTickTimer().recordActivity();
   }
 
   /**
    * @param lostShardIds the shards whose replicas are known to have lost their data
    */
   void start(List<Integer> lostShardIds) {
+    hostedReplicas.applyMap();
     restartCheck.start(lostShardIds);
     peerMonitor.getTickTimer().start();
   }
@@ -124,6 +124,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
       peerMonitor.getTickTimer().recordActivity();
     }
     snapshotScheduler.tick(nowNanos);
+    healthReporter.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }
@@ -248,7 +249,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   public StateMachine createStateMachine(
       ShardInfo shard, ShardState state, ShardState.MemoryImage image) {
     return shard.shardId() == ClusterMap.METADATA_SHARD_ID
-        ? new MetadataStateMachine(this, state, image)
+        ? new MetadataStateMachine(this, tuning.membership(), state, image, node::offerMap)
         : new ShardStateMachine(this, tuning.shard(), shard, state, image);
   }
 
@@ -260,6 +261,11 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   @Override
   public RestartCheck getRestartCheck() {
     return restartCheck;
+  }
+
+  @Override
+  public void offerMap(ClusterMap committedMap) {
+    node.offerMap(committedMap);
   }
 
   @Override
@@ -275,7 +281,8 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   @Override
   public boolean isForming() {
     // A term needs a pre-vote from a majority, whose members have all stored the cluster.
-    return !replicas.isEmpty()
+    return map.getEpoch() == 1
+        && !replicas.isEmpty()
         && replicas.stream().allMatch(replica -> replica.getStatus().term() == 0);
   }
 
@@ -286,7 +293,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
 
   @Override
   public @Nullable ReplicaDriver findReplica(int shardId) {
-    return shardId < replicasByShardId.length ? replicasByShardId[shardId] : null;
+    return hostedReplicas.findReplica(shardId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
@@ -12,7 +13,7 @@ import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -63,7 +64,8 @@ final class LoopStorage {
   static LoopStorage openStorage(
       NodeEnvironment.LoopResources resources,
       NodeTuning tuning,
-      List<ShardInfo> shards,
+      ClusterMap map,
+      int endpoint,
       long writeBufferBytes,
       long saltSeed) {
     StateExecutors executors = resources.stateExecutors();
@@ -81,7 +83,11 @@ final class LoopStorage {
             tuning.stateStore().limitMemory(writeBufferBytes));
     Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
     Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
-    for (ShardInfo shard : shards) {
+    Set<Integer> storedShardIds = Set.copyOf(StateStore.listStoredShardIds(resources.engine()));
+    for (ShardInfo shard : map.listAllShards()) {
+      if (!storedShardIds.contains(shard.shardId()) && !shard.listMembers().contains(endpoint)) {
+        continue;
+      }
       RecoveredReplica replica = stateStore.openReplica(shard.shardId(), shard.range());
       AppliedPosition applied = replica.appliedPosition();
       replicas.put(shard.shardId(), replica);
@@ -118,12 +124,29 @@ final class LoopStorage {
     return log;
   }
 
-  /** Hands over what the storage held for one shard at startup. */
-  ReplicaDriver.Storage takeReplicaStorage(int shardId) {
-    RecoveredReplica replica = Objects.requireNonNull(recoveredReplicas.remove(shardId));
+  /** Returns the shards of which the log or the state store holds data. */
+  List<Integer> listShardIds() {
+    return log.getGroupIds();
+  }
+
+  /** Hands over what the storage held for one shard at startup, or creates an empty replica. */
+  ReplicaDriver.Storage openReplica(ShardInfo shard) {
+    int shardId = shard.shardId();
+    RecoveredReplica replica = recoveredReplicas.remove(shardId);
+    if (replica == null) {
+      replica = stateStore.openReplica(shardId, shard.range());
+    }
     states.put(shardId, replica.state());
     return new ReplicaDriver.Storage(
         replica, log.takeRecoveredLog(shardId), log.getLogStore(shardId));
+  }
+
+  /** Deletes a replica that is closed or was never opened. Then the shard may be opened again. */
+  void deleteReplica(int shardId, Runnable callback) {
+    RecoveredReplica unopened = recoveredReplicas.remove(shardId);
+    ReplicaState state = unopened == null ? states.remove(shardId) : unopened.state();
+    log.removeGroup(shardId);
+    log.runAfterDurable(state == null ? callback : () -> state.delete(callback));
   }
 
   /** Returns whether more large values would soon delay all entries of this loop. */

@@ -1,7 +1,5 @@
 package io.intervalkv.server.node;
 
-import io.intervalkv.raft.RaftSettings;
-
 /**
  * Divides the bound on the resident memory of a node's process. The JVM enforces the heap, RocksDB
  * its cache, and request admission the buffers. See docs/memory.md.
@@ -16,7 +14,7 @@ public record MemoryLimit(long limitBytes, long heapBytes) {
   /** The JVM rounds the heap up to whole regions. */
   private static final long HEAP_ROUNDING_BYTES = 32L << 20;
 
-  private static final long MIN_ENTRY_BUFFER_BYTES = 1 << 20;
+  private static final long MIN_REQUEST_BUFFER_BYTES = 1 << 20;
 
   public MemoryLimit {
     if (limitBytes < MIN_LIMIT_BYTES || limitBytes > MAX_LIMIT_BYTES) {
@@ -49,16 +47,10 @@ public record MemoryLimit(long limitBytes, long heapBytes) {
   }
 
   /** Lowers the buffer sizes of {@code tuning} where their sum over the node would not fit. */
-  public NodeTuning limitBuffers(NodeTuning tuning, int loopCount, int replicaCount) {
-    RaftSettings raft = tuning.raft();
+  public NodeTuning limitBuffers(NodeTuning tuning, int loopCount) {
+    long requestBytes = Math.max(MIN_REQUEST_BUFFER_BYTES, heapBytes / 16 / loopCount);
     // An entry that is not durable yet also has a copy in the log's next batch.
-    long backlogBytes = Math.max(MIN_ENTRY_BUFFER_BYTES, heapBytes / 8 / replicaCount);
-    long retainedBytes = Math.max(1, heapBytes / 16 / replicaCount);
-    long requestBytes = Math.max(MIN_ENTRY_BUFFER_BYTES, heapBytes / 16 / loopCount);
     return tuning.withBuffers(
-        raft.withMemoryBounds(
-            (int) Math.min(raft.maxRetainedBytes(), retainedBytes),
-            (int) Math.min(raft.maxBacklogBytes(), backlogBytes)),
-        tuning.requestLimits().limitUnansweredBytes(requestBytes));
+        heapBytes / 8, tuning.requestLimits().limitUnansweredBytes(requestBytes));
   }
 }

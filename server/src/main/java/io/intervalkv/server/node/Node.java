@@ -1,5 +1,6 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -9,6 +10,7 @@ import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.restart.RestartQuorum;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,13 +35,17 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   private final NodeConfig config;
   private final NodeEnvironment environment;
-  private final NodeInfo localNode;
+
   private final List<NodeLoop> loops = new ArrayList<>();
+
+  /** Is 0 while a joining node has none. */
+  private volatile int nodeId;
 
   // Confined to loop 0.
   private final NodeRecordStore recordStore;
   private final ClusterFormation formation;
-  private @Nullable NodeRecord record;
+  private @Nullable NodeRecordKeeper recordKeeper;
+  private @Nullable MapGossip gossip;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     List<NodeEnvironment.LoopResources> resources = environment.getLoops();
@@ -49,7 +56,8 @@ public final class Node {
     }
     this.config = config;
     this.environment = environment;
-    this.localNode = config.describeNode(resources.size());
+    NodeInfo localNode = config.describeNode(resources.size());
+    nodeId = localNode.nodeId();
     NodeEnvironment.LoopResources first = resources.getFirst();
     recordStore =
         new NodeRecordFile(
@@ -104,6 +112,11 @@ public final class Node {
     return loops.get(loopIndex).addStatus(status);
   }
 
+  /** Returns the map of one loop, unless it has not started. Must be called on that loop. */
+  public Optional<ClusterMap> findLoopMap(int loopIndex) {
+    return Optional.ofNullable(loops.get(loopIndex).findClusterMap());
+  }
+
   /**
    * Passes the shard id and the state checksum of each replica that has applied an entry to {@code
    * callback}, on the replica's loop. Reads all data of the node. May be called on any thread.
@@ -115,10 +128,45 @@ public final class Node {
   }
 
   private void startLoops(NodeRecord joinedRecord) {
-    record = joinedRecord;
+    nodeId = joinedRecord.nodeId();
+    NodeEnvironment.LoopResources first = environment.getLoops().getFirst();
+    recordKeeper = new NodeRecordKeeper(recordStore, joinedRecord, this::publishMap);
+    gossip =
+        new MapGossip(
+            first.eventLoop(),
+            first.connector(),
+            joinedRecord.nodeId(),
+            joinedRecord.requireCluster().map(),
+            config.tuning().membership().gossipInterval(),
+            recordKeeper::offerMap);
+    gossip.start();
     for (NodeLoop loop : loops) {
       loop.getEventLoop().execute(() -> loop.start(joinedRecord));
     }
+  }
+
+  private void publishMap(NodeRecord record) {
+    // Stops a node that was removed.
+    record.requireMember();
+    ClusterMap map = record.requireCluster().map();
+    formation.updateRecord(record);
+    for (NodeLoop loop : loops) {
+      loop.getEventLoop().execute(() -> loop.updateMap(map));
+    }
+    Objects.requireNonNull(gossip).spreadMap(map);
+  }
+
+  /** Reports a committed map, which may be an old one. Called on any loop. */
+  void offerMap(ClusterMap map) {
+    loops
+        .getFirst()
+        .getEventLoop()
+        .execute(() -> Objects.requireNonNull(recordKeeper).offerMap(map));
+  }
+
+  /** Called on loop 0, once the node has joined its cluster. */
+  ConnectionListener acceptGossipConnection(Connection connection) {
+    return Objects.requireNonNull(gossip).acceptConnection(connection);
   }
 
   /** Called on loop 0. */
@@ -127,18 +175,14 @@ public final class Node {
   }
 
   /**
-   * Records that a replica has left recovery mode. A crash before the record is durable only
-   * repeats the recovery. Called on any loop; {@code onDurable} runs on loop 0.
+   * Records that a replica has left recovery mode. Called on any loop; {@code onDurable} runs on
+   * loop 0.
    */
   void completeRecovery(int shardId, Runnable onDurable) {
     loops
         .getFirst()
         .getEventLoop()
-        .execute(
-            () -> {
-              record = Objects.requireNonNull(record).completeRecovery(shardId);
-              recordStore.saveRecord(record, onDurable);
-            });
+        .execute(() -> Objects.requireNonNull(recordKeeper).completeRecovery(shardId, onDurable));
   }
 
   RestartQuorum getRestartQuorum() {
@@ -163,7 +207,7 @@ public final class Node {
    * stopped. May be called on any thread.
    */
   public void collectSnapshot(Consumer<NodeSnapshot> callback) {
-    NodeStatus status = NodeStatus.createEmpty(localNode.nodeId());
+    NodeStatus status = NodeStatus.createEmpty(nodeId);
     status.counters().putAll(environment.getProcessCounters());
     visitLoop(0, new NodeSnapshot(null, loops.size(), status, new TransactionMetrics()), callback);
   }

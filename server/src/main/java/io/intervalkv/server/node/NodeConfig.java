@@ -4,12 +4,14 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
 import io.intervalkv.server.restart.RestartQuorum;
 
 /**
  * The configuration of one node.
  *
- * @param advertisedAddress where clients and other nodes reach it; one of the initial nodes
+ * @param advertisedAddress where clients and other nodes reach it; one of the initial nodes, unless
+ *     it joins
  * @param zone its failure zone; the replicas of a shard are in distinct zones where possible
  * @param loopCount the count of event loops, or {@link #AUTOMATIC_LOOP_COUNT}
  * @param memoryBudgetBytes for caches: the leaders' rows, on the heap, and the storage engine,
@@ -20,7 +22,7 @@ import io.intervalkv.server.restart.RestartQuorum;
 public record NodeConfig(
     NodeAddress advertisedAddress,
     String zone,
-    ClusterSettings cluster,
+    ClusterSource cluster,
     int loopCount,
     long memoryBudgetBytes,
     long rowCacheBytes,
@@ -33,10 +35,16 @@ public record NodeConfig(
   public static final long MIN_MEMORY_BUDGET_BYTES = 32L << 20;
 
   public NodeConfig {
-    if (cluster.findNodeId(advertisedAddress) == 0) {
+    if (cluster instanceof ClusterSettings settings
+        && settings.findNodeId(advertisedAddress) == 0) {
       throw new IllegalArgumentException(
-          "the advertised address %s is not one of the initial nodes %s"
-              .formatted(advertisedAddress, cluster.initialNodes()));
+          "the advertised address %s is not one of the initial nodes %s; a later node needs --join"
+              .formatted(advertisedAddress, settings.initialNodes()));
+    }
+    if (cluster instanceof ClusterSource.Join join
+        && join.contacts().stream().allMatch(advertisedAddress::equals)) {
+      throw new IllegalArgumentException(
+          "--join needs the address of a node other than " + advertisedAddress);
     }
     if (zone.isEmpty() || zone.length() > 255 || zone.chars().anyMatch(Character::isISOControl)) {
       throw new IllegalArgumentException("the zone must have 1 to 255 printable characters");
@@ -59,7 +67,7 @@ public record NodeConfig(
   public NodeConfig(
       NodeAddress advertisedAddress,
       String zone,
-      ClusterSettings cluster,
+      ClusterSource cluster,
       int loopCount,
       long memoryBudgetBytes,
       NodeTuning tuning) {
@@ -121,11 +129,7 @@ public record NodeConfig(
 
   /** Sizes the caches and the buffers for {@code limit} and {@code actualLoopCount} loops. */
   public NodeConfig withMemoryLimit(MemoryLimit limit, int actualLoopCount) {
-    int nodeCount = cluster.initialNodes().size();
-    int replicaCount =
-        1
-            + Math.ceilDiv(
-                cluster.shardCount() * Math.min(cluster.replicationFactor(), nodeCount), nodeCount);
+
     return new NodeConfig(
         advertisedAddress,
         zone,
@@ -134,7 +138,7 @@ public record NodeConfig(
         limit.getRowCacheBytes() + limit.getEngineBytes(),
         limit.getRowCacheBytes(),
         restartQuorum,
-        limit.limitBuffers(tuning, actualLoopCount, replicaCount),
+        limit.limitBuffers(tuning, actualLoopCount),
         avoidsLeadership);
   }
 }

@@ -2,10 +2,9 @@ package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.server.formation.FoundingRecord;
+import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
@@ -19,7 +18,6 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,11 +29,16 @@ final class NodeLoop implements Acceptor {
 
   private final Node node;
   private final NodeTuning tuning;
-  private final int endpoint;
+
   private final NodeEnvironment.LoopResources resources;
   private final RequestDispatcher dispatcher;
   private final LoopDiagnostics diagnostics;
+
+  /** Its node id is 0 while a joining node has none. */
+  private int endpoint;
+
   private long clusterId;
+  private @Nullable ClusterMap latestMap;
   private @Nullable LoopRuntime runtime;
 
   /** Set by the opening task, so that it is closed even if that task's callback never runs. */
@@ -56,12 +59,10 @@ final class NodeLoop implements Acceptor {
   }
 
   void start(NodeRecord record) {
-    FoundingRecord founding = record.requireFounding();
-    clusterId = founding.map().getClusterId();
-    List<ShardInfo> shards =
-        founding.listAllShards().stream()
-            .filter(shard -> shard.replicas().contains(endpoint))
-            .toList();
+    KnownCluster cluster = record.requireCluster();
+    clusterId = cluster.map().getClusterId();
+    endpoint = Endpoints.createEndpoint(record.nodeId(), Endpoints.getLoopIndex(endpoint));
+    int localEndpoint = endpoint;
     long saltSeed = getEventLoop().getRandom().nextLong();
     resources
         .stateExecutors()
@@ -70,25 +71,36 @@ final class NodeLoop implements Acceptor {
             () -> {
               LoopStorage storage =
                   LoopStorage.openStorage(
-                      resources, tuning, shards, node.getWriteBufferBytesPerLoop(), saltSeed);
+                      resources,
+                      tuning,
+                      cluster.map(),
+                      localEndpoint,
+                      node.getWriteBufferBytesPerLoop(),
+                      saltSeed);
               log = storage.getLog();
               return storage;
             },
             storage -> {
               runtime =
-                  new LoopRuntime(
-                      node, tuning, founding.map(), endpoint, resources, storage, diagnostics);
-              for (ShardInfo shard : shards) {
-                runtime.addReplica(shard);
-              }
+                  new LoopRuntime(node, tuning, cluster, endpoint, resources, storage, diagnostics);
               runtime.start(record.recoveringShardIds());
+              if (latestMap != null) {
+                runtime.updateMap(latestMap);
+              }
               dispatcher.startServing(runtime);
               LOGGER.info(
                   "{} of cluster {} has started with {} replicas",
                   Endpoints.formatEndpoint(endpoint),
                   HexFormat.of().toHexDigits(clusterId),
-                  shards.size());
+                  runtime.getReplicas().size());
             });
+  }
+
+  void updateMap(ClusterMap map) {
+    latestMap = map;
+    if (runtime != null) {
+      runtime.updateMap(map);
+    }
   }
 
   @Override
@@ -116,6 +128,12 @@ final class NodeLoop implements Acceptor {
           throw new ConnectionRefusedException("only loop 0 takes part in cluster formation");
         }
         yield node.acceptFormationConnection(connection);
+      }
+      case GOSSIP -> {
+        if (Endpoints.getLoopIndex(endpoint) != 0 || handshake.clusterId() == 0) {
+          throw new ConnectionRefusedException("only loop 0 exchanges maps, within its cluster");
+        }
+        yield node.acceptGossipConnection(connection);
       }
       case REPLICATION, CONTROL -> {
         if (runtime == null) {

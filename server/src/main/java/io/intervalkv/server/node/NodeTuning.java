@@ -1,6 +1,7 @@
 package io.intervalkv.server.node;
 
 import io.intervalkv.raft.RaftSettings;
+import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.server.request.RequestLimits;
@@ -16,6 +17,7 @@ import java.time.Duration;
  * @param maxReplayBytes the size of applied log entries per loop at which the state is flushed,
  *     which, with the write buffers, bounds the entries that a restart applies again
  * @param slowThreshold the duration from which a request appears in the {@link SlowLog}
+ * @param entryBufferBytes the memory for the unapplied entries of all replicas of the node
  */
 public record NodeTuning(
     RaftSettings raft,
@@ -26,7 +28,11 @@ public record NodeTuning(
     SnapshotSettings snapshot,
     RequestLimits requestLimits,
     long maxReplayBytes,
-    Duration slowThreshold) {
+    Duration slowThreshold,
+    MembershipSettings membership,
+    long entryBufferBytes) {
+  private static final long MIN_BACKLOG_BYTES = 1 << 20;
+
   public static final NodeTuning DEFAULT =
       new NodeTuning(
           RaftSettings.DEFAULT,
@@ -64,7 +70,9 @@ public record NodeTuning(
         snapshot,
         requestLimits,
         maxReplayBytes,
-        SlowLog.DEFAULT_THRESHOLD);
+        SlowLog.DEFAULT_THRESHOLD,
+        MembershipSettings.DEFAULT,
+        Long.MAX_VALUE);
   }
 
   public NodeTuning withSlowThreshold(Duration newThreshold) {
@@ -77,12 +85,14 @@ public record NodeTuning(
         snapshot,
         requestLimits,
         maxReplayBytes,
-        newThreshold);
+        newThreshold,
+        membership,
+        entryBufferBytes);
   }
 
-  public NodeTuning withBuffers(RaftSettings newRaft, RequestLimits newRequestLimits) {
+  public NodeTuning withBuffers(long newEntryBufferBytes, RequestLimits newRequestLimits) {
     return new NodeTuning(
-        newRaft,
+        raft,
         log,
         stateStore,
         failureDetection,
@@ -90,6 +100,31 @@ public record NodeTuning(
         snapshot,
         newRequestLimits,
         maxReplayBytes,
-        slowThreshold);
+        slowThreshold,
+        membership,
+        newEntryBufferBytes);
+  }
+
+  public NodeTuning withMembership(MembershipSettings newMembership) {
+    return new NodeTuning(
+        raft,
+        log,
+        stateStore,
+        failureDetection,
+        shard,
+        snapshot,
+        requestLimits,
+        maxReplayBytes,
+        slowThreshold,
+        newMembership,
+        entryBufferBytes);
+  }
+
+  /** Returns the settings of one of the node's {@code replicaCount} replicas. */
+  RaftSettings limitRaftBuffers(int replicaCount) {
+    long shareBytes = entryBufferBytes / replicaCount;
+    return raft.withMemoryBounds(
+        Math.clamp(shareBytes / 2, 1, raft.maxRetainedBytes()),
+        (int) Math.min(raft.maxBacklogBytes(), Math.max(MIN_BACKLOG_BYTES, shareBytes)));
   }
 }

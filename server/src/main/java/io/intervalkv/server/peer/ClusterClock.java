@@ -2,6 +2,7 @@ package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -30,6 +31,11 @@ public final class ClusterClock {
     if (offsetMicrosByNodeId.put(nodeId, wallClockMicros - getMonotonicMicros()) == null) {
       updateMedian();
     }
+  }
+
+  /** Forgets the clocks of all other nodes. */
+  void retainNodes(Collection<Integer> nodeIds) {
+    offsetMicrosByNodeId.keySet().retainAll(nodeIds);
   }
 
   /** Samples the local wall clock, and recomputes the median. */

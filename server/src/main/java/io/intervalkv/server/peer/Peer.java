@@ -252,6 +252,15 @@ public final class Peer {
     return channel.acceptConnection(connection);
   }
 
+  /** Closes the connections to a peer that no longer shares a shard. It may share one again. */
+  void disconnect() {
+    control.disconnect();
+    replication.disconnect();
+    isReachable = false;
+    isExcluded = false;
+    incarnation = 0;
+  }
+
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos, double decay) {
     delays.tick(monitor.getCommonStallNanos(), decay);

@@ -7,7 +7,6 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
-import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.storage.state.SnapshotChunk;
 import io.intervalkv.storage.wal.DurablePosition;
@@ -249,10 +248,6 @@ public sealed interface PeerFrame extends Encodable {
 
   private static AppliedPosition decodePosition(BinaryReader reader) {
     LogPosition position = new LogPosition(reader.readVarLong(), reader.readVarLong());
-    try {
-      return new AppliedPosition(position, Membership.decode(reader.readBytes()));
-    } catch (IllegalArgumentException exception) {
-      throw new MalformedDataException("invalid snapshot membership", exception);
-    }
+    return new AppliedPosition(position, RaftMessageCodec.decodeMembership(reader));
   }
 }

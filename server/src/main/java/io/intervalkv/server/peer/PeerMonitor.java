@@ -2,7 +2,7 @@ package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -10,7 +10,7 @@ import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,16 +24,21 @@ public final class PeerMonitor {
   private final EventLoop loop;
   private final Connector connector;
   private final FailureDetectionSettings settings;
-  private final ClusterMap map;
+
   private final int localEndpoint;
   private final BiConsumer<Peer, PeerFrame> frameHandler;
   private final ClusterClock clock;
   private final long incarnation;
-  private final Map<Integer, Peer> peers = new LinkedHashMap<>();
+  private final Map<Integer, Peer> peersByEndpoint = new HashMap<>();
   private final LoopHealth health;
   private final StallEstimator localStalls = new StallEstimator();
   private final TickTimer tickTimer;
   private final long tickNanos;
+  private ClusterMap map;
+
+  /** The other members of this loop's shards, by its map. Only these have connections. */
+  private List<Peer> activePeers = List.of();
+
   private long lastTickNanos;
   private long lastTickCpuNanos;
   private long runningNanosAtTick;
@@ -61,17 +66,42 @@ public final class PeerMonitor {
     this.tickNanos = settings.tickInterval().toNanos();
     this.lastTickNanos = loop.getMonotonicNanos();
     this.incarnation = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    updateMap(map);
   }
 
-  /** Returns the peer at {@code endpoint}, and monitors it from now on. */
-  public Peer addPeer(int endpoint) {
-    return peers.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  /** Returns the peer at {@code endpoint}. It is unreachable unless it is an active peer. */
+  public Peer getPeer(int endpoint) {
+    return peersByEndpoint.computeIfAbsent(endpoint, _ -> new Peer(this, loop, settings, endpoint));
+  }
+
+  public List<Peer> getActivePeers() {
+    return activePeers;
+  }
+
+  /**
+   * Connects to the members of this loop's shards in {@code newMap}, and disconnects the others.
+   */
+  public void updateMap(ClusterMap newMap) {
+    map = newMap;
+    List<Peer> previousPeers = activePeers;
+    activePeers =
+        newMap.listAllShards().stream()
+            .map(ShardInfo::listMembers)
+            .filter(members -> members.contains(localEndpoint))
+            .flatMap(List::stream)
+            .filter(endpoint -> endpoint != localEndpoint)
+            .distinct()
+            .map(this::getPeer)
+            .toList();
+    previousPeers.stream().filter(peer -> !activePeers.contains(peer)).forEach(Peer::disconnect);
+    clock.retainNodes(
+        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList());
   }
 
   /** Returns the ids of the nodes that have a peer which is not responsive, in ascending order. */
   public List<Integer> listUnresponsiveNodeIds() {
     Set<Integer> nodeIds = new TreeSet<>();
-    for (Peer peer : peers.values()) {
+    for (Peer peer : activePeers) {
       if (!peer.isResponsive()) {
         nodeIds.add(Endpoints.getNodeId(peer.getEndpoint()));
       }
@@ -91,9 +121,13 @@ public final class PeerMonitor {
     return clock;
   }
 
-  /** Returns whether the clock was compared with a peer's, or there is no peer to compare with. */
+  /**
+   * Returns whether the clock was compared with a peer's, or no quorum has a peer to compare with.
+   */
   public boolean isClockVerified() {
-    return clock.hasPeerSample() || peers.isEmpty();
+    return clock.hasPeerSample()
+        || activePeers.isEmpty()
+        || map.getMetadataShard().replicas().size() == 1;
   }
 
   /**
@@ -106,8 +140,9 @@ public final class PeerMonitor {
 
   /** Takes over a control or replication connection. */
   public ConnectionListener acceptConnection(Handshake handshake, Connection connection) {
-    Peer peer = peers.get(handshake.sourceEndpoint());
+    Peer peer = peersByEndpoint.get(handshake.sourceEndpoint());
     if (peer == null
+        || !activePeers.contains(peer)
         || handshake.sourceEndpoint() > localEndpoint
         || handshake.clusterId() != map.getClusterId()) {
       throw new ConnectionRefusedException(
@@ -123,10 +158,10 @@ public final class PeerMonitor {
     double decay = settings.computeDecay(nowNanos - lastTickNanos);
     localStalls.applyDecay(decay);
     updateDelays(nowNanos);
-    long[] roundTripsNanos = new long[peers.size()];
+    long[] roundTripsNanos = new long[activePeers.size()];
     int responsiveCount = 0;
     int throttledCount = 0;
-    for (Peer peer : peers.values()) {
+    for (Peer peer : activePeers) {
       peer.tick(nowNanos, decay);
       if (peer.isResponsive()) {
         roundTripsNanos[responsiveCount++] = peer.getRoundTripNanos();
@@ -150,11 +185,11 @@ public final class PeerMonitor {
     localStalls.recordStall(
         latenessNanos, Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
 
-    long[] stallsNanos = new long[peers.size() + 1];
+    long[] stallsNanos = new long[activePeers.size() + 1];
     int count = 0;
     stallsNanos[count++] = localStalls.getRecurringStallNanos();
     long bestRoundTripNanos = Long.MAX_VALUE;
-    for (Peer peer : peers.values()) {
+    for (Peer peer : activePeers) {
       stallsNanos[count++] = peer.getRecurringStallNanos();
       if (peer.isResponsive() && peer.getSustainedRoundTripNanos() > 0) {
         bestRoundTripNanos = Math.min(bestRoundTripNanos, peer.getSustainedRoundTripNanos());
@@ -167,7 +202,7 @@ public final class PeerMonitor {
         latenessNanos,
         Math.min(latenessNanos, offCpuNanos),
         bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
-    for (Peer peer : peers.values()) {
+    for (Peer peer : activePeers) {
       peer.updateExclusion(bestRoundTripNanos);
     }
   }
@@ -196,9 +231,12 @@ public final class PeerMonitor {
     if (endpoint < localEndpoint) {
       return null;
     }
-    NodeAddress address = map.getNode(Endpoints.getNodeId(endpoint)).address();
+
     Handshake handshake = new Handshake(purpose, map.getClusterId(), localEndpoint, endpoint);
-    return listener -> connector.connect(address, handshake, listener);
+    // Only active peers dial, and the map lists their nodes.
+    return listener ->
+        connector.connect(
+            map.getNode(Endpoints.getNodeId(endpoint)).address(), handshake, listener);
   }
 
   void deliverFrame(Peer sender, PeerFrame frame) {

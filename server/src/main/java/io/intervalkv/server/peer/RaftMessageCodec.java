@@ -4,6 +4,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftMessage.AppendRejection;
 import io.intervalkv.raft.RaftMessage.AppendRequest;
@@ -110,6 +111,14 @@ final class RaftMessageCodec {
       case 7 -> new TimeoutNow(term);
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
+  }
+
+  static Membership decodeMembership(BinaryReader reader) {
+    try {
+      return Membership.decode(reader.readBytes());
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException("invalid membership", exception);
+    }
   }
 
   private static AppendRequest decodeAppendRequest(long term, BinaryReader reader) {

@@ -14,14 +14,13 @@ final class MemberPeers {
     this.monitor = monitor;
   }
 
-  /** Returns the peer of another member, which the loop monitors from now on. */
   Peer getPeer(int memberId) {
     for (int index = 0; index < peers.size(); index++) {
       if (peers.get(index).getEndpoint() == memberId) {
         return peers.get(index);
       }
     }
-    Peer peer = monitor.addPeer(memberId);
+    Peer peer = monitor.getPeer(memberId);
     peers.add(peer);
     return peer;
   }

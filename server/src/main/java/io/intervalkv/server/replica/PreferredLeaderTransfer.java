@@ -52,6 +52,10 @@ final class PreferredLeaderTransfer {
     Predicate<Integer> avoidsLeadership =
         endpoint -> map.getNode(Endpoints.getNodeId(endpoint)).avoidsLeadership();
     int firstId = shard.replicas().getFirst();
+    if (!shard.replicas().contains(memberId)) {
+      // The target of a move would yield to the source, which is about to leave.
+      return List.of();
+    }
     return shard.replicas().stream()
         .filter(
             id -> id == firstId || (avoidsLeadership.test(memberId) && !avoidsLeadership.test(id)))

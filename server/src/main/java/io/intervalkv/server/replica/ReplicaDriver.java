@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
@@ -32,6 +33,7 @@ import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.ShardState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -56,7 +58,7 @@ public final class ReplicaDriver implements RequestTarget {
 
   private final ReplicaEnvironment environment;
   private final EventLoop loop;
-  private final ShardInfo shard;
+
   private final ReplicaState state;
   private final MemberPeers peers;
   private final RaftReplica raft;
@@ -65,12 +67,17 @@ public final class ReplicaDriver implements RequestTarget {
   private final ExcludedLeaderFilter leaderFilter;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
-  private final List<PreferredLeaderTransfer> preferredLeaderTransfers;
+  private final ReplicaMover mover;
+  private final Duration leaderReturnDelay;
   private final SlowLeaderTransfer slowLeaderTransfer;
-  private final int successionOffset;
+
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final LagDetector lagDetector = new LagDetector();
   private final long startupTimeoutNanos;
+  private ShardInfo shard;
+  private List<PreferredLeaderTransfer> preferredLeaderTransfers = List.of();
+  private int successionOffset;
+  private boolean isClosed;
   private StateMachine stateMachine;
   private Membership appliedMembership;
   private boolean hasKnownLeader;
@@ -78,12 +85,16 @@ public final class ReplicaDriver implements RequestTarget {
   private boolean isComputingChecksum;
   private long quantumBytes;
 
-  /** Starts in recovery mode, which a leader or the {@link RestartCheck} ends. */
+  /**
+   * Starts in recovery mode, which a leader or the {@link RestartCheck} ends.
+   *
+   * @param foundingShard the shard in the first map, whose replicas are the members of an empty log
+   */
   public ReplicaDriver(
-      ReplicaEnvironment environment, Settings settings, ShardInfo shard, Storage storage) {
+      ReplicaEnvironment environment, Settings settings, ShardInfo foundingShard, Storage storage) {
     this.environment = environment;
     this.loop = environment.getEventLoop();
-    this.shard = shard;
+    this.shard = foundingShard;
     RecoveredReplica recovered = storage.replica();
     state = recovered.state();
     AppliedPosition applied =
@@ -93,11 +104,7 @@ public final class ReplicaDriver implements RequestTarget {
     appliedMembership = applied.membership();
     stateMachine = environment.createStateMachine(shard, state, recovered.memoryImage());
     peers = new MemberPeers(environment.getPeerMonitor());
-    for (int memberId : shard.replicas()) {
-      if (memberId != environment.getEndpoint()) {
-        peers.getPeer(memberId);
-      }
-    }
+
     raft =
         new RaftReplica(
             environment.getEndpoint(),
@@ -119,27 +126,49 @@ public final class ReplicaDriver implements RequestTarget {
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
     startupTimeoutNanos = settings.failureDetection().startupElectionTimeout().toNanos();
+    slowLeaderTransfer =
+        new SlowLeaderTransfer(raft, peers, environment.getPeerMonitor().getHealth());
+    mover = new ReplicaMover(environment, raft, peers);
+    leaderReturnDelay = settings.failureDetection().leaderReturnDelay();
+    applyMap();
+  }
+
+  /** Follows the loop's cluster map, which must list this replica. */
+  public void applyMap() {
+    ClusterMap map = environment.getClusterMap();
+    shard = map.getShard(shard.shardId());
     successionOffset =
         (int)
-            environment.getClusterMap().getDataShards().stream()
+            map.getDataShards().stream()
                 .filter(
-                    other -> other.shardId() < shardId && other.replicas().equals(shard.replicas()))
+                    other ->
+                        other.shardId() < shard.shardId()
+                            && other.replicas().equals(shard.replicas()))
                 .count();
-    LoopHealth health = environment.getPeerMonitor().getHealth();
-    slowLeaderTransfer = new SlowLeaderTransfer(raft, peers, health, successionOffset);
-    preferredLeaderTransfers =
-        PreferredLeaderTransfer.findPreferredIds(
-                environment.getClusterMap(), shard, environment.getEndpoint())
-            .stream()
-            .map(
-                preferredId ->
-                    new PreferredLeaderTransfer(
-                        raft,
-                        peers,
-                        health,
-                        preferredId,
-                        settings.failureDetection().leaderReturnDelay()))
-            .toList();
+    List<Integer> preferredIds =
+        PreferredLeaderTransfer.findPreferredIds(map, shard, raft.getMemberId());
+    if (!preferredIds.equals(
+        preferredLeaderTransfers.stream().map(PreferredLeaderTransfer::getPreferredId).toList())) {
+      LoopHealth health = environment.getPeerMonitor().getHealth();
+      preferredLeaderTransfers =
+          preferredIds.stream()
+              .map(id -> new PreferredLeaderTransfer(raft, peers, health, id, leaderReturnDelay))
+              .toList();
+    }
+  }
+
+  /** Stops a replica whose data is about to be deleted. */
+  public void close() {
+    isClosed = true;
+    raft.close();
+    gate.close();
+    snapshotReceiver.close();
+    snapshotSender.cancelTransfers();
+    environment.getRestartCheck().removeReplica(shard.shardId());
+  }
+
+  public ShardInfo getShard() {
+    return shard;
   }
 
   public void tick(long nowNanos) {
@@ -150,7 +179,7 @@ public final class ReplicaDriver implements RequestTarget {
     startServiceIfReady();
     int successorId =
         raft.getRole() == RaftRole.LEADER
-            ? slowLeaderTransfer.startTransferIfSlow(nowNanos)
+            ? slowLeaderTransfer.startTransferIfSlow(successionOffset, nowNanos)
             : Endpoints.NONE;
     if (successorId != Endpoints.NONE) {
       environment.countEvent("slow_leader_transfers");
@@ -159,6 +188,12 @@ public final class ReplicaDriver implements RequestTarget {
           shard.shardId(),
           peers.getPeer(successorId));
       gate.stopService(successorId);
+    }
+    if (gate.isServing()) {
+      successorId = mover.advanceMove(shard, nowNanos);
+      if (successorId != Endpoints.NONE) {
+        gate.stopService(successorId);
+      }
     }
     for (PreferredLeaderTransfer transfer : preferredLeaderTransfers) {
       if (gate.isServing() && transfer.startTransferIfDue(nowNanos)) {
@@ -183,7 +218,7 @@ public final class ReplicaDriver implements RequestTarget {
   /** Returns whether nothing depends on the next ticks, apart from requests. */
   private boolean isSteady() {
     int leaderId = raft.getLeaderId();
-    if (leaderId == 0 || raft.getAppliedIndex() < raft.getCommitIndex()) {
+    if (leaderId == 0 || shard.move() != null || raft.getAppliedIndex() < raft.getCommitIndex()) {
       return false;
     }
     return leaderId == raft.getMemberId() ? gate.isServing() : raft.isStateMachineUsable();
@@ -213,7 +248,10 @@ public final class ReplicaDriver implements RequestTarget {
     if (!(request.getFrame().request() instanceof Request.ReportResolved)) {
       tickTimer.recordActivity();
     }
-    if (request.getFrame().request() instanceof Request.GetChecksum) {
+    if (isClosed) {
+      request.sendReply(
+          new Reply.Failure(ErrorCode.WRONG_SHARD, "shard " + shard.shardId() + " has moved"));
+    } else if (request.getFrame().request() instanceof Request.GetChecksum) {
       sendChecksum(request);
     } else {
       gate.handleRequest(request);
@@ -298,6 +336,7 @@ public final class ReplicaDriver implements RequestTarget {
     if (isServicePending && environment.getPeerMonitor().isClockVerified()) {
       isServicePending = false;
       preferredLeaderTransfers.forEach(PreferredLeaderTransfer::restartObservation);
+      mover.restartObservation();
       gate.startService(stateMachine);
     }
   }

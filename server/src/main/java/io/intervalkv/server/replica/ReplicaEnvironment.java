@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.PeerMonitor;
 import io.intervalkv.server.restart.RestartCheck;
@@ -26,4 +27,7 @@ public interface ReplicaEnvironment extends LoopContext {
   boolean admitEntry(int payloadBytes);
 
   RestartCheck getRestartCheck();
+
+  /** Reports a committed map. A later epoch takes effect once the node has stored it. */
+  void offerMap(ClusterMap map);
 }

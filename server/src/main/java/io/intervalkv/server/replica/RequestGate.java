@@ -124,6 +124,12 @@ final class RequestGate {
     }
   }
 
+  /** Redirects all requests of a replica that is being deleted. */
+  void close() {
+    stopService(Endpoints.NONE);
+    redirectRequests(heldRequests);
+  }
+
   void handleRoleChange() {
     if (!isLeadershipPending()) {
       redirectRequests(heldRequests);

@@ -19,16 +19,15 @@ final class SlowLeaderTransfer {
   private final RaftReplica raft;
   private final MemberPeers peers;
   private final LoopHealth health;
-  private final int successionOffset;
+
   private long nextTransferNanos;
   private long lastTickCommitIndex;
   private int recentTransferCount;
 
-  SlowLeaderTransfer(RaftReplica raft, MemberPeers peers, LoopHealth health, int successionOffset) {
+  SlowLeaderTransfer(RaftReplica raft, MemberPeers peers, LoopHealth health) {
     this.raft = raft;
     this.peers = peers;
     this.health = health;
-    this.successionOffset = successionOffset;
   }
 
   /**
@@ -36,7 +35,7 @@ final class SlowLeaderTransfer {
    *
    * @return the target of the transfer that has started, or {@link Endpoints#NONE}
    */
-  int startTransferIfSlow(long nowNanos) {
+  int startTransferIfSlow(int successionOffset, long nowNanos) {
     // The shard is blocked until the target has caught up, so the target must not lag.
     long minMatchIndex = lastTickCommitIndex;
     lastTickCommitIndex = raft.getCommitIndex();

@@ -126,6 +126,13 @@ final class SnapshotReceiver {
     }
   }
 
+  /** Keeps an install that is finishing from writing to the log of a deleted replica. */
+  void close() {
+    if (transfer != null) {
+      transfer.phase = Phase.ABORTED;
+    }
+  }
+
   private void writeChunk(Transfer current, SnapshotChunk chunk) {
     state.writeSnapshotChunk(
         chunk.data(),
@@ -139,6 +146,9 @@ final class SnapshotReceiver {
       state.finishInstall(
           current.offer.position(),
           image -> {
+            if (current.phase == Phase.ABORTED) {
+              return;
+            }
             current.phase = Phase.COMPLETE;
             onInstalled.accept(current.offer.position(), image);
             raft.finishSnapshotInstall();

@@ -20,7 +20,7 @@ public final class AccessPolicy {
         switch (handshake.purpose()) {
           case REQUESTS ->
               handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.CLIENT : AccessRole.NODE;
-          case REPLICATION, CONTROL, BOOTSTRAP -> AccessRole.NODE;
+          case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
         };
     if (!connection.getPeerRole().includesRole(requiredRole)) {
       throw new ConnectionRefusedException(

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *
  * @param uncheckedPositions by endpoint: the log's position at the first start that this peer has
  *     not answered for
- * @param suspicions by shard id
+ * @param suspicions by shard id, for each replica that the log holds
  */
 record CheckState(
     Map<Integer, DurablePosition> uncheckedPositions, Map<Integer, DiskSuspicion> suspicions) {

@@ -5,6 +5,9 @@ enum DiskSuspicion {
   NONE,
   /** The log was empty or a copy, so the answers of a majority do not suffice. */
   COPIED,
-  /** The disk has lost durable data, so the replica must catch up from a leader. */
+  /**
+   * The disk has lost durable data, or the replica is new, so the replica must catch up from a
+   * leader.
+   */
   OLD
 }

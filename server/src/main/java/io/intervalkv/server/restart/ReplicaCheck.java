@@ -1,9 +1,13 @@
 package io.intervalkv.server.restart;
 
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.peer.ReplicaReport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * witness that restarts forgets what it had not logged. The other members' logs and terms miss
  * nothing, because each commit and each won election involves one of them. So the replica forfeits
  * its vote up to their highest term, and votes for no log behind theirs until it has caught up.
+ *
+ * <p>An old disk may also have lost membership changes. The members to hear from are therefore
+ * those of the latest log among the reports, and those of a map as recent as any reporter's.
  */
 final class ReplicaCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaCheck.class);
@@ -38,15 +45,26 @@ final class ReplicaCheck {
     this.host = host;
   }
 
-  List<Integer> listOtherVoters() {
-    return raft.getMembership().voters().stream().filter(id -> id != raft.getMemberId()).toList();
+  ShardInfo getShard() {
+    return host.getClusterMap().getShard(shardId);
+  }
+
+  List<Integer> listOtherMembers() {
+    return getShard().listMembers().stream().filter(id -> id != raft.getMemberId()).toList();
   }
 
   /** Omits a log that cannot win an election, since a floor at its end would block all others. */
   ReplicaReport createReport() {
-    boolean canLead = suspicion != DiskSuspicion.OLD && raft.isStateMachineUsable();
+    boolean canLead =
+        suspicion != DiskSuspicion.OLD
+            && raft.isStateMachineUsable()
+            && raft.getMembership().voters().contains(raft.getMemberId());
     return new ReplicaReport(
-        shardId, raft.getTerm(), canLead ? raft.getLastPosition() : LogPosition.START);
+        shardId,
+        raft.getTerm(),
+        canLead ? raft.getLastPosition() : LogPosition.START,
+        raft.getMembership(),
+        getShard().generation());
   }
 
   /** Ends the check, and returns true, if the replica's own log covers all that it confirmed. */
@@ -60,29 +78,38 @@ final class ReplicaCheck {
   }
 
   /**
-   * @param witnesses those of {@link #listOtherVoters}
+   * @param witnesses those of {@link #listOtherMembers}
    */
   void evaluateReports(List<Witness> witnesses, RestartQuorum quorum, long nowNanos) {
     if (suspicion == DiskSuspicion.OLD) {
       return;
     }
-    int reportCount = 0;
-    int reachableCount = 0;
+    Set<Integer> reporterIds = new HashSet<>(Set.of(raft.getMemberId()));
+    Set<Integer> reachableIds = new HashSet<>(reporterIds);
     long maxTerm = 0;
     LogPosition maxPosition = LogPosition.START;
+    Membership membership = raft.getMembership();
     for (Witness witness : witnesses) {
       ReplicaReport report = witness.findReplicaReport(shardId);
-      if (report != null) {
-        reportCount++;
-        reachableCount += nowNanos - witness.reportNanos <= MAX_REPORT_AGE_NANOS ? 1 : 0;
-        maxTerm = Math.max(maxTerm, report.term());
-        maxPosition =
-            maxPosition.isBehind(report.lastPosition()) ? report.lastPosition() : maxPosition;
+      if (report == null || report.generation() > getShard().generation()) {
+        continue;
+      }
+      reporterIds.add(witness.peer.getEndpoint());
+      if (nowNanos - witness.reportNanos <= MAX_REPORT_AGE_NANOS) {
+        reachableIds.add(witness.peer.getEndpoint());
+      }
+      maxTerm = Math.max(maxTerm, report.term());
+      if (maxPosition.isBehind(report.lastPosition())) {
+        maxPosition = report.lastPosition();
+        membership =
+            raft.getLastPosition().isBehind(maxPosition) ? report.membership() : membership;
       }
     }
+    Set<Integer> requiredIds = new HashSet<>(getShard().listMembers());
+    requiredIds.addAll(membership.listMembers());
     // Each complete set of reports gives a safe floor. The lowest one applies, because a member
     // can lose the uncommitted end of its log, which no candidate would then reach.
-    if (reportCount == witnesses.size()
+    if (reporterIds.containsAll(requiredIds)
         && (raft.isRecovering() || maxPosition.isBehind(voteFloor))) {
       if (raft.isRecovering()) {
         host.countEvent("restart_checks_by_all");
@@ -90,7 +117,7 @@ final class ReplicaCheck {
       permitVotes(maxTerm, maxPosition);
     }
     boolean isWaitingWithMajority =
-        reachableCount < witnesses.size() && 2 * (reachableCount + 1) > witnesses.size() + 1;
+        !reachableIds.containsAll(requiredIds) && membership.isQuorum(reachableIds::contains);
     if (!isWaitingWithMajority || majorityWaitStartNanos == 0) {
       majorityWaitStartNanos = isWaitingWithMajority ? nowNanos : 0;
     } else if (quorum == RestartQuorum.MAJORITY
@@ -100,8 +127,8 @@ final class ReplicaCheck {
       LOGGER.info(
           "Shard {} votes again, although only {} of its {} other members confirm its disk",
           shardId,
-          reachableCount,
-          witnesses.size());
+          reachableIds.size() - 1,
+          requiredIds.size() - 1);
       permitVotes(maxTerm, LogPosition.START);
     }
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.restart;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftMessage;
@@ -23,9 +24,14 @@ import org.slf4j.LoggerFactory;
 public final class RestartCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartCheck.class);
 
+  /** The low bits of an incarnation count checks, and the high bits hold an epoch of the map. */
+  private static final int INCARNATION_EPOCH_SHIFT = 16;
+
   /** The running loop. */
   public interface Host {
     EventLoop getEventLoop();
+
+    ClusterMap getClusterMap();
 
     void countEvent(String counterName);
 
@@ -45,6 +51,8 @@ public final class RestartCheck {
   /** Random. It is also the first round id, so that reports for an earlier process are ignored. */
   private final long processId;
 
+  private final DurablePosition startPosition;
+  private boolean isStarted;
   private long roundId;
   private List<Integer> lostShardIds = List.of();
 
@@ -60,11 +68,31 @@ public final class RestartCheck {
     this.quorum = quorum;
     this.processId = host.getEventLoop().getRandom().nextLong(1, 1L << 62);
     this.roundId = processId;
+    this.startPosition = log.getDurablePosition();
   }
 
-  /** Adds a replica that is in recovery mode. Call it before {@link #start}. */
+  /** Adds a replica that is in recovery mode. One that is added after {@link #start} is new. */
   public void addReplica(int shardId, RaftReplica raft) {
-    replicas.add(new ReplicaCheck(shardId, raft, host));
+    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host);
+    replicas.add(replica);
+    uncheckedReplicas.add(replica);
+    uncheckedCount++;
+    if (isStarted) {
+      // An earlier replica on this endpoint may have voted, and was deleted.
+      replica.suspicion = DiskSuspicion.OLD;
+      host.countEvent("replicas_created");
+      saveState();
+    }
+  }
+
+  /** Call it in the task that removes the replica from the log. */
+  public void removeReplica(int shardId) {
+    replicas.removeIf(replica -> replica.shardId == shardId);
+    if (uncheckedReplicas.removeIf(replica -> replica.shardId == shardId)) {
+      uncheckedCount--;
+      raiseIncarnationIfChecked();
+    }
+    saveState();
   }
 
   /**
@@ -75,28 +103,31 @@ public final class RestartCheck {
    */
   public void start(List<Integer> lostShardIds) {
     this.lostShardIds = lostShardIds;
+    isStarted = true;
+    boolean isLogNew = log.getCheckState().length == 0;
     CheckState state = CheckState.decode(log.getCheckState());
+    state
+        .uncheckedPositions()
+        .forEach((peerId, position) -> getWitness(peerId).uncheckedPosition = position);
     for (ReplicaCheck replica : replicas) {
-      replica.suspicion = state.suspicions().getOrDefault(replica.shardId, DiskSuspicion.NONE);
+      // A log that does not list the replica has deleted it, or has yet to receive it.
+      replica.suspicion =
+          state
+              .suspicions()
+              .getOrDefault(replica.shardId, isLogNew ? DiskSuspicion.NONE : DiskSuspicion.OLD);
       if (lostShardIds.contains(replica.shardId)) {
         replica.suspicion = DiskSuspicion.OLD;
       } else if (replica.suspicion == DiskSuspicion.NONE && !log.hasOriginalFiles()) {
         replica.suspicion = DiskSuspicion.COPIED;
       }
-      for (int memberId : replica.listOtherVoters()) {
-        Witness witness = getWitness(memberId);
-        witness.uncheckedPosition =
-            state.uncheckedPositions().getOrDefault(memberId, log.getDurablePosition());
-        witness.canSendPositions = false;
-      }
+      replica.listOtherMembers().forEach(this::getWitness);
     }
     if (!log.hasOriginalFiles() && !log.getDurablePosition().equals(DurablePosition.START)) {
       LOGGER.warn(
           "The log of {} is a copy. Its replicas vote once all other members have answered, or once they have caught up",
           Endpoints.formatEndpoint(endpoint));
     }
-    uncheckedReplicas.addAll(replicas);
-    uncheckedCount = replicas.size();
+
     saveState();
   }
 
@@ -148,7 +179,7 @@ public final class RestartCheck {
     for (ReplicaCheck replica : List.copyOf(uncheckedReplicas)) {
       if (!replica.finishIfCurrent()) {
         replica.evaluateReports(
-            replica.listOtherVoters().stream().map(this::getWitness).toList(), quorum, nowNanos);
+            replica.listOtherMembers().stream().map(this::getWitness).toList(), quorum, nowNanos);
       } else {
         finishCheck(replica);
       }
@@ -158,10 +189,7 @@ public final class RestartCheck {
 
   private void finishCheck(ReplicaCheck replica) {
     uncheckedReplicas.remove(replica);
-    if (uncheckedReplicas.isEmpty()) {
-      // A peer that has not answered may remember lost writes, which no replica depends on now.
-      log.setIncarnation(log.getIncarnation() + 1);
-    }
+    raiseIncarnationIfChecked();
     saveState();
     log.runAfterDurable(
         () -> {
@@ -173,12 +201,24 @@ public final class RestartCheck {
         });
   }
 
+  /**
+   * A peer that has not answered may remember lost writes, which no replica depends on now. So may
+   * a peer of an earlier epoch, which was not asked.
+   */
+  private void raiseIncarnationIfChecked() {
+    if (uncheckedReplicas.isEmpty()) {
+      log.setIncarnation(
+          Math.max(
+              log.getIncarnation() + 1,
+              host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
+    }
+  }
+
   private void sendReport(Witness witness, long queryRoundId) {
     List<ReplicaReport> reports =
         replicas.stream()
             .filter(
-                replica ->
-                    replica.raft.getMembership().voters().contains(witness.peer.getEndpoint()))
+                replica -> replica.getShard().listMembers().contains(witness.peer.getEndpoint()))
             .map(ReplicaCheck::createReport)
             .toList();
     witness.peer.sendFrame(
@@ -229,11 +269,7 @@ public final class RestartCheck {
 
   private void saveState() {
     CheckState state = CheckState.createEmpty();
-    for (ReplicaCheck replica : uncheckedReplicas) {
-      if (replica.suspicion != DiskSuspicion.NONE) {
-        state.suspicions().put(replica.shardId, replica.suspicion);
-      }
-    }
+    replicas.forEach(replica -> state.suspicions().put(replica.shardId, replica.suspicion));
     for (Witness witness : witnesses) {
       if (witness.uncheckedPosition != null && !uncheckedReplicas.isEmpty()) {
         state.uncheckedPositions().put(witness.peer.getEndpoint(), witness.uncheckedPosition);
@@ -250,7 +286,10 @@ public final class RestartCheck {
       }
     }
     witnesses.add(
-        new Witness(peerMonitor.addPeer(peerEndpoint), log.getWitnessedPosition(peerEndpoint)));
+        new Witness(
+            peerMonitor.getPeer(peerEndpoint),
+            log.getWitnessedPosition(peerEndpoint),
+            startPosition));
     return witnesses.getLast();
   }
 }

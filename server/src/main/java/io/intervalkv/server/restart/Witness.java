@@ -21,7 +21,7 @@ final class Witness {
    * Whether the result of that comparison is durable. A position sent earlier could replace the
    * evidence of an old disk, or look like such evidence after another restart.
    */
-  boolean canSendPositions = true;
+  boolean canSendPositions;
 
   DurablePosition lastSentPosition = DurablePosition.START;
   long processId;
@@ -31,7 +31,8 @@ final class Witness {
 
   long reportNanos;
 
-  Witness(Peer peer, WitnessedPosition peerPosition) {
+  Witness(Peer peer, WitnessedPosition peerPosition, DurablePosition uncheckedPosition) {
+    this.uncheckedPosition = uncheckedPosition;
     this.peer = peer;
     this.peerPosition = peerPosition;
   }

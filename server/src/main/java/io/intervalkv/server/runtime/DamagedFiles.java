@@ -60,8 +60,8 @@ final class DamagedFiles {
       NodeRecordFile.recordDataLoss(root, new SecureRandom().nextLong());
       directory.createLoopDirectories(
           record
-              .map(NodeRecord::founding)
-              .map(founding -> founding.map().getNode(record.orElseThrow().nodeId()).loopCount())
+              .filter(stored -> stored.cluster() != null)
+              .map(stored -> stored.requireMember().loopCount())
               .orElseGet(() -> DataDirectory.countLoopDirectories(stagingPath)));
       keepOneCopy(root, staging);
     } catch (IOException exception) {

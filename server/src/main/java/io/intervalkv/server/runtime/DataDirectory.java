@@ -93,7 +93,7 @@ final class DataDirectory implements AutoCloseable {
    */
   int verifyContent(NodeConfig config, int defaultLoopCount) {
     Optional<NodeRecord> storedRecord = NodeRecordFile.readRecord(openNodeDirectory());
-    Optional<NodeRecord> joinedRecord = storedRecord.filter(record -> record.founding() != null);
+    Optional<NodeRecord> joinedRecord = storedRecord.filter(record -> record.cluster() != null);
     boolean isAutomatic = config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT;
     if (joinedRecord.isEmpty()) {
       // The log is first written after the node has joined a cluster.
@@ -108,7 +108,7 @@ final class DataDirectory implements AutoCloseable {
       return isAutomatic ? automaticLoopCount : config.loopCount();
     }
     NodeRecord record = joinedRecord.get();
-    int storedLoopCount = record.requireFounding().map().getNode(record.nodeId()).loopCount();
+    int storedLoopCount = record.requireMember().loopCount();
     int loopCount = isAutomatic ? storedLoopCount : config.loopCount();
     ClusterFormation.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {

@@ -1,6 +1,9 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.NodeRecord;
+import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.NodeConfig;
@@ -218,7 +221,7 @@ public final class NodeServer implements AutoCloseable {
   /** Prepares a restart after a disk error. Any other error ends the server. */
   private void recordFailure(Throwable failure) {
     if (failure instanceof CorruptStorageException) {
-      int replicationFactor = config.cluster().replicationFactor();
+      int replicationFactor = findReplicationFactor();
       if (replicationFactor < MIN_REBUILD_REPLICATION_FACTOR) {
         throw new NodeStartupException(
             "%s. With replication factor %d, the node cannot be rebuilt from other replicas. Its files were left as they are"
@@ -232,6 +235,17 @@ public final class NodeServer implements AutoCloseable {
     }
     diskError = "disk error: " + failure.getMessage();
     LOGGER.error("The node has stopped after a {}", diskError);
+  }
+
+  /** A joined node whose record is damaged too assumes the default. */
+  private int findReplicationFactor() {
+    if (config.cluster() instanceof ClusterSettings settings) {
+      return settings.replicationFactor();
+    }
+    return NodeRecordFile.readIntactRecord(directory.openNodeDirectory())
+        .map(NodeRecord::cluster)
+        .map(cluster -> cluster.founding().settings().replicationFactor())
+        .orElse(ClusterSettings.DEFAULT_REPLICATION_FACTOR);
   }
 
   /** Returns false if the server was closed first. */

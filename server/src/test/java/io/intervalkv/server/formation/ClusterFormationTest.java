@@ -43,7 +43,7 @@ class ClusterFormationTest {
     assertThat(getClusterIds()).hasSize(1);
     assertThat(disks.values()).extracting(NodeRecord::nodeId).containsExactly(1, 2, 3);
     assertThat(disks.values()).allMatch(record -> record.recoveringShardIds().isEmpty());
-    assertThat(disks.get(1).requireFounding().map().getNodes())
+    assertThat(disks.get(1).requireCluster().map().getNodes())
         .extracting(NodeInfo::address)
         .isEqualTo(ADDRESSES);
   }
@@ -123,8 +123,8 @@ class ClusterFormationTest {
 
   private Set<Long> getClusterIds() {
     return disks.values().stream()
-        .filter(record -> record.founding() != null)
-        .map(record -> record.requireFounding().map().getClusterId())
+        .filter(record -> record.cluster() != null)
+        .map(record -> record.requireCluster().map().getClusterId())
         .collect(Collectors.toSet());
   }
 

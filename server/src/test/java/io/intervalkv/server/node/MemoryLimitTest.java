@@ -3,6 +3,7 @@ package io.intervalkv.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.raft.RaftSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,8 +14,9 @@ class MemoryLimitTest {
   void fitsCachesAndBuffersIntoTheLimit(long limitMebibytes, int loopCount, int replicaCount) {
     long heapBytes = limitMebibytes << 19;
     MemoryLimit limit = new MemoryLimit(limitMebibytes << 20, heapBytes);
-    NodeTuning tuning = limit.limitBuffers(NodeTuning.DEFAULT, loopCount, replicaCount);
-    long entryBytes = 2L * tuning.raft().maxBacklogBytes() + tuning.raft().maxRetainedBytes();
+    NodeTuning tuning = limit.limitBuffers(NodeTuning.DEFAULT, loopCount);
+    RaftSettings raft = tuning.limitRaftBuffers(replicaCount);
+    long entryBytes = 2L * raft.maxBacklogBytes() + raft.maxRetainedBytes();
     long requestBytes = loopCount * tuning.requestLimits().maxUnansweredBytes();
 
     assertThat(limit.getRowCacheBytes() + replicaCount * entryBytes + 2 * requestBytes)

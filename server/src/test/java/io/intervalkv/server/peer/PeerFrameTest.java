@@ -48,7 +48,13 @@ class PeerFrameTest {
             7,
             8,
             new DurablePosition(3, 400),
-            List.of(new ReplicaReport(130, 5, new LogPosition(900, 4)))));
+            List.of(
+                new ReplicaReport(
+                    130,
+                    5,
+                    new LogPosition(900, 4),
+                    new Membership(List.of(256, 512), List.of(), 512, 256, 7),
+                    8))));
     Request decide =
         new Request.Decide(new AttemptId(1, 2, 3), new ParticipantState.Committed(4), true);
     AppliedPosition position =

@@ -138,7 +138,8 @@ public final class ProtocolObserver {
   private void observeReply(RequestFrame frame, Reply reply) {
     if (reply instanceof Reply.Failure failure) {
       trace.addCount("reply.failure." + failure.code(), 1);
-      if (failure.code() == ErrorCode.INVALID_REQUEST) {
+      if (failure.code() == ErrorCode.INVALID_REQUEST
+          && !(frame.request() instanceof Request.SetNodeState)) {
         throw new SimulationFailure(
             "shard %d refused %s: %s"
                 .formatted(frame.shardId(), frame.request(), failure.message()));

@@ -6,6 +6,8 @@ import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.FailureDetectionSettings;
@@ -65,6 +67,18 @@ public record ClusterConfiguration(
         tuning);
   }
 
+  public ClusterConfiguration withMembership(MembershipSettings settings) {
+    return new ClusterConfiguration(
+        loopCounts,
+        shardCount,
+        replicationFactor,
+        networkLatency,
+        diskLatency,
+        rowCacheBytes,
+        restartQuorum,
+        tuning.withMembership(settings));
+  }
+
   public ClusterConfiguration withRestartQuorum(RestartQuorum quorum) {
     return new ClusterConfiguration(
         loopCounts,
@@ -92,7 +106,7 @@ public record ClusterConfiguration(
         Duration.ofNanos(drawLogUniform(random, 100_000, 5_000_000)),
         drawLogUniform(random, 256, 256 << 10),
         random.nextBoolean() ? RestartQuorum.MAJORITY : RestartQuorum.ALL,
-        drawTuning(random));
+        drawTuning(random).withMembership(drawMembershipSettings(random)));
   }
 
   private static NodeTuning createTuning() {
@@ -147,6 +161,15 @@ public record ClusterConfiguration(
         drawLogUniform(random, 512, 256 << 10));
   }
 
+  /** Half of the rebuild delays are so short that ordinary faults move replicas. */
+  private static MembershipSettings drawMembershipSettings(RandomGenerator random) {
+    return new MembershipSettings(
+        random.nextBoolean() ? drawDuration(random, 300, 1500) : drawDuration(random, 3000, 5000),
+        drawDuration(random, 10, 300),
+        drawDuration(random, 200, 2000),
+        random.nextInt(1, 4));
+  }
+
   private static RequestLimits drawRequestLimits(RandomGenerator random) {
     int maxCount = drawInt(random, 8, 4096);
     int maxBytes = drawInt(random, 8 << 10, 1 << 20);
@@ -173,7 +196,7 @@ public record ClusterConfiguration(
     return (int) drawLogUniform(random, min, max);
   }
 
-  List<NodeAddress> listAddresses() {
+  private List<NodeAddress> listAddresses() {
     List<NodeAddress> addresses = new ArrayList<>();
     // Node ids follow the order of the host names.
     int digitCount = Integer.toString(loopCounts.size()).length();
@@ -187,11 +210,20 @@ public record ClusterConfiguration(
 
   NodeConfig createNodeConfig(int nodeId) {
     List<NodeAddress> addresses = listAddresses();
-    return new NodeConfig(
+    return createNodeConfig(
         addresses.get(nodeId - 1),
         "zone" + nodeId,
         new ClusterSettings(addresses, shardCount, replicationFactor),
-        loopCounts.get(nodeId - 1),
+        loopCounts.get(nodeId - 1));
+  }
+
+  NodeConfig createNodeConfig(
+      NodeAddress address, String zone, ClusterSource source, int loopCount) {
+    return new NodeConfig(
+        address,
+        zone,
+        source,
+        loopCount,
         NodeConfig.MIN_MEMORY_BUDGET_BYTES,
         rowCacheBytes,
         restartQuorum,

@@ -2,13 +2,21 @@ package io.intervalkv.simulation.cluster;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.simulation.runtime.SimulatedProcess;
+import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRouter;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A machine that runs one process with the production client. It does not restart. */
@@ -46,6 +54,37 @@ public final class SimulatedClient {
   /** Opens a session. Only its asynchronous methods are available. */
   public CompletableFuture<Database> connect(DatabaseOptions options) {
     return Database.connectOnLoop(getLoop(), network.createConnector(getLoop()), seeds, options);
+  }
+
+  /** Sends one request to the metadata shard. The result is empty after a timeout. */
+  public CompletableFuture<Optional<Reply>> sendMembershipRequest(
+      ClusterMap map, Request.MembershipRequest request, Duration timeout) {
+    CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
+    ShardRouter router =
+        new ShardRouter(getLoop(), network.createConnector(getLoop()), map, Endpoints.NONE);
+    ShardRequester.ReplyHandler handler =
+        new ShardRequester.ReplyHandler() {
+          @Override
+          public void handleReply(Reply reply) {
+            router.close();
+            result.complete(Optional.of(reply));
+          }
+
+          @Override
+          public void handleTimeout(String lastError) {
+            router.close();
+            result.complete(Optional.empty());
+          }
+        };
+    getLoop()
+        .execute(
+            () ->
+                router.sendRequest(
+                    ClusterMap.METADATA_SHARD_ID,
+                    request,
+                    getLoop().getMonotonicNanos() + timeout.toNanos(),
+                    handler));
+    return result;
   }
 
   /** Ends the process. The nodes see its connections close. */

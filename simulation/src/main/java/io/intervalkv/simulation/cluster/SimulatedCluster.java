@@ -1,6 +1,11 @@
 package io.intervalkv.simulation.cluster;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.simulation.check.MapChecker;
 import io.intervalkv.simulation.check.ProtocolObserver;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Scheduler;
@@ -26,6 +31,7 @@ public final class SimulatedCluster {
   private final ClusterConfiguration configuration;
   private final SimulatedNetwork network;
   private final ProtocolObserver observer;
+  private final MapChecker mapChecker = new MapChecker();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
 
@@ -37,7 +43,9 @@ public final class SimulatedCluster {
     this.observer = new ProtocolObserver(scheduler.getTrace());
     network.addObserver(observer::observeFrame);
     for (int nodeId = 1; nodeId <= configuration.loopCounts().size(); nodeId++) {
-      nodes.add(new SimulatedNode(nodeId, configuration, scheduler, network));
+      nodes.add(
+          new SimulatedNode(
+              configuration.createNodeConfig(nodeId), configuration, scheduler, network));
     }
   }
 
@@ -70,6 +78,46 @@ public final class SimulatedCluster {
     return Collections.unmodifiableList(nodes);
   }
 
+  private List<NodeAddress> listAddresses() {
+    return nodes.stream().map(node -> node.getConfig().advertisedAddress()).toList();
+  }
+
+  /** Starts a node that joins the cluster. */
+  public SimulatedNode addNode(String zone, int loopCount) {
+    NodeAddress address = new NodeAddress("node" + (nodes.size() + 1), 7400);
+    SimulatedNode node =
+        new SimulatedNode(
+            configuration.createNodeConfig(
+                address, zone, new ClusterSource.Join(listAddresses()), loopCount),
+            configuration,
+            scheduler,
+            network);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  /**
+   * Makes each node join through all others from its next start, as it must once founders leave.
+   */
+  public void configureJoins() {
+    for (SimulatedNode node : nodes) {
+      NodeConfig config = node.getConfig();
+      node.setConfig(
+          configuration.createNodeConfig(
+              config.advertisedAddress(),
+              config.zone(),
+              new ClusterSource.Join(listAddresses()),
+              config.loopCount()));
+    }
+  }
+
+  /** Checks the maps of the running nodes, and returns the latest that any call has seen. */
+  public Optional<ClusterMap> findLatestMap() {
+    nodes.forEach(node -> node.listMaps().forEach(mapChecker::checkMap));
+    return mapChecker.findLatestMap();
+  }
+
   public List<SimulatedClient> getRunningClients() {
     return clients.stream().filter(SimulatedClient::isRunning).toList();
   }
@@ -77,7 +125,7 @@ public final class SimulatedCluster {
   /** Starts a client process on a machine of its own. */
   public SimulatedClient startClient() {
     SimulatedClient client =
-        new SimulatedClient(clients.size() + 1, scheduler, network, configuration.listAddresses());
+        new SimulatedClient(clients.size() + 1, scheduler, network, listAddresses());
     clients.add(client);
     return client;
   }
@@ -95,12 +143,12 @@ public final class SimulatedCluster {
     return future.join();
   }
 
-  /** Waits until all nodes have their data, and each shard has a serving leader. */
+  /** Waits until all remaining nodes have their data, and each shard has a serving leader. */
   public void waitUntilHealthy() {
     waitUntil(
         "all replicas to recover and all shards to serve",
         () ->
-            nodes.stream().allMatch(SimulatedNode::isRecovered)
+            nodes.stream().allMatch(node -> node.isLost() || node.isRemoved() || node.isRecovered())
                 && IntStream.rangeClosed(0, configuration.shardCount())
                     .allMatch(shardId -> findLeader(shardId).isPresent()));
   }
@@ -139,8 +187,20 @@ public final class SimulatedCluster {
   /** Returns whether only a minority of each shard would lack data after {@code node} is wiped. */
   public boolean canWipeDisk(SimulatedNode node) {
     long otherCount =
-        nodes.stream().filter(other -> !other.equals(node) && other.isMissingData()).count();
+        nodes.stream()
+            .filter(other -> !other.equals(node) && other.isMissingData() && mayHostReplica(other))
+            .count();
     return otherCount < configuration.replicationFactor() / 2;
+  }
+
+  private boolean mayHostReplica(SimulatedNode node) {
+    return findLatestMap()
+        .map(
+            map ->
+                map.findNode(node.getConfig().advertisedAddress())
+                    .filter(member -> !map.listHostedShards(member.nodeId()).isEmpty())
+                    .isPresent())
+        .orElse(true);
   }
 
   /** Stops all nodes, which adds their counters to the trace. */

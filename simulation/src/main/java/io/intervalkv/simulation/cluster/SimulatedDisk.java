@@ -2,6 +2,7 @@ package io.intervalkv.simulation.cluster;
 
 import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.state.StateStore;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,12 @@ public record SimulatedDisk(
         copier.apply(nodeDirectory),
         logDirectories.stream().map(copier).toList(),
         engines.stream().map(MemoryEngine::copy).toList());
+  }
+
+  public List<Integer> listStoredShardIds() {
+    return engines.stream()
+        .flatMap(engine -> StateStore.listStoredShardIds(engine).stream())
+        .toList();
   }
 
   public List<InMemoryDirectory> listDirectories() {

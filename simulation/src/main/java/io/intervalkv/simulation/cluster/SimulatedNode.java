@@ -1,9 +1,11 @@
 package io.intervalkv.simulation.cluster;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
@@ -33,27 +35,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production {@link Node}, with a disk that survives its processes. */
 public final class SimulatedNode {
-  private final int nodeId;
-  private final NodeConfig config;
+
   private final Machine machine;
   private final SimulatedNetwork network;
   private final Trace trace;
   private final RandomGenerator random;
+  private NodeConfig config;
   private SimulatedDisk disk;
   private @Nullable RunningNode running;
   private boolean isPowerLossPending;
   private boolean isDiskFailing;
   private boolean isDamaged;
+  private boolean isLost;
+  private boolean isRemoved;
+
+  /**
+   * The highest epoch that a stopped process had. An old disk is damaged until it has that again.
+   */
+  private long lastEpoch;
 
   private record RunningNode(SimulatedProcess process, Node node) {}
 
   SimulatedNode(
-      int nodeId,
+      NodeConfig config,
       ClusterConfiguration configuration,
       Scheduler scheduler,
       SimulatedNetwork network) {
-    this.nodeId = nodeId;
-    this.config = configuration.createNodeConfig(nodeId);
+
+    this.config = config;
     this.machine = new Machine(config.advertisedAddress().host(), scheduler);
     this.network = network;
     this.trace = scheduler.getTrace();
@@ -64,6 +73,39 @@ public final class SimulatedNode {
 
   public Machine getMachine() {
     return machine;
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  /** Takes effect at the next start. */
+  void setConfig(NodeConfig newConfig) {
+    config = newConfig;
+  }
+
+  /** Cuts the power for good. */
+  public void loseMachine() {
+    cutPower();
+    isLost = true;
+  }
+
+  public boolean isLost() {
+    return isLost;
+  }
+
+  /** Returns whether the last process has stopped because the node was removed. */
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  /** Returns the map of each loop that has started. */
+  public List<ClusterMap> listMaps() {
+    List<ClusterMap> maps = new ArrayList<>();
+    for (int loopIndex = 0; running != null && loopIndex < config.loopCount(); loopIndex++) {
+      running.node.findLoopMap(loopIndex).ifPresent(maps::add);
+    }
+    return maps;
   }
 
   public boolean isRunning() {
@@ -80,9 +122,10 @@ public final class SimulatedNode {
     isPowerLossPending = false;
     isDiskFailing = false;
     disk.listDirectories().forEach(InMemoryDirectory::clearFault);
-    if (running != null) {
+    if (running != null || isLost) {
       return;
     }
+    isRemoved = false;
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
     SimulatedProcess process = new SimulatedProcess(machine, config.loopCount());
@@ -104,6 +147,7 @@ public final class SimulatedNode {
     }
     trace.printLine(() -> machine + " stops");
     getStatus().counters().forEach((name, count) -> trace.addCount("server." + name, count));
+    listMaps().forEach(map -> lastEpoch = Math.max(lastEpoch, map.getEpoch()));
     running.process.stop();
     running = null;
     disk.engines().forEach(engine -> engine.crash(random));
@@ -154,10 +198,11 @@ public final class SimulatedNode {
   }
 
   /** Returns whether all loops have started, and no replica waits for its data. */
-  boolean isRecovered() {
+  public boolean isRecovered() {
     NodeStatus status = createEmptyStatus();
     boolean isRecovered =
         addLoopStatuses(status)
+            && listMaps().stream().allMatch(map -> map.getEpoch() >= lastEpoch)
             && status.counters().getOrDefault(CounterNames.UNCHECKED_REPLICAS, 0L) == 0
             && status.replicas().stream()
                 .noneMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
@@ -165,9 +210,11 @@ public final class SimulatedNode {
     return isRecovered;
   }
 
-  /** Returns whether the disk was damaged, and has not been seen with current data since. */
+  /**
+   * Returns whether the disk is lost, or was damaged and has not been seen with current data since.
+   */
   boolean isMissingData() {
-    return isDamaged && !isRecovered();
+    return isLost || (isDamaged && !isRecovered());
   }
 
   /** Returns the count in the running process. {@link Trace} has those of earlier processes. */
@@ -194,7 +241,7 @@ public final class SimulatedNode {
   }
 
   private NodeStatus createEmptyStatus() {
-    return NodeStatus.createEmpty(nodeId);
+    return NodeStatus.createEmpty(0);
   }
 
   /** Returns whether all loops have started. */
@@ -216,6 +263,13 @@ public final class SimulatedNode {
         cutPower();
         return true;
       }
+    }
+    if (exception instanceof NodeStartupException
+        && String.valueOf(exception.getMessage()).contains("was removed")) {
+      trace.recordEvent("node.stopped_after_removal", machine);
+      kill();
+      isRemoved = true;
+      return true;
     }
     if (isDiskFailing && exception instanceof StorageIoException) {
       trace.recordEvent("node.disk_error", exception);
@@ -242,7 +296,13 @@ public final class SimulatedNode {
 
   @Override
   public String toString() {
-    return machine + (running == null ? " is down" : " has " + getReplicas());
+    return machine
+        + (running == null
+            ? (isLost ? " is lost" : " is down")
+            : " has epochs "
+                + listMaps().stream().map(ClusterMap::getEpoch).toList()
+                + " and "
+                + getReplicas());
   }
 
   private final class Environment implements NodeEnvironment {
@@ -279,7 +339,11 @@ public final class SimulatedNode {
 
     @Override
     public void listen(List<Acceptor> acceptors) {
-      network.listen(config.advertisedAddress(), nodeId, process, acceptors::get);
+      network.listen(
+          config.advertisedAddress(),
+          config.cluster().findNodeId(config.advertisedAddress()),
+          process,
+          acceptors::get);
     }
 
     @Override

@@ -45,6 +45,7 @@ public final class FaultInjector {
   private final long maxDurationMillis;
   private final FrameFaults backgroundFaults;
   private final DiskDamage diskDamage;
+  private final @Nullable MembershipFaults membershipFaults;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private @Nullable Machine machineWithWrongClock;
   private boolean isStopped;
@@ -63,6 +64,7 @@ public final class FaultInjector {
     this.maxDurationMillis = drawLogUniform(random, 300, 3000);
     this.backgroundFaults = drawFrameFaults(0.02);
     this.diskDamage = new DiskDamage(cluster);
+    this.membershipFaults = random.nextBoolean() ? new MembershipFaults(cluster) : null;
   }
 
   public void start() {
@@ -72,11 +74,17 @@ public final class FaultInjector {
             () -> "faults %s every %s, and %s".formatted(kinds, meanInterval, backgroundFaults));
     network.setFrameFaults(backgroundFaults);
     scheduleFault();
+    if (membershipFaults != null) {
+      membershipFaults.scheduleFault();
+    }
   }
 
   /** Ends all faults, except pauses, which expire. */
   public void stop() {
     isStopped = true;
+    if (membershipFaults != null) {
+      membershipFaults.stop();
+    }
     List.copyOf(pendingRepairs).forEach(this::runRepair);
     network.setFrameFaults(FrameFaults.NONE);
     scheduler.getTrace().printLine(() -> "faults stopped");
@@ -94,7 +102,7 @@ public final class FaultInjector {
   }
 
   private void injectFault(FaultKind kind, Duration duration) {
-    List<SimulatedNode> nodes = cluster.getNodes();
+    List<SimulatedNode> nodes = List.copyOf(cluster.getNodes());
     SimulatedNode node = drawElement(random, nodes);
     Machine machine = node.getMachine();
     scheduler.getTrace().recordEvent("fault." + kind, machine + " for " + duration);

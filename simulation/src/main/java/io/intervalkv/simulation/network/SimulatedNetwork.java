@@ -53,7 +53,11 @@ public final class SimulatedNetwork {
     this.latencyNanos = latencyNanos;
   }
 
-  /** Accepts connections at {@code address} for as long as {@code process} runs. */
+  /**
+   * Accepts connections at {@code address} for as long as {@code process} runs.
+   *
+   * @param nodeId the only id that a handshake may name, or 0 for a node that joins
+   */
   public void listen(
       NodeAddress address,
       int nodeId,
@@ -144,7 +148,9 @@ public final class SimulatedNetwork {
       return;
     }
     int endpoint = handshake.targetEndpoint();
-    if (endpoint != Endpoints.NONE && Endpoints.getNodeId(endpoint) != listener.nodeId) {
+    if (listener.nodeId != 0
+        && endpoint != Endpoints.NONE
+        && Endpoints.getNodeId(endpoint) != listener.nodeId) {
       throw new SimulationFailure(
           "%s connected to %s for %s"
               .formatted(source, address, Endpoints.formatEndpoint(endpoint)));

@@ -7,9 +7,12 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +91,23 @@ public final class StateStore {
     replicas.put(shardId, replica);
     return new RecoveredReplica(
         replica, loaded.position(), loaded.memoryImage(), loaded.isInstallInterrupted());
+  }
+
+  /** Returns the ids of the shards that have stored data, in ascending order. Blocks. */
+  public static List<Integer> listStoredShardIds(StorageEngine engine) {
+    List<Integer> shardIds = new ArrayList<>();
+    byte[] endKey = createShardPrefix(Integer.MAX_VALUE);
+    try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
+      while (cursor.seek(
+          createShardPrefix(shardIds.isEmpty() ? 0 : shardIds.getLast() + 1), endKey)) {
+        shardIds.add(ByteBuffer.wrap(cursor.getKey()).getInt());
+      }
+    }
+    return shardIds;
+  }
+
+  private static byte[] createShardPrefix(int shardId) {
+    return new ReplicaKeys(shardId, HashRange.EMPTY).createKey(ReplicaKeys.POSITION);
   }
 
   /** Returns an estimate of the memory held by mutations and chunks that are not yet written. */

@@ -11,19 +11,22 @@ import io.intervalkv.server.statemachine.Responder;
 import java.util.List;
 
 /**
- * Computes the resolved watermark at the root of the {@link WatermarkTree}.
+ * The leader of the metadata shard. It passes membership requests to the {@link MapEditor}, and
+ * computes the resolved watermark at the root of the {@link WatermarkTree}.
  *
  * <p>It also spreads the highest logged time. A logged time never decreases, so after a clock error
  * on some nodes their shards would otherwise stay ahead, and reject the ids that the others accept.
  */
-final class WatermarkService implements LeaderService {
+final class MetadataService implements LeaderService {
   private final WatermarkTree tree;
 
   private final LoopContext context;
+  private final MapEditor editor;
 
-  WatermarkService(LoopContext context, ClusterMap map) {
+  MetadataService(LoopContext context, MapEditor editor) {
+    this.editor = editor;
     this.context = context;
-    this.tree = new WatermarkTree(map, ClusterMap.METADATA_SHARD_ID);
+    this.tree = new WatermarkTree(context.getClusterMap(), ClusterMap.METADATA_SHARD_ID);
   }
 
   @Override
@@ -33,6 +36,8 @@ final class WatermarkService implements LeaderService {
       context.observeLoggedTime(report.loggedMicros());
       responder.sendReply(
           new Reply.WatermarkReply(tree.computeMinimumMicros(), context.getClusterMicros()));
+    } else if (request instanceof Request.MembershipRequest change) {
+      editor.handleRequest(change, responder);
     } else if (request.hasReply()) {
       responder.sendReply(
           new Reply.Failure(
@@ -55,5 +60,7 @@ final class WatermarkService implements LeaderService {
   }
 
   @Override
-  public void stop() {}
+  public void stop() {
+    editor.stop();
+  }
 }

@@ -1,0 +1,148 @@
+package io.intervalkv.server.gossip;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads committed cluster maps between nodes, without the metadata shard. Runs on loop 0.
+ *
+ * <p>In an exchange, two nodes compare epochs on a short-lived connection, and the later map goes
+ * to the other node. A node that starts or adopts a map exchanges with its successors in a de
+ * Bruijn graph, which reaches all nodes in a logarithmic count of steps. A periodic exchange with a
+ * random node repairs what failures have left out.
+ */
+public final class MapGossip {
+  private static final int SUCCESSOR_COUNT = 3;
+  private static final long EXCHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final int nodeId;
+  private final long intervalNanos;
+  private final Consumer<ClusterMap> mapListener;
+  private ClusterMap map;
+
+  /**
+   * @param mapListener receives later maps, which take effect here with {@link #spreadMap}
+   */
+  public MapGossip(
+      EventLoop loop,
+      Connector connector,
+      int nodeId,
+      ClusterMap map,
+      Duration interval,
+      Consumer<ClusterMap> mapListener) {
+    this.loop = loop;
+    this.connector = connector;
+    this.nodeId = nodeId;
+    this.map = map;
+    this.intervalNanos = interval.toNanos();
+    this.mapListener = mapListener;
+  }
+
+  public void start() {
+    listSuccessors(map).forEach(this::startExchange);
+    loop.schedule(loop.getRandom().nextLong(intervalNanos), this::exchangePeriodically);
+  }
+
+  /** The successors in the previous map include the nodes that {@code newMap} removes. */
+  public void spreadMap(ClusterMap newMap) {
+    Set<NodeAddress> addresses = new LinkedHashSet<>(listSuccessors(map));
+    map = newMap;
+    addresses.addAll(listSuccessors(newMap));
+    addresses.forEach(this::startExchange);
+  }
+
+  /** Serves a {@link Handshake.Purpose#GOSSIP} connection. */
+  public ConnectionListener acceptConnection(Connection connection) {
+    Exchange exchange = new Exchange(false);
+    exchange.connection = connection;
+    return exchange;
+  }
+
+  private List<NodeAddress> listSuccessors(ClusterMap ofMap) {
+    List<NodeInfo> nodes = ofMap.getNodes();
+    int index = nodes.indexOf(ofMap.getNode(nodeId));
+    return IntStream.range(0, SUCCESSOR_COUNT)
+        .map(offset -> (SUCCESSOR_COUNT * index + offset) % nodes.size())
+        .filter(successor -> successor != index)
+        .distinct()
+        .mapToObj(successor -> nodes.get(successor).address())
+        .toList();
+  }
+
+  private void exchangePeriodically() {
+    loop.schedule(intervalNanos, this::exchangePeriodically);
+    List<NodeInfo> others =
+        map.getNodes().stream().filter(node -> node.nodeId() != nodeId).toList();
+    if (!others.isEmpty()) {
+      startExchange(others.get(loop.getRandom().nextInt(others.size())).address());
+    }
+  }
+
+  private void startExchange(NodeAddress address) {
+    Exchange exchange = new Exchange(true);
+    Handshake handshake =
+        new Handshake(
+            Handshake.Purpose.GOSSIP,
+            map.getClusterId(),
+            Endpoints.createEndpoint(nodeId, 0),
+            Endpoints.NONE);
+    exchange.connection = connector.connect(address, handshake, exchange);
+    exchange.connection.send(new GossipFrame(map.getEpoch(), null));
+  }
+
+  /** The side that receives the last frame closes the connection. */
+  private final class Exchange implements ConnectionListener {
+    private final EventLoop.Timer timer = loop.schedule(EXCHANGE_TIMEOUT_NANOS, this::close);
+    private boolean hasSentEpoch;
+    private @Nullable Connection connection;
+
+    Exchange(boolean hasSentEpoch) {
+      this.hasSentEpoch = hasSentEpoch;
+    }
+
+    @Override
+    public void handleFrame(BinaryReader reader) {
+      GossipFrame frame = GossipFrame.decode(reader);
+      boolean isAhead = map.getEpoch() > frame.epoch();
+      if (frame.map() != null || (hasSentEpoch && !isAhead)) {
+        close();
+      } else {
+        hasSentEpoch = true;
+        Objects.requireNonNull(connection)
+            .send(new GossipFrame(map.getEpoch(), isAhead ? map : null));
+      }
+      if (frame.map() != null) {
+        mapListener.accept(frame.map());
+      }
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {
+      timer.cancel();
+    }
+
+    private void close() {
+      timer.cancel();
+      Objects.requireNonNull(connection).close();
+    }
+  }
+}

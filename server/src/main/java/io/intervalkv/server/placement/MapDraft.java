@@ -1,0 +1,103 @@
+package io.intervalkv.server.placement;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The next epoch of a cluster map, while it is being changed. */
+public final class MapDraft {
+  private final ClusterMap base;
+  private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final Map<Integer, ShardInfo> shards = new LinkedHashMap<>();
+  private int lastNodeId;
+  private boolean isChanged;
+
+  public MapDraft(ClusterMap base) {
+    this.base = base;
+    this.lastNodeId = base.getLastNodeId();
+    base.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
+    base.listAllShards().forEach(shard -> shards.put(shard.shardId(), shard));
+  }
+
+  /** Returns the map of the next epoch, or the base map if nothing has changed. */
+  public ClusterMap buildMap() {
+    if (!isChanged) {
+      return base;
+    }
+    List<ShardInfo> allShards = listShards();
+    return new ClusterMap(
+        base.getClusterId(),
+        base.getEpoch() + 1,
+        lastNodeId,
+        listNodes(),
+        allShards.getFirst(),
+        allShards.subList(1, allShards.size()));
+  }
+
+  List<NodeInfo> listNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  /** Returns the metadata shard, and then the data shards. */
+  List<ShardInfo> listShards() {
+    return List.copyOf(shards.values());
+  }
+
+  @Nullable NodeInfo findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  @Nullable ShardInfo findShard(int shardId) {
+    return shards.get(shardId);
+  }
+
+  NodeInfo getHost(int endpoint) {
+    return Objects.requireNonNull(nodes.get(Endpoints.getNodeId(endpoint)));
+  }
+
+  /** Returns how many of the shard's replicas, other than {@code source}, are in {@code zone}. */
+  int countZoneReplicas(ShardInfo shard, int source, String zone) {
+    int replicaCount = 0;
+    for (int endpoint : shard.replicas()) {
+      replicaCount += endpoint != source && getHost(endpoint).zone().equals(zone) ? 1 : 0;
+    }
+    return replicaCount;
+  }
+
+  static boolean hasReplica(ShardInfo shard, NodeInfo node) {
+    return shard.replicas().stream().anyMatch(id -> Endpoints.getNodeId(id) == node.nodeId());
+  }
+
+  /** A dead node that is being removed gives up its replicas even to a zone that has more. */
+  static boolean mayLoseZone(NodeInfo source) {
+    return source.isDown() && source.state() == NodeState.REMOVING;
+  }
+
+  void addNode(NodeInfo node) {
+    putNode(node.withNodeId(++lastNodeId));
+  }
+
+  void putNode(NodeInfo node) {
+    isChanged |= !node.equals(nodes.put(node.nodeId(), node));
+  }
+
+  void removeNode(int nodeId) {
+    isChanged |= nodes.remove(nodeId) != null;
+  }
+
+  void putShard(ShardInfo shard) {
+    isChanged |= !shard.equals(shards.put(shard.shardId(), shard));
+  }
+
+  boolean wasRemoved(int nodeId) {
+    return nodeId >= 1 && nodeId <= lastNodeId && !nodes.containsKey(nodeId);
+  }
+}

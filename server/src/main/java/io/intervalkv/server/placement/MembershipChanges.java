@@ -1,0 +1,98 @@
+package io.intervalkv.server.placement;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the requests of administrators and nodes to a draft. Each one is idempotent. */
+public final class MembershipChanges {
+  private MembershipChanges() {}
+
+  /** Returns null, or the reason why {@code request} is refused and has no effect. */
+  public static @Nullable String applyRequest(MapDraft draft, Request.MembershipRequest request) {
+    switch (request) {
+      case Request.ListNodes _ -> {}
+      case Request.SetNodeState change -> {
+        return setNodeState(draft, change.nodeId(), change.state());
+      }
+      case Request.AddNode addition -> {
+        return addNode(draft, addition.node());
+      }
+      case Request.ReportNodeHealth report -> {
+        NodeInfo node = draft.findNode(report.nodeId());
+        if (node != null) {
+          draft.putNode(node.withIsDown(report.isDown()));
+        }
+      }
+      case Request.ReportMove report -> {
+        ShardInfo shard = draft.findShard(report.shardId());
+        if (shard != null && shard.move() != null && shard.generation() == report.generation()) {
+          draft.putShard(shard.endMove(report.isCompleted()));
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String addNode(MapDraft draft, NodeInfo node) {
+    if (node.loopCount() < 1 || node.loopCount() > Endpoints.MAX_LOOP_COUNT) {
+      return "loop count " + node.loopCount() + " is outside 1 to " + Endpoints.MAX_LOOP_COUNT;
+    }
+    if (draft.listNodes().stream().noneMatch(member -> member.address().equals(node.address()))) {
+      draft.addNode(node);
+    }
+    return null;
+  }
+
+  private static @Nullable String setNodeState(MapDraft draft, int nodeId, NodeState state) {
+    NodeInfo node = draft.findNode(nodeId);
+    if (node == null) {
+      if (!draft.wasRemoved(nodeId)) {
+        return "the cluster has no node " + nodeId;
+      }
+      return state == NodeState.REMOVING ? null : "node " + nodeId + " was removed";
+    }
+    if (state != NodeState.ACTIVE && node.state() == NodeState.ACTIVE) {
+      String obstacle = findEvacuationObstacle(draft, node.withState(state));
+      if (obstacle != null) {
+        return obstacle;
+      }
+    }
+    draft.putNode(node.withState(state));
+    return null;
+  }
+
+  private static @Nullable String findEvacuationObstacle(MapDraft draft, NodeInfo node) {
+    List<NodeInfo> remainingNodes =
+        draft.listNodes().stream()
+            .filter(other -> other.nodeId() != node.nodeId() && other.state() == NodeState.ACTIVE)
+            .toList();
+    int replicationFactor = draft.listShards().getFirst().replicas().size();
+    if (remainingNodes.size() < replicationFactor) {
+      return "without node %d, %d active nodes would remain for %d replicas per shard; add a node first"
+          .formatted(node.nodeId(), remainingNodes.size(), replicationFactor);
+    }
+    if (MapDraft.mayLoseZone(node)) {
+      return null;
+    }
+    for (ShardInfo shard : draft.listShards()) {
+      for (int source : shard.replicas()) {
+        if (Endpoints.getNodeId(source) == node.nodeId()
+            && remainingNodes.stream()
+                .noneMatch(
+                    target ->
+                        !MapDraft.hasReplica(shard, target)
+                            && draft.countZoneReplicas(shard, source, target.zone())
+                                <= draft.countZoneReplicas(shard, source, node.zone()))) {
+          return "without node %d, more replicas of shard %d would share a zone; add a node in zone \"%s\" or in a new zone first"
+              .formatted(node.nodeId(), shard.shardId(), node.zone());
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,197 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ReplicaMove;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.raft.FollowerStatus;
+import io.intervalkv.raft.Membership;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.Peer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the move that the cluster map demands, on the shard's serving leader. Each step
+ * follows from the map and the committed membership alone, so any later leader continues it:
+ *
+ * <ol>
+ *   <li>Add the target as a learner, in a membership labelled with the move's generation.
+ *   <li>Once it has caught up, enter the joint membership in which it replaces the source.
+ *   <li>If this replica is the source, transfer the leadership.
+ *   <li>Leave the joint membership.
+ *   <li>Report the result. The next map makes the source delete its data.
+ * </ol>
+ *
+ * <p>A cancelled move first commits its own generation, so that no leader with an older map resumes
+ * it.
+ */
+final class ReplicaMover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMover.class);
+
+  /**
+   * The target has caught up once it acknowledges a new entry within this many election timeouts.
+   */
+  private static final int MARKER_TIMEOUT_COUNT = 4;
+
+  /** A failing transfer blocks the shard for two election timeouts. */
+  private static final int TRANSFER_INTERVAL_TIMEOUT_COUNT = 10;
+
+  private final ReplicaEnvironment environment;
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final MetadataReporter reporter;
+
+  /** An entry that was appended after the target had left recovery mode, or 0. */
+  private long markerIndex;
+
+  private long markerDeadlineNanos;
+  private long nextTransferNanos = Long.MIN_VALUE;
+  private int transferCount;
+
+  ReplicaMover(ReplicaEnvironment environment, RaftReplica raft, MemberPeers peers) {
+    this.environment = environment;
+    this.raft = raft;
+    this.peers = peers;
+    this.reporter = new MetadataReporter(environment);
+  }
+
+  /**
+   * Called on each tick of a serving leader.
+   *
+   * @return the target of the leadership transfer that has started, or {@link Endpoints#NONE}
+   */
+  int advanceMove(ShardInfo shard, long nowNanos) {
+    Membership membership = raft.getMembership();
+    ReplicaMove move = shard.move();
+    if (move != null && findReadyFollower(move.target()) == null) {
+      markerIndex = 0;
+    }
+    if (!raft.isMembershipCommitted()) {
+      return Endpoints.NONE;
+    }
+    if (membership.leavingId() == raft.getMemberId()) {
+      return transferLeadership(shard, nowNanos);
+    }
+    if (membership.isJoint()) {
+      changeMembership(membership.finishReplacement(), "move_joint_exits");
+    } else if (move != null && membership.generation() <= shard.generation()) {
+      advanceLearner(shard, move, membership, nowNanos);
+    }
+    return Endpoints.NONE;
+  }
+
+  private void advanceLearner(
+      ShardInfo shard, ReplicaMove move, Membership membership, long nowNanos) {
+    long startGeneration = shard.generation() - (move.isCancelled() ? 1 : 0);
+    if (membership.voters().contains(move.target())) {
+      // With another generation, this is a deposed leader, and the target was a voter earlier.
+      if (membership.generation() == startGeneration) {
+        reportMove(
+            shard,
+            true,
+            move.isCancelled() ? "move_late_cancel_reports" : "move_completion_reports");
+      }
+    } else if (membership.generation() < shard.generation()) {
+      markerIndex = 0;
+      if (move.isCancelled()) {
+        changeMembership(
+            membership.withLearners(List.of(), shard.generation()), "move_learner_removals");
+      } else {
+        LOGGER.info(
+            "Shard {} moves a replica from {} to {}",
+            shard.shardId(),
+            Endpoints.formatEndpoint(move.source()),
+            Endpoints.formatEndpoint(move.target()));
+        changeMembership(
+            membership.withLearners(List.of(move.target()), shard.generation()),
+            "move_learner_additions");
+      }
+    } else if (move.isCancelled()) {
+      reportMove(shard, false, "move_cancel_reports");
+    } else {
+      promoteIfCaughtUp(move, membership, nowNanos);
+    }
+  }
+
+  /**
+   * The target's log is written in order, so its acknowledgement of the marker also shows that the
+   * end of its recovery is durable. A crash then does not cost the shard a voter.
+   */
+  private void promoteIfCaughtUp(ReplicaMove move, Membership membership, long nowNanos) {
+    FollowerStatus target = findReadyFollower(move.target());
+    if (target == null) {
+      return;
+    }
+    if (markerIndex != 0 && target.matchIndex() >= markerIndex) {
+      boolean isTimely = nowNanos <= markerDeadlineNanos;
+      markerIndex = 0;
+      if (isTimely) {
+        changeMembership(
+            membership.startReplacement(move.source(), move.target()), "move_joint_entries");
+      }
+    } else if (markerIndex == 0) {
+      markerIndex = Math.max(0, raft.changeMembership(membership));
+      markerDeadlineNanos =
+          nowNanos + MARKER_TIMEOUT_COUNT * peers.getPeer(move.target()).getElectionTimeoutNanos();
+    }
+  }
+
+  /** Discards the marker of an earlier term. */
+  void restartObservation() {
+    markerIndex = 0;
+  }
+
+  private @Nullable FollowerStatus findReadyFollower(int memberId) {
+    for (FollowerStatus status : raft.getFollowerStatuses()) {
+      if (status.memberId() == memberId
+          && status.matchIndex() > 0
+          && status.isResponsive()
+          && !status.isRecovering()
+          && !status.isSnapshotPending()) {
+        return status;
+      }
+    }
+    return null;
+  }
+
+  /** Tries the future preferred leader first, and after a failed transfer the next voter. */
+  private int transferLeadership(ShardInfo shard, long nowNanos) {
+    if (nowNanos < nextTransferNanos) {
+      return Endpoints.NONE;
+    }
+    List<Integer> successorIds =
+        Stream.concat(shard.listPlannedReplicas().stream(), raft.getMembership().voters().stream())
+            .distinct()
+            .filter(id -> id != raft.getMemberId())
+            .toList();
+    for (int rank = 0; rank < successorIds.size(); rank++) {
+      int successorId = successorIds.get((transferCount + rank) % successorIds.size());
+      Peer peer = peers.getPeer(successorId);
+      if (peer.isResponsive() && !peer.isLate() && raft.transferLeadership(successorId)) {
+        transferCount++;
+        nextTransferNanos =
+            nowNanos + TRANSFER_INTERVAL_TIMEOUT_COUNT * peer.getElectionTimeoutNanos();
+        environment.countEvent("move_leader_transfers");
+        return successorId;
+      }
+    }
+    return Endpoints.NONE;
+  }
+
+  private void changeMembership(Membership membership, String counterName) {
+    if (raft.changeMembership(membership) != RaftReplica.REFUSED) {
+      environment.countEvent(counterName);
+    }
+  }
+
+  private void reportMove(ShardInfo shard, boolean isCompleted, String counterName) {
+    if (reporter.sendReport(
+        new Request.ReportMove(shard.shardId(), shard.generation(), isCompleted))) {
+      environment.countEvent(counterName);
+    }
+  }
+}
