@@ -311,7 +311,7 @@ public final class ClusterFormation {
       return;
     }
     if (source instanceof ClusterSettings) {
-      throw new NodeStartupException(
+      throw new NodeRemovedException(
           "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
               .formatted(holder, localNode.address(), cluster.map().getClusterId()));
     }

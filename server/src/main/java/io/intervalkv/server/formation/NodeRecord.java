@@ -79,12 +79,12 @@ public record NodeRecord(
   /**
    * Returns the entry of this node in its map.
    *
-   * @throws NodeStartupException if the node was removed
+   * @throws NodeRemovedException if the node was removed
    */
   public NodeInfo requireMember() {
     ClusterMap map = requireCluster().map();
     if (!map.hasNode(nodeId)) {
-      throw new NodeStartupException(
+      throw new NodeRemovedException(
           "node %d was removed from cluster %016x. To add this machine again, empty its data directory and start it with --join"
               .formatted(nodeId, map.getClusterId()));
     }

@@ -1,7 +1,7 @@
 package io.intervalkv.server.formation;
 
 /** A node cannot start with its settings or its data directory. The message is for the operator. */
-public final class NodeStartupException extends RuntimeException {
+public sealed class NodeStartupException extends RuntimeException permits NodeRemovedException {
   public NodeStartupException(String message) {
     super(message);
   }

@@ -5,7 +5,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.formation.NodeRecordFile;
-import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
@@ -264,8 +264,7 @@ public final class SimulatedNode {
         return true;
       }
     }
-    if (exception instanceof NodeStartupException
-        && String.valueOf(exception.getMessage()).contains("was removed")) {
+    if (exception instanceof NodeRemovedException) {
       trace.recordEvent("node.stopped_after_removal", machine);
       kill();
       isRemoved = true;
