@@ -1,0 +1,286 @@
+package io.intervalkv.certificates;
+
+import static io.intervalkv.certificates.CertificateRequest.createForRole;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.netty.NettyServer;
+import io.intervalkv.transport.tls.Certificates;
+import io.intervalkv.transport.tls.TlsDirectory;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the transport on loopback sockets, with certificates from this module. */
+class TlsConnectionTest {
+  private static final String HOST = "127.0.0.1";
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final List<AccessRole> acceptedRoles = new CopyOnWriteArrayList<>();
+
+  @TempDir Path root;
+  private CertificateAuthority authority;
+  private TlsDirectory node;
+  private TlsDirectory client;
+
+  @BeforeEach
+  void createCertificates() throws Exception {
+    authority = CertificateAuthority.createAuthority(root.resolve("authority"));
+    node = issueDirectory(authority, "node", createForRole(AccessRole.NODE));
+    client = issueDirectory(authority, "client", createForRole(AccessRole.CLIENT));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void carriesLargeFramesAndReportsTheRole() throws Exception {
+    NodeAddress address = startServer(node);
+    String text = "0123456789".repeat(1_000_000);
+    assertThat(exchangeFrame(client, address, text).equals(text)).isTrue();
+    assertThat(exchangeFrame(node, address, "a")).isEqualTo("a");
+    assertThat(acceptedRoles).containsExactly(AccessRole.CLIENT, AccessRole.NODE);
+  }
+
+  @Test
+  void completesConcurrentHandshakesAndClosesDuringOthers() throws Exception {
+    NodeAddress address = startServer(node);
+    NettyEventLoop loop = startLoop(client);
+    List<BlockingQueue<String>> results = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      results.add(sendFrame(loop, address, "a"));
+    }
+    for (BlockingQueue<String> result : results) {
+      assertThat(result.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
+      sendFrame(loop, address, "b");
+    }
+    loop.close();
+    loop.awaitTermination();
+  }
+
+  @Test
+  void servesOpenConnectionsWhileAHandshakeIsBlocked() throws Exception {
+    NodeAddress address = startServer(node);
+    NettyEventLoop loop = startLoop(client);
+    Recorder recorder = new Recorder();
+    BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
+    loop.execute(() -> connections.add(loop.connect(address, createHandshake(0), recorder)));
+    Connection connection = connections.take();
+    loop.execute(() -> connection.send(writer -> writer.writeString("a")));
+    assertThat(recorder.events.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
+
+    // Each handshake begins by taking the lock of its directory.
+    for (TlsDirectory blockedSide : List.of(client, node)) {
+      BlockingQueue<String> blockedResult;
+      synchronized (blockedSide) {
+        blockedResult = sendFrame(loop, address, "b");
+        assertThat(blockedResult.poll(200, TimeUnit.MILLISECONDS)).isNull();
+        loop.execute(() -> connection.send(writer -> writer.writeString("c")));
+        assertThat(recorder.events.poll(30, TimeUnit.SECONDS)).isEqualTo("c");
+      }
+      assertThat(blockedResult.poll(30, TimeUnit.SECONDS)).isEqualTo("b");
+    }
+  }
+
+  @Test
+  void namesPlaintextOnEitherSide() throws Exception {
+    assertAuthenticationFailure(null, startServer(node), "the node requires TLS");
+    assertAuthenticationFailure(client, startServer(null), "the other side does not use TLS");
+    assertThat(acceptedRoles).isEmpty();
+  }
+
+  @Test
+  void refusesAnotherAuthorityOnEitherSide() throws Exception {
+    NodeAddress address = startServer(node);
+    TlsDirectory foreignNode =
+        issueDirectory(
+            CertificateAuthority.createAuthority(root.resolve("other")),
+            "foreign",
+            createForRole(AccessRole.NODE));
+    assertAuthenticationFailure(foreignNode, address, "it may belong to another cluster");
+
+    trustAuthorities("foreign", "other", "authority");
+    assertAuthenticationFailure(foreignNode, address, "rejected the local certificate");
+    assertThat(acceptedRoles).isEmpty();
+  }
+
+  @Test
+  void refusesAServerWithTheCertificateOfAGateway() throws Exception {
+    TlsDirectory gateway =
+        issueDirectory(authority, "gateway", createForRole(AccessRole.CLIENT, HOST));
+    assertAuthenticationFailure(client, startServer(gateway), "has the role client; expected node");
+  }
+
+  @Test
+  void refusesAClientWithoutACertificate() throws Exception {
+    NodeAddress address = startServer(node);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {client.loadCredentials().getTrustManager()}, null);
+    try (Socket socket = context.getSocketFactory().createSocket(HOST, address.port())) {
+      assertThatThrownBy(() -> socket.getInputStream().read())
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("certificate");
+    }
+  }
+
+  @Test
+  void namesAnExpiryAfterTheStartAndRecoversByRenewal() throws Exception {
+    CertificateRequest request =
+        new CertificateRequest(AccessRole.NODE, "old", List.of(), Instant.now().plusSeconds(3));
+    TlsDirectory expiring = issueDirectory(authority, "old", request);
+    NodeAddress address = startServer(expiring);
+    Instant expiry = Certificates.getExpiry(expiring.loadCredentials().getCertificate());
+    Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
+
+    assertAuthenticationFailure(client, address, "\"CN=old,OU=node\" expired at " + expiry);
+    assertAuthenticationFailure(expiring, startServer(node), "\"CN=old,OU=node\" expired at");
+
+    authority.renewCertificate(root.resolve("old"), createForRole(AccessRole.NODE));
+    assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
+  }
+
+  @Test
+  void rotatesTheAuthorityWithoutARestart() throws Exception {
+    NodeAddress address = startServer(node);
+    TlsDirectory retired = issueDirectory(authority, "retired", createForRole(AccessRole.CLIENT));
+    CertificateAuthority successor = CertificateAuthority.createAuthority(root.resolve("new"));
+    trustAuthorities("retired", "authority", "new");
+    for (int step = 0; step < 3; step++) {
+      for (AccessRole role : List.of(AccessRole.NODE, AccessRole.CLIENT)) {
+        switch (step) {
+          case 0 -> trustAuthorities(role.toString(), "authority", "new");
+          case 1 -> successor.renewCertificate(root.resolve(role.toString()), createForRole(role));
+          default -> trustAuthorities(role.toString(), "new");
+        }
+        assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
+      }
+    }
+    assertAuthenticationFailure(retired, address, "rejected the local certificate");
+  }
+
+  @Test
+  void keepsItsCredentialsWhileTheFilesAreInvalid() throws Exception {
+    NodeAddress address = startServer(node);
+    Files.writeString(root.resolve("node/tls.crt"), "");
+    assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
+  }
+
+  private TlsDirectory issueDirectory(
+      CertificateAuthority issuer, String name, CertificateRequest request) throws Exception {
+    issuer.issueCertificate(root.resolve(name), request);
+    return TlsDirectory.openDirectory(root.resolve(name));
+  }
+
+  private void trustAuthorities(String name, String... authorityNames) throws IOException {
+    CertificateAuthority.setTrustedAuthorities(
+        root.resolve(name), List.of(authorityNames).stream().map(root::resolve).toList());
+  }
+
+  private NettyEventLoop startLoop(TlsDirectory tls) {
+    NettyEventLoop loop = new NettyEventLoop("test", true, tls, fatalErrors::add);
+    resources.push(loop);
+    return loop;
+  }
+
+  /** Starts a server with two loops that returns each frame. */
+  private NodeAddress startServer(TlsDirectory tls) throws IOException {
+    List<NettyEventLoop> loops = List.of(startLoop(tls), startLoop(tls));
+    NettyServer server =
+        NettyServer.listen(
+            new NodeAddress(HOST, 0), loops, loops.stream().map(this::createAcceptor).toList());
+    resources.push(server);
+    return new NodeAddress(HOST, server.getPort());
+  }
+
+  private Acceptor createAcceptor(NettyEventLoop loop) {
+    return (_, connection) -> {
+      acceptedRoles.add(connection.getPeerRole());
+      return new Recorder() {
+        @Override
+        public void handleFrame(BinaryReader frame) {
+          assertThat(loop.isLoopThread()).isTrue();
+          String text = frame.readString();
+          connection.send(writer -> writer.writeString(text));
+        }
+      };
+    };
+  }
+
+  private static Handshake createHandshake(int loopIndex) {
+    return new Handshake(
+        Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.createEndpoint(1, loopIndex));
+  }
+
+  private static BlockingQueue<String> sendFrame(
+      NettyEventLoop loop, NodeAddress address, String text) {
+    Recorder recorder = new Recorder();
+    loop.execute(
+        () ->
+            loop.connect(address, createHandshake(1), recorder)
+                .send(writer -> writer.writeString(text)));
+    return recorder.events;
+  }
+
+  private String exchangeFrame(TlsDirectory tls, NodeAddress address, String text)
+      throws InterruptedException {
+    return sendFrame(startLoop(tls), address, text).poll(30, TimeUnit.SECONDS);
+  }
+
+  private void assertAuthenticationFailure(
+      TlsDirectory tls, NodeAddress address, String expectedText) throws InterruptedException {
+    assertThat(exchangeFrame(tls, address, "a"))
+        .startsWith("unauthenticated: ")
+        .contains(expectedText);
+  }
+
+  private static class Recorder implements ConnectionListener {
+    final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+    @Override
+    public void handleFrame(BinaryReader frame) {
+      events.add(frame.readString());
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {
+      events.add("closed: " + reason);
+    }
+
+    @Override
+    public void handleAuthenticationFailure(String reason) {
+      events.add("unauthenticated: " + reason);
+    }
+  }
+}
