@@ -1,4 +1,6 @@
 // A session over one or more gateways, with the retry loop and the handling of unknown outcomes.
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import grpc from '@grpc/grpc-js';
@@ -70,6 +72,14 @@ class Transaction {
   }
 }
 
+function createCredentials(tlsDirectory) {
+  if (!tlsDirectory) {
+    return grpc.credentials.createInsecure();
+  }
+  const files = ['ca.crt', 'tls.key', 'tls.crt'];
+  return grpc.credentials.createSsl(...files.map((name) => readFileSync(join(tlsDirectory, name))));
+}
+
 export class Session {
   /** Orders this session's transactions, whichever gateway runs them. */
   token = '';
@@ -78,11 +88,13 @@ export class Session {
   #timeoutMs;
   #onResolution;
 
-  /** `onResolution(transactionId, isCommitted)` reports each unknown outcome that was resolved. */
-  constructor(addresses, { timeoutMs = 10_000, onResolution = () => {} } = {}) {
-    this.#gateways = addresses.map(
-      (address) => new Gateway(address, grpc.credentials.createInsecure(), CHANNEL_OPTIONS),
-    );
+  /**
+   * `onResolution(transactionId, isCommitted)` reports each unknown outcome that was resolved.
+   * `tlsDirectory` holds a client certificate from `intervalkv certificates issue`.
+   */
+  constructor(addresses, { timeoutMs = 10_000, onResolution = () => {}, tlsDirectory } = {}) {
+    const credentials = createCredentials(tlsDirectory);
+    this.#gateways = addresses.map((address) => new Gateway(address, credentials, CHANNEL_OPTIONS));
     this.#timeoutMs = timeoutMs;
     this.#onResolution = onResolution;
   }

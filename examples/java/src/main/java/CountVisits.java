@@ -1,11 +1,17 @@
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.Key;
+import java.nio.file.Path;
 
-/** Increments a counter. The argument is the connect string. */
+/** Increments a counter. The arguments are the connect string and, for TLS, a directory. */
 public class CountVisits {
   public static void main(String[] arguments) {
     Key key = Key.of("visits");
-    try (Database database = Database.connect(arguments[0])) {
+    DatabaseOptions options = DatabaseOptions.DEFAULT;
+    if (arguments.length > 1) {
+      options = options.withTlsDirectory(Path.of(arguments[1]));
+    }
+    try (Database database = Database.connect(arguments[0], options)) {
       long visitCount =
           database.runTransaction(
               transaction -> {

@@ -51,8 +51,9 @@ final class PutCommand implements Callable<Integer> {
     }
     try {
       return Long.parseLong(valueText);
-    } catch (NumberFormatException exception) {
-      throw new IllegalArgumentException("V is not a decimal 64-bit integer", exception);
+    } catch (NumberFormatException _) {
+      // The cause would quote the value.
+      throw new IllegalArgumentException("V is not a decimal 64-bit integer");
     }
   }
 

@@ -13,4 +13,11 @@ import org.jspecify.annotations.Nullable;
  *     with the same idempotency key
  */
 public record TransactionResult<T extends @Nullable Object>(
-    T value, OptionalLong commitVersion, int attemptCount, boolean isReplayed) {}
+    T value, OptionalLong commitVersion, int attemptCount, boolean isReplayed) {
+  /** Omits {@code value}, because the text often reaches logs. */
+  @Override
+  public String toString() {
+    return "TransactionResult[commitVersion=%s, attemptCount=%d, isReplayed=%b]"
+        .formatted(commitVersion, attemptCount, isReplayed);
+  }
+}

@@ -3,7 +3,10 @@ package io.intervalkv.client;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** What a key holds: a byte string or a counter. */
+/**
+ * What a key holds: a byte string or a counter. {@code toString} omits the content, because it
+ * often reaches logs.
+ */
 public sealed interface Value {
   /** The value of {@link Transaction#put}. Each read returns a new array. */
   @SuppressWarnings("ArrayRecordComponent") // Equality is by content.
@@ -25,5 +28,10 @@ public sealed interface Value {
   }
 
   /** The value of {@link Transaction#putCounter}, with all later adds. */
-  record Counter(long value) implements Value {}
+  record Counter(long value) implements Value {
+    @Override
+    public String toString() {
+      return "Counter[]";
+    }
+  }
 }

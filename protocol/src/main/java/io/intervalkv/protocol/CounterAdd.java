@@ -17,6 +17,11 @@ public record CounterAdd(long delta, long min, long max) implements Encodable {
   }
 
   @Override
+  public String toString() {
+    return "CounterAdd[min=" + min + ", max=" + max + "]";
+  }
+
+  @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(delta);
     writer.writeLong(min);

@@ -90,12 +90,7 @@ record BufferedWrite(
         : new CommitResult.Aborted(
             AbortReason.BOUND_VIOLATED,
             key,
-            "the result of delta="
-                + add.delta()
-                + " is outside min="
-                + add.min()
-                + " to max="
-                + add.max());
+            "the result is outside min=" + add.min() + " to max=" + add.max());
   }
 
   private static boolean isInRange(long first, long second) {

@@ -26,7 +26,12 @@ final class IdempotentBody<T extends @Nullable Object> {
   private static final byte ROW_FORMAT = 1;
 
   /** The result of one attempt. {@code storedVersion} is present if the body did not run. */
-  record Outcome<T extends @Nullable Object>(T value, OptionalLong storedVersion) {}
+  record Outcome<T extends @Nullable Object>(T value, OptionalLong storedVersion) {
+    @Override
+    public String toString() {
+      return "Outcome[storedVersion=" + storedVersion + "]";
+    }
+  }
 
   private final Key rowKey;
   private final byte[] header;

@@ -33,7 +33,12 @@ final class CounterLedger {
   /** The keys that the current log entry has settled, for records with several adds. */
   private final Map<AttemptId, Set<Key>> settledKeysById = new LinkedHashMap<>();
 
-  private record Delta(long version, long delta, AttemptId id) {}
+  private record Delta(long version, long delta, AttemptId id) {
+    @Override
+    public String toString() {
+      return "Delta[version=" + version + ", id=" + id + "]";
+    }
+  }
 
   CounterLedger(ShardState state) {
     this.state = state;

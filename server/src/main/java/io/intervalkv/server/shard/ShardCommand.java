@@ -181,6 +181,12 @@ sealed interface ShardCommand extends Encodable {
   record Settle(Key key, long baseVersion, long baseValue, long throughVersion)
       implements ShardCommand {
     @Override
+    public String toString() {
+      return "Settle[key=%s, baseVersion=%d, throughVersion=%d]"
+          .formatted(key, baseVersion, throughVersion);
+    }
+
+    @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(5);
       key.encode(writer);
