@@ -167,10 +167,10 @@ final class JsonLineDecoder {
       Matcher exactFloat = EXACT_FLOAT.matcher(counter);
       return new Value.Counter(
           Long.parseLong(exactFloat.matches() ? exactFloat.group(1) : counter));
-    } catch (NumberFormatException exception) {
+    } catch (NumberFormatException _) {
+      // The cause would quote the value.
       throw new IllegalArgumentException(
-          "the field \"counter\" must be a signed 64-bit integer without a fraction or an exponent",
-          exception);
+          "the field \"counter\" must be a signed 64-bit integer without a fraction or an exponent");
     }
   }
 
