@@ -248,6 +248,98 @@ decides the result. If these releases count as unaffected, they are 5% of that g
 62 ms (simulator, three seeds, one move of the hot set). Only queues shorter than 100 ms would satisfy that reading, and
 those would refuse 120 clients that take turns on one key.
 
+## 120 clients on a slow machine
+
+`all120ClientsOnOneKeyProgress` failed on 2 cores beside four busy processes, with expected waits of 6 to 10 s and a timeout of
+10 s. A transaction could wait for only half of its remaining timeout, and the estimate followed the last 8 handovers, so a
+stall or the warm-up of the JVM multiplied it.
+
+| Change | Simulated case that needs it | Commits of 360, before and after |
+|---|---|---|
+| A long wait gets 7/8 of the remaining timeout | A queue that really takes over 6 s | 250, 360 |
+| Its estimate starts at 1 ms per handover, and grows by at most 1/16 with each | All nodes pause for 1 s | 342, 360 |
+
+Both were measured together. The ninth refusal of a short wait also failed a transaction, whatever its deadline. Refusals after
+the fourth now double the short wait instead. The real test passed under the same load, once. The cost: for its first 40 to 70
+handovers, a new queue admits waiters that may time out in it. A queue that takes longer than the timeout still refuses clients.
+
+## Slow and unsteady commits
+
+On 30 servers, requests that avoid overloaded keys had a p99 of 545 and 3,097 ms, and the uniform load one of 140 ms. A temporary
+driver ran the benchmark's generator in the simulator: 6 nodes, 24 shards, 4 clients, a fixed hot set, 5 to 7 measured seconds.
+Each machine drew an exponential extra delay every 5 ms, stalled about once a second, and had a clock error of about 0.3 ms.
+
+| Load | Rate; keys; skew | One way; mean extra delay; mean stall, ms | Commit p50 / p99, ms | On real machines |
+|---|---|---|---|---|
+| Light | 2,000/s; 6M; 0.99 | 1.0; 0.2; 5 | 8.4 / 20 | 7.9 / 19 |
+| Medium | 4,000/s; 1.6M; 0.99 | 1.1; 0.25; 6 | 10 / 24 | |
+| Heavy | 10,000/s; 6M; 0.99 | 1.3; 0.35; 7 | 12.5 / 33 | 12.6 / 34 |
+| Uniform | 2,500/s; 50,000; 0 | 1.3; 0.45; 7 | 15 / 36 | 13.5 / 35 |
+| Full scale | 150,000/s; 60M; 0.45 | 2.2; 1.2; 15 | 30 / 78 | 27 / 81 |
+
+### The queue delay
+
+The tail was queueing, not retries: 90% of the slow requests had one attempt. A handover takes about two commit medians. Under the medium load,
+11.6 ms passed from a vote to its decision, 8.9 ms from there to the next prepare, and 0.01 ms until its vote. So a key takes 50
+commits/s, and keys just below 60 writes/s saturate. Much of their load also accesses an overloaded key. Those transactions had
+often waited for seconds, so their age put them first, and 9% of their attempts aborted, against 1% of the others.
+
+They now queue as if they had started later, by 3 times the longest known wait for another of their keys. Cells give the
+end-to-end p99 of the unaffected requests in ms, and the share above 100 ms, for seeds 1 and 2.
+
+| Policy | Light | Medium | Heavy |
+|---|---|---|---|
+| Before | 324, 264; 2.7%, 4.1% | 392, 455; 4.6%, 6.5% | 1,673, 2,044; 8.8%, 9.4% |
+| E alone: a full queue refuses its last waiter, not the arrival | 258, 165; 3.2%, 3.1% | 396, 454; 4.7%, 6.8% | 1,756, 2,222; 8.4%, 9.3% |
+| F alone: a waiter that holds no intent takes none over | 408, 197; 3.6%, 3.2% | 474, 454; 5.1%, 7.1% | 1,652, 2,280; 8.5%, 9.5% |
+| G alone: the queue delay | 117, 115; 1.1%, 1.4% | 128, 189; 1.9%, 3.0% | 334, 523; 5.2%, 5.7% |
+| E, F and G (`f024065`) | 98, 93; 1.0%, 0.8% | 114, 134; 1.5%, 2.0% | 455, 273; 4.7%, 4.8% |
+| **Chosen:** the same, and a recorded wait includes the delay | 89, 90; 0.8%, 0.7% | 116, 140; 1.5%, 2.1% | 269, 312; 4.6%, 4.2% |
+
+- G is the gain, and total commits stay within 1%. E and F only remove its side effects: with G alone, up to 0.5% of the unaffected
+  requests were refused by a full queue, and takeovers tripled. E alone costs 1% of the commits.
+- The rows before the last subtract the delay from a recorded wait, for fear that delays would feed each other. Runs of 20 s
+  showed no such growth, and the medium load was better without the subtraction: 113 and 142 ms against 155 and 175.
+- The price: a transaction with two hot keys waits up to 7/16 of its timeout longer, and is the first that a full queue refuses.
+
+Tried and dropped, mostly with one seed:
+
+| Attempt | Result |
+|---|---|
+| Refuse a transaction with two hot writes once the queue has 16 entries | Medium: 530 to 261 ms. It refuses requests whose deadline can be met. |
+| Put only those transactions last that have waited 250 ms for another key | 632 ms. They hold an overloaded key meanwhile. |
+| Count a key as hot after 0.4 of the short wait | Within the noise |
+| Readers always wait for an undecided writer | 618 ms |
+
+### The uniform load: no gain
+
+It has a p99 of 116, 119 and 119 ms and 2.5 to 3.0% aborts for three seeds, against 55 ms without contention. Half of the requests
+above 100 ms were retried, and half waited for intents. In nearly every `DISJOINT_INTERVALS` abort, another transaction had overwritten
+a key that the victim only read, while a reader of one of its claimed keys had raised its `lower`: by its promise in 45% of the cases, and
+by its `upper` in 50%.
+
+| Attempt | Aborts, % | p99, ms |
+|---|---|---|
+| None | 2.5, 3.0 | 116, 119 |
+| Prefer a version one round trip later | 2.3, 3.1 | 125, 148 |
+| The highest preferred version, 4 round trips after the last read of a written key | 1.8, 2.9 | 128, 150 |
+| A reader's `upper` is 1.5 round trips ahead | 2.6, 3.3 | 119, 122 |
+| A reader's `upper` is 2 round trips back | 2.4, 3.9 | 112, 132 |
+| Plain reads do not advance the promise of a claimed key | 2.3, 3.0 | 120, 138 |
+| The last two together | 1.7, 2.1 | 116, 123 |
+| Release all intents at the first conflict, and queue alone | 2.7, 2.9 | 122, 123 |
+| The same only if over 0.45 of the short wait is expected | 2.1, 3.2 | 106, 123 |
+| The queue delay | 2.6, 2.9 | 114, 123 |
+
+What avoids aborts adds repeated reads, which lengthen every hold by as much. The first backoff is below 0.5 ms, so it has nothing to give.
+
+### Full scale
+
+The driver ran the requests that touch the 60 hottest keys and a sample of the others. The hottest key commits 19 times a second, before and after.
+Of all requests, 0.35% took over 300 ms, 0.2% took over 1 s, and 0.005% failed. So hot keys do not explain the p99 of 1,012 ms on 90 servers. It fits
+the 1.0% that admission control refused, which it does after 1 s. Sending a hot key's messages without pacing was not built: the driver's model
+of pacing did not lengthen commits, so it could not measure a gain.
+
 ## What remains
 
 A turn takes 11 to 12 ms against the minimum of 9.1 ms; the rest is waits for a second hot key. A shorter handover needs

@@ -99,12 +99,10 @@ class ContentionTest {
   }
 
   @Test
-  void refusesNoneOf120ClientsOfOneKeyAfterSlowHandovers() {
+  void refusesNoneOf120ClientsOfOneKeyAfterStall() {
     Results results = startClosedLoad(120, 3);
     cluster.waitUntil("the first commits", () -> results.latenciesMillis.size() >= 5);
-    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(40));
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
-    client.getMachine().setNetworkDelayNanos(0);
+    cluster.getNodes().forEach(node -> node.getLoops().getFirst().pause(Duration.ofSeconds(1)));
     cluster.waitUntil("all results", () -> runningCount == 0);
 
     assertThat(results.latenciesMillis).hasSize(360);

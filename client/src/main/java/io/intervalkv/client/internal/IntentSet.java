@@ -133,14 +133,8 @@ final class IntentSet {
     recordHotKey(key, expectedWaitNanos);
   }
 
-  /** Subtracts the queue delay, which would otherwise spread from key to key and never decay. */
   private void recordHotKey(Key key, long waitNanos) {
-    HotKeys hotKeys = session.getHotKeys();
-    long nowNanos = session.getLoop().getMonotonicNanos();
-    long minWaitNanos = Math.max(1, waitNanos - queueDelayNanos);
-    if (queueDelayNanos == 0 || minWaitNanos > hotKeys.getWaitNanos(key, nowNanos)) {
-      hotKeys.addKey(key, minWaitNanos, nowNanos);
-    }
+    session.getHotKeys().addKey(key, waitNanos, session.getLoop().getMonotonicNanos());
   }
 
   private long computeLongWaitNanos(long deadlineNanos) {
