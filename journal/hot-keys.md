@@ -296,8 +296,8 @@ end-to-end p99 of the unaffected requests in ms, and the share above 100 ms, for
 | E, F and G (`f024065`) | 98, 93; 1.0%, 0.8% | 114, 134; 1.5%, 2.0% | 455, 273; 4.7%, 4.8% |
 | **Chosen:** the same, and a recorded wait includes the delay | 89, 90; 0.8%, 0.7% | 116, 140; 1.5%, 2.1% | 269, 312; 4.6%, 4.2% |
 
-- G is the gain, and total commits stay within 1%. E and F only remove its side effects: with G alone, up to 0.5% of the unaffected
-  requests were refused by a full queue, and takeovers tripled. E alone costs 1% of the commits.
+- G is the gain, and total commits stay within 1%. E and F only remove its side effects: G alone had about 10 times the takeovers,
+  and under the heavy load 1.8% aborts instead of 1.4%. E alone costs 1% of the commits.
 - The rows before the last subtract the delay from a recorded wait, for fear that delays would feed each other. Runs of 20 s
   showed no such growth, and the medium load was better without the subtraction: 113 and 142 ms against 155 and 175.
 - The price: a transaction with two hot keys waits up to 7/16 of its timeout longer, and is the first that a full queue refuses.
@@ -315,8 +315,8 @@ Tried and dropped, mostly with one seed:
 
 It has a p99 of 116, 119 and 119 ms and 2.5 to 3.0% aborts for three seeds, against 55 ms without contention. Half of the requests
 above 100 ms were retried, and half waited for intents. In nearly every `DISJOINT_INTERVALS` abort, another transaction had overwritten
-a key that the victim only read, while a reader of one of its claimed keys had raised its `lower`: by its promise in 45% of the cases, and
-by its `upper` in 50%.
+a key that the victim only read, while a reader of one of its claimed keys had raised its `lower`: about equally often
+by its promise and by its `upper`.
 
 | Attempt | Aborts, % | p99, ms |
 |---|---|---|
