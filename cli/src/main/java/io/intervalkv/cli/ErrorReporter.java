@@ -7,6 +7,7 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
@@ -41,6 +42,7 @@ final class ErrorReporter {
       case CounterException refused when refused.getReason() == AbortReason.BOUND_VIOLATED ->
           ExitCode.BOUND_VIOLATED;
       case DatabaseUnavailableException _, KeyOverloadedException _ -> ExitCode.UNAVAILABLE;
+      case NodeRemovedException _ -> ExitCode.NODE_REMOVED;
       case OutcomeUnknownException _ -> ExitCode.OUTCOME_UNKNOWN;
       case TransactionAbortedException aborted
           when aborted.getReason() == AbortReason.SHARD_UNAVAILABLE ->
@@ -57,7 +59,7 @@ final class ErrorReporter {
       LoggerFactory.getLogger(ErrorReporter.class).error("The process failed", failure);
     }
     printError(describeFailure(failure));
-    return ExitCode.FAILURE;
+    return failure instanceof NodeRemovedException ? ExitCode.NODE_REMOVED : ExitCode.FAILURE;
   }
 
   /** Control characters are replaced, so that a quoted argument cannot start a second line. */

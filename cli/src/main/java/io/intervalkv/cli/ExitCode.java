@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.bench.cluster.NodeProcess;
+
 /** The exit codes of all commands. Scripts depend on their values. */
 public final class ExitCode {
   public static final int SUCCESS = 0;
@@ -22,6 +24,9 @@ public final class ExitCode {
 
   /** An add would have left its bounds. Nothing was written. */
   public static final int BOUND_VIOLATED = 7;
+
+  /** The node of {@code server} was removed from its cluster, so a restart has no use. */
+  public static final int NODE_REMOVED = NodeProcess.REMOVED_EXIT_CODE;
 
   private ExitCode() {}
 }

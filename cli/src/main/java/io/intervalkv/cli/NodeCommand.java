@@ -4,7 +4,6 @@ import io.intervalkv.bench.cluster.ConvergenceCheck;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.protocol.cluster.NodeState;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,8 +70,6 @@ final class NodeCommand {
       description =
           "Wait until all replicas have caught up, none moves, and leaderships have returned. The next node can then be stopped.")
   static final class Wait implements Callable<Integer> {
-    private static final Duration MAX_LEADER_DELAY = Duration.ofSeconds(60);
-
     @Mixin ClientOptions clientOptions;
     @Mixin WaitOptions waitOptions;
 
@@ -80,7 +77,7 @@ final class NodeCommand {
     public Integer call() throws InterruptedException {
       waitOptions.checkFlags();
       try (Database database = clientOptions.connect()) {
-        ConvergenceCheck check = new ConvergenceCheck(MAX_LEADER_DELAY);
+        ConvergenceCheck check = new ConvergenceCheck(ConvergenceCheck.DEFAULT_MAX_LEADER_DELAY);
         ClusterStatus status =
             waitOptions.waitUntilDone(
                 database, sample -> check.findPendingWork(sample, System.nanoTime()));

@@ -16,16 +16,15 @@ import java.util.OptionalInt;
  * and leadership returns, so that the next node can be stopped.
  */
 public final class ConvergenceCheck {
-  /** Exceeds the pause between the end of one move and the start of the next. */
-  private static final Duration STABLE_DURATION = Duration.ofSeconds(2);
+  /** A slow node never gets its leaderships back, so the wait for them is bounded. */
+  public static final Duration DEFAULT_MAX_LEADER_DELAY = Duration.ofSeconds(60);
 
   private final Duration maxLeaderDelay;
-  private long epoch;
-  private long stableSinceNanos;
+  private boolean hadReplicaWork = true;
+  private long replicaWorkEndNanos;
 
   /**
-   * @param maxLeaderDelay how long to wait for the preferred leaders of an otherwise stable
-   *     cluster. A slow node never gets its leaderships back.
+   * @param maxLeaderDelay how long to wait for the preferred leaders once all replicas are in order
    */
   public ConvergenceCheck(Duration maxLeaderDelay) {
     this.maxLeaderDelay = maxLeaderDelay;
@@ -34,22 +33,16 @@ public final class ConvergenceCheck {
   /** Returns what has yet to happen, or empty once the cluster has converged. */
   public Optional<String> findPendingWork(ClusterStatus status, long nowNanos) {
     Optional<String> work = findUnreachableNode(status).or(() -> findReplicaWork(status));
-    if (work.isPresent() || status.map().getEpoch() != epoch) {
-      // The next sample without work starts the stable period, however long this one took.
-      epoch = work.isPresent() ? 0 : status.map().getEpoch();
-      stableSinceNanos = nowNanos;
+    if (hadReplicaWork) {
+      replicaWorkEndNanos = nowNanos;
     }
-    if (work.isPresent()) {
+    hadReplicaWork = work.isPresent();
+    if (hadReplicaWork || nowNanos - replicaWorkEndNanos >= maxLeaderDelay.toNanos()) {
       return work;
     }
-    long stableNanos = nowNanos - stableSinceNanos;
-    long displacedCount = countDisplacedLeaders(status);
-    if (displacedCount > 0 && stableNanos < maxLeaderDelay.toNanos()) {
-      return Optional.of("shards that their preferred leader does not lead: " + displacedCount);
-    }
-    return stableNanos < STABLE_DURATION.toNanos()
-        ? Optional.of("checking that no further move starts")
-        : Optional.empty();
+    return Optional.of(countDisplacedLeaders(status))
+        .filter(count -> count > 0)
+        .map(count -> "shards that their preferred leader does not lead: " + count);
   }
 
   /** A node without replicas matters only if it is about to receive some. */

@@ -156,9 +156,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Waits until all shards serve, and then up to 30 s until all replicas vote. Every node must run.
+   * Waits until all shards serve, and then up to 30 s until all replicas vote. Every member must
+   * run.
    *
-   * @throws LocalClusterException if a node exits, or after 120 s
+   * @throws LocalClusterException if a node fails, or after 120 s
    */
   public void waitUntilServing() {
     waitForProbe(ReadinessProbe::isReady);
@@ -166,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Throws with its error message if a node that this object has started has failed. */
   public void checkNoNodeFailed() {
-    nodes.forEach(NodeProcess::checkNotExited);
+    nodes.forEach(NodeProcess::checkNotFailed);
   }
 
   private boolean isJoinRequired(NodeProcess node) {

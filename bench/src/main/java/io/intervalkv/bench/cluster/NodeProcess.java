@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, whether or not its process runs. Thread-safe. */
 public final class NodeProcess {
+  /** The exit code of a node that was removed from its cluster. */
+  public static final int REMOVED_EXIT_CODE = 8;
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final String ERROR_PREFIX = "intervalkv: ";
 
@@ -241,9 +244,9 @@ public final class NodeProcess {
     return isRetired;
   }
 
-  /** Throws with the node's own error message if the last started process has exited. */
-  synchronized void checkNotExited() {
-    if (child != null && !child.isAlive() && !isRetired) {
+  /** Throws with the node's own error message if the last started process has failed. */
+  synchronized void checkNotFailed() {
+    if (child != null && !child.isAlive() && !isRetired && child.exitValue() != REMOVED_EXIT_CODE) {
       throw new LocalClusterException(
           "%s exited with code %d: %s".formatted(this, child.exitValue(), readErrorMessage()));
     }

@@ -33,7 +33,9 @@ final class MaintenanceScenario implements AutoCloseable {
     this.database =
         Database.connect(
             cluster.getConnectString(), DatabaseOptions.DEFAULT.withStatusTimeout(STATUS_TIMEOUT));
-    this.maxLeaderDelay = Duration.ofSeconds(timeline.seconds() / 5);
+    // Only latency depends on this wait, and a run without a warm-up does not measure it well.
+    this.maxLeaderDelay =
+        timeline.warmupSeconds() == 0 ? Duration.ZERO : ConvergenceCheck.DEFAULT_MAX_LEADER_DELAY;
     this.eventConsumer = eventConsumer;
   }
 
