@@ -12,6 +12,10 @@ final class FieldEscaper {
 
   private FieldEscaper() {}
 
+  static String escapeText(String text) {
+    return escapeBytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Keeps printable UTF-8. Bash's {@code printf %b} reverses the escapes. */
   static String escapeBytes(byte[] bytes) {
     StringBuilder text = new StringBuilder(bytes.length);

@@ -30,6 +30,8 @@ public final class Main {
           ScanCommand.class,
           OutcomeCommand.class,
           StatusCommand.class,
+          LocateCommand.class,
+          UndecidedCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

@@ -1,5 +1,6 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
@@ -59,11 +60,15 @@ final class ServerCommand implements Callable<Integer> {
       ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds));
     }
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
-    return ForegroundService.runService(
-        server::close,
-        server::awaitTermination,
-        parentPid,
-        () -> LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress));
+    try (MonitoringServer _ =
+        options.monitoringOptions.startServer(listenAddress, server, dataDirectory, tls)) {
+      return ForegroundService.runService(
+          server::close,
+          server::awaitTermination,
+          parentPid,
+          () ->
+              LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress));
+    }
   }
 
   private static void printSettings(ServerOptions options) {

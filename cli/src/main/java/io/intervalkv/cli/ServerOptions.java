@@ -109,6 +109,8 @@ final class ServerOptions {
           "How long another node must be unreachable before its replicas are rebuilt elsewhere. The lowest value of any node applies. Default: ${DEFAULT-VALUE}.")
   int rebuildDelaySeconds = (int) MembershipSettings.DEFAULT.rebuildDelay().toSeconds();
 
+  @Mixin MonitoringOptions monitoringOptions = new MonitoringOptions();
+
   @Mixin TlsOptions tlsOptions = new TlsOptions();
 
   @Option(
@@ -124,6 +126,7 @@ final class ServerOptions {
     }
     ListenerPolicy.checkAddress(
         "--listen", NodeAddress.parse(listenAddress), tls != null, isInsecure);
+    monitoringOptions.checkAddress(tls != null, isInsecure);
     return tls;
   }
 
@@ -178,7 +181,7 @@ final class ServerOptions {
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT.withMembership(
                 MembershipSettings.DEFAULT.withRebuildDelay(
-                    Duration.ofSeconds(rebuildDelaySeconds))));
+                    Duration.ofSeconds(rebuildDelaySeconds))).withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();
     return config
         .withMemoryLimit(

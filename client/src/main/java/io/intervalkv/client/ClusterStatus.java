@@ -1,11 +1,13 @@
 package io.intervalkv.client;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,56 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
    * The health of one shard.
    *
    * @param leaderNodeId empty if no reachable replica serves as the leader
-   * @param healthyReplicaCount the leader and the followers that are in contact with one
+   * @param replicas those that the map lists, the preferred leader first
    */
-  public record ShardHealth(
-      int shardId, OptionalInt leaderNodeId, int healthyReplicaCount, int replicaCount) {
+  public record ShardHealth(int shardId, OptionalInt leaderNodeId, List<ReplicaHealth> replicas) {
+    /** Counts the leader, and the followers that are in contact with one and do not lag. */
+    public int healthyReplicaCount() {
+      return (int) replicas.stream().filter(ReplicaHealth::isHealthy).count();
+    }
+
+    public int replicaCount() {
+      return replicas.size();
+    }
+
+    /** Returns whether the shard has a leader, and all its replicas are healthy. */
+    public boolean isHealthy() {
+      return leaderNodeId.isPresent() && healthyReplicaCount() == replicaCount();
+    }
+
     /** Returns how many more replicas may fail without the loss of the majority. */
     public int getToleratedFailureCount() {
-      return leaderNodeId.isEmpty() ? 0 : Math.max(0, healthyReplicaCount - replicaCount / 2 - 1);
+      return leaderNodeId.isEmpty()
+          ? 0
+          : Math.max(0, healthyReplicaCount() - replicaCount() / 2 - 1);
+    }
+
+    /**
+     * Returns how many more zones, whichever they are, may fail without the loss of the majority.
+     */
+    public int getToleratedZoneFailureCount() {
+      Map<String, Integer> countsByZone = new HashMap<>();
+      replicas.stream()
+          .filter(ReplicaHealth::isHealthy)
+          .forEach(replica -> countsByZone.merge(replica.node().zone(), 1, Integer::sum));
+      int spareCount = getToleratedFailureCount();
+      int zoneCount = 0;
+      for (int count : countsByZone.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+        spareCount -= count;
+        zoneCount += spareCount >= 0 ? 1 : 0;
+      }
+      return zoneCount;
+    }
+  }
+
+  /**
+   * One replica of a shard.
+   *
+   * @param role null if its node did not answer, or did not report the replica
+   */
+  public record ReplicaHealth(NodeInfo node, ReplicaStatus.@Nullable Role role) {
+    public boolean isHealthy() {
+      return role != null && role.isHealthy();
     }
   }
 
@@ -41,33 +86,50 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
 
   /** Returns the health of the metadata shard, followed by that of each data shard. */
   public List<ShardHealth> getShardHealth() {
-    Map<Integer, Integer> healthyCounts = new HashMap<>();
-    Map<Integer, Long> leaderTerms = new HashMap<>();
-    Map<Integer, OptionalInt> leaderNodeIds = new HashMap<>();
+    Map<Integer, Map<Integer, ReplicaStatus>> statusesByShardId = new HashMap<>();
     for (NodeReport report : nodes) {
       NodeStatus status = report.status();
       for (ReplicaStatus replica : status == null ? List.<ReplicaStatus>of() : status.replicas()) {
-        boolean isLeader = replica.role() == ReplicaStatus.Role.LEADER;
-        if (isLeader || replica.role() == ReplicaStatus.Role.FOLLOWER) {
-          healthyCounts.merge(replica.shardId(), 1, Integer::sum);
-        }
-        if (isLeader && replica.term() > leaderTerms.getOrDefault(replica.shardId(), -1L)) {
-          leaderTerms.put(replica.shardId(), replica.term());
-          leaderNodeIds.put(replica.shardId(), OptionalInt.of(report.node().nodeId()));
-        }
+        statusesByShardId
+            .computeIfAbsent(replica.shardId(), shardId -> new HashMap<>())
+            .put(report.node().nodeId(), replica);
       }
     }
-    List<ShardInfo> shards = new ArrayList<>(List.of(map.getMetadataShard()));
-    shards.addAll(map.getDataShards());
-    return shards.stream()
+    return map.listAllShards().stream()
         .map(
             shard ->
-                new ShardHealth(
-                    shard.shardId(),
-                    leaderNodeIds.getOrDefault(shard.shardId(), OptionalInt.empty()),
-                    healthyCounts.getOrDefault(shard.shardId(), 0),
-                    shard.replicas().size()))
+                createShardHealth(shard, statusesByShardId.getOrDefault(shard.shardId(), Map.of())))
         .toList();
+  }
+
+  private ShardHealth createShardHealth(
+      ShardInfo shard, Map<Integer, ReplicaStatus> statusesByNodeId) {
+    OptionalInt leaderNodeId =
+        statusesByNodeId.entrySet().stream()
+            .filter(entry -> entry.getValue().role() == ReplicaStatus.Role.LEADER)
+            .max(Comparator.comparingLong(entry -> entry.getValue().term()))
+            .map(entry -> OptionalInt.of(entry.getKey()))
+            .orElse(OptionalInt.empty());
+    List<ReplicaHealth> replicas = new ArrayList<>();
+    for (int endpoint : shard.replicas()) {
+      NodeInfo node = map.getNode(Endpoints.getNodeId(endpoint));
+      ReplicaStatus status = statusesByNodeId.get(node.nodeId());
+      replicas.add(new ReplicaHealth(node, status == null ? null : status.role()));
+    }
+    return new ShardHealth(shard.shardId(), leaderNodeId, replicas);
+  }
+
+  /** Returns whether every shard has a leader and all its replicas. */
+  public boolean isHealthy() {
+    return getShardHealth().stream().allMatch(ShardHealth::isHealthy);
+  }
+
+  /** Returns how many more zones, whichever they are, may fail while every shard keeps serving. */
+  public int getToleratedZoneFailureCount() {
+    return getShardHealth().stream()
+        .mapToInt(ShardHealth::getToleratedZoneFailureCount)
+        .min()
+        .orElse(0);
   }
 
   /** Returns the shards, the metadata shard included, that have no serving leader. */

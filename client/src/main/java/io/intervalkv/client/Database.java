@@ -179,6 +179,12 @@ public interface Database extends AutoCloseable {
    */
   ClusterMap setNodeState(int nodeId, NodeState state);
 
+/**
+   * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link
+   * #getOutcome}, it resolves none of them. With TLS it needs the administrator role.
+   */
+  UndecidedTransactions listUndecidedTransactions(Duration minAge);
+
   /** Returns the newest cluster map that this session has loaded. */
   ClusterMap getClusterMap();
 

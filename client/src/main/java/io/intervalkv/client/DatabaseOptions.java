@@ -1,5 +1,6 @@
 package io.intervalkv.client;
 
+import io.intervalkv.transport.diagnostics.SlowLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param statusTimeout how long {@link Database#getClusterStatus} waits for each node
  * @param tlsDirectory holds {@code ca.crt}, {@code tls.crt} and {@code tls.key} for mutual TLS, and
  *     overrides the directory of the connect string. If both are absent, connections are plaintext.
+ * @param slowThreshold the duration from which a step of a transaction is logged at level INFO
  */
 public record DatabaseOptions(
     Duration connectTimeout,
     Duration timeout,
     Duration statusTimeout,
-    @Nullable Path tlsDirectory) {
+    @Nullable Path tlsDirectory,
+    Duration slowThreshold) {
   public static final DatabaseOptions DEFAULT =
       new DatabaseOptions(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofSeconds(2));
 
@@ -24,26 +27,32 @@ public record DatabaseOptions(
     checkTimeout("connectTimeout", connectTimeout);
     checkTimeout("timeout", timeout);
     checkTimeout("statusTimeout", statusTimeout);
+    checkTimeout("slowThreshold", slowThreshold);
   }
 
   public DatabaseOptions(Duration connectTimeout, Duration timeout, Duration statusTimeout) {
-    this(connectTimeout, timeout, statusTimeout, null);
+    this(connectTimeout, timeout, statusTimeout, null, SlowLog.DEFAULT_THRESHOLD);
   }
 
   public DatabaseOptions withTlsDirectory(Path newDirectory) {
-    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, newDirectory);
+    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, newDirectory, slowThreshold);
+  }
+
+  public DatabaseOptions withSlowThreshold(Duration newThreshold) {
+    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, tlsDirectory, newThreshold);
   }
 
   public DatabaseOptions withConnectTimeout(Duration newTimeout) {
-    return new DatabaseOptions(newTimeout, timeout, statusTimeout, tlsDirectory);
+    return new DatabaseOptions(newTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold);
   }
 
   public DatabaseOptions withTimeout(Duration newTimeout) {
-    return new DatabaseOptions(connectTimeout, newTimeout, statusTimeout, tlsDirectory);
+    return new DatabaseOptions(
+        connectTimeout, newTimeout, statusTimeout, tlsDirectory, slowThreshold);
   }
 
   public DatabaseOptions withStatusTimeout(Duration newTimeout) {
-    return new DatabaseOptions(connectTimeout, timeout, newTimeout, tlsDirectory);
+    return new DatabaseOptions(connectTimeout, timeout, newTimeout, tlsDirectory, slowThreshold);
   }
 
   static void checkTimeout(String name, Duration value) {

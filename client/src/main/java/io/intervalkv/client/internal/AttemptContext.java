@@ -61,6 +61,10 @@ final class AttemptContext {
     }
   }
 
+  long getStartNanos() {
+    return startNanos;
+  }
+
   int getConflictCount() {
     return conflictCount;
   }

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ final class CommitCoordinator {
   private boolean isCompleted;
   private Request.@Nullable Decide decideRequest;
   private long decisionNanos;
+  private long startNanos;
 
   CommitCoordinator(
       Session session,
@@ -82,6 +84,7 @@ final class CommitCoordinator {
       return;
     }
     intents.releaseNonParticipants(shardIds);
+    startNanos = session.getLoop().getMonotonicNanos();
     DecisionFunction function = new DecisionFunction(participantCount);
     int participantIndex = 0;
     for (List<KeyAccess> shardAccesses : accessesByShardId.values()) {
@@ -236,7 +239,15 @@ final class CommitCoordinator {
 
     @Override
     public void handleTimeout(String lastError) {
+      recordVoteWait();
       complete(new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
+    }
+
+    /** Called when this participant ends the commit call, which has therefore waited for it. */
+    private void recordVoteWait() {
+      if (!isCompleted) {
+        session.recordStep(Phase.VOTE, startNanos, shardId, id.attemptId(), tag, null);
+      }
     }
 
     private void forceVote() {
@@ -261,6 +272,7 @@ final class CommitCoordinator {
       }
       Decision decision = function.addState(participantIndex, state);
       if (decision != null) {
+        recordVoteWait();
         decide(decision, state instanceof Decision ? shardId : -1, createResult(decision));
       }
     }

@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.LongConsumer;
 
@@ -68,6 +69,7 @@ abstract class ReadScope {
   abstract static class ShardRead implements ShardRequester.ReplyHandler {
     final ReadScope scope;
     final int shardId;
+    private long sendNanos;
 
     ShardRead(ReadScope scope, int shardId) {
       this.scope = scope;
@@ -84,16 +86,24 @@ abstract class ReadScope {
         return;
       }
       scope.pendingRequestCount++;
-      if (session.isClosed() || session.getLoop().getMonotonicNanos() >= scope.deadlineNanos) {
+      sendNanos = session.getLoop().getMonotonicNanos();
+      if (session.isClosed() || sendNanos >= scope.deadlineNanos) {
         handleTimeout("no time remains");
       } else {
         scope.routeRequest(shardId, request, this);
       }
     }
 
+    private void finishRequest() {
+      // The call has waited for the last reply, so the earlier ones need no clock read.
+      if (--scope.pendingRequestCount == 0 && !scope.isCancelled) {
+        scope.session.recordStep(Phase.READ, sendNanos, shardId, null, scope.options.tag(), null);
+      }
+    }
+
     @Override
     public final void handleReply(Reply reply) {
-      scope.pendingRequestCount--;
+      finishRequest();
       scope.reportSize(reply);
       if (!scope.isCancelled && !acceptReply(reply)) {
         scope.cancelRequests();
@@ -103,7 +113,7 @@ abstract class ReadScope {
 
     @Override
     public final void handleTimeout(String lastError) {
-      scope.pendingRequestCount--;
+      finishRequest();
       if (!scope.isCancelled) {
         scope.cancelRequests();
         scope.handleTimeout(shardId, lastError);

@@ -5,8 +5,14 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
+import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -20,6 +26,7 @@ final class Session {
   private final LoopAccess access;
   private final ShardRouter router;
   private final DatabaseOptions options;
+  private final SlowLog slowLog;
   private final AdmissionQueue admissionQueue;
   private final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
   private final long clusterId;
@@ -42,6 +49,7 @@ final class Session {
     this.access = access;
     this.router = router;
     this.options = options;
+    this.slowLog = new SlowLog(loop, options.slowThreshold());
     this.admissionQueue = new AdmissionQueue(loop);
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
@@ -68,6 +76,30 @@ final class Session {
 
   DatabaseOptions getOptions() {
     return options;
+  }
+
+  /** Logs a step that began at {@code startNanos} and ends now, if it was slow. */
+  void recordStep(
+      Phase phase,
+      long startNanos,
+      int shardId,
+      @Nullable AttemptId id,
+      TransactionTag tag,
+      @Nullable Key key) {
+    long durationNanos = loop.getMonotonicNanos() - startNanos;
+    if (slowLog.isSlow(durationNanos)) {
+      slowLog.addEntry(
+          getClusterId(),
+          new SlowLog.Entry(
+              "transaction",
+              durationNanos,
+              phase,
+              durationNanos,
+              shardId,
+              id,
+              tag,
+              key == null ? null : new Blocker(key, null, TransactionTag.NONE)));
+    }
   }
 
   HotKeys getHotKeys() {

@@ -14,6 +14,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.UndecidedTransactions;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
@@ -169,6 +170,17 @@ final class SessionDatabase implements Database {
     Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
     CompletableFuture<ClusterMap> result = new CompletableFuture<>();
     session.submit(result, () -> new NodeStateCall(session, result).sendRequest(request));
+return Futures.awaitResult(result); }
+
+@Override
+  public UndecidedTransactions listUndecidedTransactions(Duration minAge) {
+    if (minAge.isNegative()) {
+      throw new IllegalArgumentException("minAge=" + minAge + " is negative");
+    }
+    session.checkBlockingAllowed();
+    long minAgeMillis = minAge.toMillis();
+    CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
+    session.submit(result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
     return Futures.awaitResult(result);
   }
 

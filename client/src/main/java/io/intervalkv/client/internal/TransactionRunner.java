@@ -10,7 +10,9 @@ import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.diagnostics.Phase;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +177,16 @@ final class TransactionRunner<T extends @Nullable Object> {
       case KEY_OVERLOADED -> result.completeExceptionally(new KeyOverloadedException(aborted));
       case STALE_READ, WRITE_CONFLICT, DISJOINT_INTERVALS, COUNTER_CHECK_FAILED -> {
         context.recordConflict(aborted, attempt.findExclusiveKeys());
+        Key key = aborted.key();
+        if (key != null) {
+          session.recordStep(
+              Phase.RETRY,
+              context.getStartNanos(),
+              session.findShardId(key.getHashPosition()),
+              null,
+              context.getOptions().tag(),
+              key);
+        }
         scheduleRetry(aborted, session.getRetryBudget(/* isConflict= */ true), retry);
       }
       default -> scheduleRetry(aborted, session.getRetryBudget(/* isConflict= */ false), retry);

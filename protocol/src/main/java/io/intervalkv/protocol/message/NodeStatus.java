@@ -23,6 +23,10 @@ public record NodeStatus(
     return new NodeStatus(nodeId, new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
   }
 
+  public long countLeaders() {
+    return replicas.stream().filter(replica -> replica.role() == ReplicaStatus.Role.LEADER).count();
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(nodeId);

@@ -1,0 +1,254 @@
+package io.intervalkv.cli.monitoring;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.PrintableText;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.ContendedKey;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.LoopStatus;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.metrics.NodeSnapshot;
+import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.transport.tls.Certificates;
+import io.intervalkv.transport.tls.TlsDirectory;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a node's state to Prometheus metrics at scrape time. docs/monitoring.md lists them. */
+final class NodeCollector implements MultiCollector {
+  /** Counters that have a metric of their own, or are not events. */
+  private static final Set<String> EXCLUDED_COUNTERS =
+      Set.of(CounterNames.CPU_MICROS, CounterNames.UNCHECKED_REPLICAS);
+
+  /** Prometheus sees no increase in the first sample of a series, so these start at 0. */
+  private static final List<String> INITIAL_COUNTERS =
+      List.of(
+          "keys_overloaded", "requests_backlogged", "requests_overloaded", "slow_leader_transfers");
+
+  private final NodeProbe probe;
+  private final Path dataDirectory;
+  private final @Nullable TlsDirectory tls;
+  private final ContendedKeyLabels keyLabels = new ContendedKeyLabels();
+
+  NodeCollector(NodeProbe probe, Path dataDirectory, @Nullable TlsDirectory tls) {
+    this.probe = probe;
+    this.dataDirectory = dataDirectory;
+    this.tls = tls;
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    MetricList metrics = new MetricList();
+    NodeProbe.Result result = probe.probeNode();
+    NodeSnapshot snapshot = result.snapshot();
+    metrics.addGauge("node_healthy", "1 if /health succeeds.", snapshot != null ? 1 : 0);
+    metrics.addGauge(
+        "node_ready", "1 if /ready succeeds.", result.findReadinessObstacle() == null ? 1 : 0);
+    File directory = dataDirectory.toFile();
+    metrics.addGauge(
+        "disk_free_bytes",
+        "Usable space of the data directory's file system.",
+        (double) directory.getUsableSpace());
+    metrics.addGauge(
+        "disk_size_bytes",
+        "Size of the data directory's file system.",
+        (double) directory.getTotalSpace());
+    if (tls != null) {
+      metrics.addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "End of the validity of the node's certificate.",
+          (double) Certificates.getExpiry(tls.loadCredentials().getCertificate()).getEpochSecond());
+    }
+    ClusterMap map = snapshot == null ? null : snapshot.map();
+    if (snapshot != null && map != null) {
+      addMap(metrics, map, snapshot.status().nodeId());
+      addReplicas(metrics, map, snapshot);
+      addContention(metrics, map, snapshot.status());
+      addLoops(metrics, map, snapshot.status().loops());
+      addTransactions(metrics, snapshot.metrics());
+      addEvents(metrics, snapshot.status());
+    }
+    return metrics.createSnapshots();
+  }
+
+  private static void addMap(MetricList metrics, ClusterMap map, int nodeId) {
+    if (map.hasNode(nodeId)) {
+      NodeInfo node = map.getNode(nodeId);
+      metrics.addGauges(
+          "node_identity",
+          "Always 1; the labels describe the node.",
+          Map.of(
+              Labels.of(
+                  "cluster_id",
+                  HexFormat.of().toHexDigits(map.getClusterId()),
+                  "node_id",
+                  String.valueOf(nodeId),
+                  "zone",
+                  node.zone(),
+                  "state",
+                  formatName(node.state())),
+              1));
+    }
+    metrics.addGauge("map_epoch", "Epoch of the node's cluster map.", (double) map.getEpoch());
+    metrics.addGauge(
+        "shards", "Shards of the cluster, with the metadata shard.", map.listAllShards().size());
+    metrics.addGauge(
+        "replica_moves",
+        "Replica moves in progress in the cluster.",
+        (double) map.listAllShards().stream().filter(shard -> shard.move() != null).count());
+  }
+
+  private static void addReplicas(MetricList metrics, ClusterMap map, NodeSnapshot snapshot) {
+    Map<Labels, Integer> healthFlags = new HashMap<>();
+    Map<Labels, Integer> replicaCounts = new HashMap<>();
+    snapshot
+        .getMemberRoles()
+        .forEach(
+            (shardId, role) -> {
+              healthFlags.put(createShardLabels(shardId), role.isHealthy() ? 1 : 0);
+              replicaCounts.put(
+                  createShardLabels(shardId), map.getShard(shardId).replicas().size());
+            });
+    Map<Labels, Integer> leaderFlags = new HashMap<>();
+    long undecidedCount = 0;
+    long maxUndecidedMillis = 0;
+    for (ReplicaStatus replica : snapshot.status().replicas()) {
+      boolean isLeader = replica.role() == ReplicaStatus.Role.LEADER;
+      leaderFlags.put(createShardLabels(replica.shardId()), isLeader ? 1 : 0);
+      undecidedCount += isLeader ? replica.undecidedCount() : 0;
+      maxUndecidedMillis = Math.max(maxUndecidedMillis, replica.maxUndecidedMillis());
+    }
+    metrics.addGauges(
+        "replica_healthy", "1 if the replica votes, knows a leader and does not lag.", healthFlags);
+    metrics.addGauges("replica_leader", "1 if the replica serves as the leader.", leaderFlags);
+    metrics.addGauges("shard_replicas", "Replicas of the shard in the cluster map.", replicaCounts);
+    metrics.addGauge(
+        "undecided_votes", "Undecided votes of the node's leaders.", (double) undecidedCount);
+    metrics.addGauge(
+        "max_undecided_seconds",
+        "Longest time for which a vote of the last 5 to 10 s was undecided.",
+        maxUndecidedMillis / 1e3);
+  }
+
+  private void addContention(MetricList metrics, ClusterMap map, NodeStatus status) {
+    List<ContendedKey> candidates =
+        status.replicas().stream().flatMap(replica -> replica.contendedKeys().stream()).toList();
+    Map<Labels, Long> counts = new HashMap<>();
+    for (ContendedKey contended : keyLabels.selectKeys(candidates, System.nanoTime())) {
+      counts.put(
+          createShardLabels(map.findShard(contended.key().getHashPosition()).shardId())
+              .add("key", PrintableText.abbreviateKey(contended.key())),
+          contended.conflictCount());
+    }
+    metrics.addGauges(
+        "contended_key_conflicts",
+        "Waits, rejections and refusals of the key in the last 5 to 10 s.",
+        counts);
+    metrics.addGauge(
+        "max_key_conflicts",
+        "The same for the node's most contended key, named or not.",
+        (double) candidates.stream().mapToLong(ContendedKey::conflictCount).max().orElse(0));
+  }
+
+  private static void addLoops(MetricList metrics, ClusterMap map, List<LoopStatus> loops) {
+    metrics.addCounters(
+        "loop_busy_seconds",
+        "Time for which the event loop has not waited for work.",
+        convertToSeconds(loops, LoopStatus::busyMicros));
+    metrics.addGauges(
+        "storage_delay_seconds",
+        "Recent mean wait of the event loop for its disk.",
+        convertToSeconds(loops, LoopStatus::storageDelayMicros));
+    metrics.addGauges(
+        "thread_delay_seconds",
+        "Recent mean lateness of the event loop.",
+        convertToSeconds(loops, LoopStatus::threadDelayMicros));
+    metrics.addGauges(
+        "clock_offset_seconds",
+        "The node's wall clock minus the cluster time.",
+        convertToSeconds(loops, LoopStatus::clockOffsetMicros));
+    metrics.addGauge(
+        "unresponsive_peers",
+        "Nodes that share a shard with this one, and do not answer it.",
+        (double)
+            loops.stream()
+                .flatMap(loop -> loop.unresponsiveNodeIds().stream())
+                .filter(map::hasNode)
+                .distinct()
+                .count());
+  }
+
+  private static Map<Labels, Double> convertToSeconds(
+      List<LoopStatus> loops, ToLongFunction<LoopStatus> microsGetter) {
+    Map<Labels, Double> seconds = new HashMap<>();
+    for (int index = 0; index < loops.size(); index++) {
+      seconds.put(
+          Labels.of("loop", String.valueOf(index)),
+          microsGetter.applyAsLong(loops.get(index)) / 1e6);
+    }
+    return seconds;
+  }
+
+  private static void addTransactions(MetricList metrics, TransactionMetrics source) {
+    metrics.addCounters(
+        "transactions",
+        "Commit attempts, counted by their home shards.",
+        Map.of(
+            Labels.of("outcome", "committed"),
+            source.getCommitCount(),
+            Labels.of("outcome", "aborted"),
+            source.getAbortCount()));
+    Map<Labels, Long> rejectionCounts = new HashMap<>();
+    for (AbortReason reason : AbortReason.values()) {
+      rejectionCounts.put(
+          Labels.of("reason", formatName(reason)), source.getRejectionCount(reason));
+    }
+    metrics.addCounters(
+        "rejections", "Attempts that a shard ended without a vote.", rejectionCounts);
+    metrics.addHistogram(
+        "read_duration_seconds",
+        "Time from the arrival of a read or a scan to its reply.",
+        source.reads);
+    metrics.addHistogram(
+        "prepare_duration_seconds",
+        "Time from the arrival of a prepare request to its reply.",
+        source.prepares);
+    metrics.addHistogram(
+        "undecided_duration_seconds", "Time from a vote to its decision.", source.decisions);
+  }
+
+  private static void addEvents(MetricList metrics, NodeStatus status) {
+    Map<Labels, Long> counts = new HashMap<>();
+    INITIAL_COUNTERS.forEach(name -> counts.put(Labels.of("event", name), 0L));
+    status
+        .counters()
+        .forEach(
+            (name, count) -> {
+              if (!EXCLUDED_COUNTERS.contains(name)) {
+                counts.put(Labels.of("event", name), count);
+              }
+            });
+    metrics.addCounters("events", "The counters that 'status --json' reports.", counts);
+  }
+
+  private static Labels createShardLabels(int shardId) {
+    return Labels.of("shard", String.valueOf(shardId));
+  }
+
+  private static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}
