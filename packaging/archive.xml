@@ -47,6 +47,10 @@
       </excludes>
     </fileSet>
     <fileSet>
+      <directory>../packaging/prometheus</directory>
+      <outputDirectory>config/prometheus</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../packaging/config</directory>
       <outputDirectory>config</outputDirectory>
     </fileSet>

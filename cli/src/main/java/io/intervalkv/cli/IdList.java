@@ -7,7 +7,7 @@ import java.util.TreeSet;
 
 /** Formats the ids of hundreds of shards or nodes for one line. */
 final class IdList {
-  private static final int MAX_RANGE_COUNT = 12;
+  private static final int MAX_RANGE_COUNT = 8;
 
   private IdList() {}
 

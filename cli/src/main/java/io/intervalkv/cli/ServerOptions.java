@@ -179,9 +179,11 @@ final class ServerOptions {
             createClusterSource(address),
             loopCount,
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
-            NodeTuning.DEFAULT.withMembership(
-                MembershipSettings.DEFAULT.withRebuildDelay(
-                    Duration.ofSeconds(rebuildDelaySeconds))).withSlowThreshold(monitoringOptions.getSlowThreshold()));
+            NodeTuning.DEFAULT
+                .withMembership(
+                    MembershipSettings.DEFAULT.withRebuildDelay(
+                        Duration.ofSeconds(rebuildDelaySeconds)))
+                .withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();
     return config
         .withMemoryLimit(

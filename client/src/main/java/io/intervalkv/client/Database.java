@@ -179,7 +179,7 @@ public interface Database extends AutoCloseable {
    */
   ClusterMap setNodeState(int nodeId, NodeState state);
 
-/**
+  /**
    * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link
    * #getOutcome}, it resolves none of them. With TLS it needs the administrator role.
    */

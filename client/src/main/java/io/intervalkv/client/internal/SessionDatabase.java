@@ -170,9 +170,10 @@ final class SessionDatabase implements Database {
     Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
     CompletableFuture<ClusterMap> result = new CompletableFuture<>();
     session.submit(result, () -> new NodeStateCall(session, result).sendRequest(request));
-return Futures.awaitResult(result); }
+    return Futures.awaitResult(result);
+  }
 
-@Override
+  @Override
   public UndecidedTransactions listUndecidedTransactions(Duration minAge) {
     if (minAge.isNegative()) {
       throw new IllegalArgumentException("minAge=" + minAge + " is negative");

@@ -38,6 +38,8 @@ import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.state.StateStoreSettings;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.testing.ManualEventLoop;
@@ -45,6 +47,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +70,12 @@ final class ShardHarness implements LoopContext, ShardRequester, BlockingExecuto
   /** A request's reply, which is null until it is sent. */
   static final class Call implements Responder {
     Reply reply;
+    final Map<Phase, Blocker> blockersByPhase = new EnumMap<>(Phase.class);
+
+    @Override
+    public void endPhase(Phase phase, Blocker blocker) {
+      blockersByPhase.put(phase, blocker);
+    }
 
     @Override
     public void sendReply(Reply newReply) {

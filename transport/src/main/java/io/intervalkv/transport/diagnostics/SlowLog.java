@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,7 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class SlowLog {
   public static final Duration DEFAULT_THRESHOLD = Duration.ofMillis(100);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SlowLog.class);
   private static final int BURST_LINE_COUNT = 10;
 
   /**
@@ -48,7 +46,8 @@ public final class SlowLog {
   private long suppressedCount;
 
   public SlowLog(EventLoop loop, Duration threshold) {
-    this(loop, threshold, LOGGER::info);
+    // Not a static logger: a command reads the default threshold before it sets the log level.
+    this(loop, threshold, LoggerFactory.getLogger(SlowLog.class)::info);
   }
 
   public SlowLog(EventLoop loop, Duration threshold, Consumer<String> output) {

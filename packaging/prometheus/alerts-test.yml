@@ -1,0 +1,207 @@
+# Run with: promtool test rules alerts-test.yml
+# Each test has one fault. The job "intervalkv-ok" is just inside the threshold, and must not alert.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_shards{job="intervalkv", instance="a"}', values: 3x5}
+      - {series: 'intervalkv_shards{job="intervalkv", instance="b"}', values: 3x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="a", shard="0"}', values: 1x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="b", shard="0"}', values: 1x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="a", shard="1"}', values: 0x5}
+      - {series: 'intervalkv_shards{job="intervalkv-ok"}', values: 1x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv-ok", shard="0"}', values: 1x5}
+    alert_rule_test:
+      - {alertname: IntervalKvShardsUnavailable, eval_time: 0m}
+      - alertname: IntervalKvShardsUnavailable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "2 shards have no leader. Run 'intervalkv status'."
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="intervalkv", instance="a"}', values: 0x5}
+      - {series: 'up{job="intervalkv", instance="b"}', values: 1x5}
+      - {series: 'up{job="intervalkv-ok"}', values: 1x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv-ok"}', values: 1x5}
+      - {series: 'up{job="other"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: IntervalKvClusterDown, eval_time: 0m}
+      - alertname: IntervalKvClusterDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "No node reports a replica."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_shard_replicas{job="intervalkv", shard="1"}', values: 2x9}
+      - {series: 'intervalkv_replica_healthy{job="intervalkv", instance="a", shard="1"}', values: 1x9}
+      - {series: 'intervalkv_replica_healthy{job="intervalkv", instance="b", shard="1"}', values: 0x9}
+      - {series: 'intervalkv_shard_replicas{job="intervalkv", shard="2"}', values: 2x9}
+      - {series: 'intervalkv_replica_healthy{job="intervalkv", instance="a", shard="2"}', values: 1x9}
+      - {series: 'intervalkv_shard_replicas{job="intervalkv-ok", shard="1"}', values: 1x9}
+      - {series: 'intervalkv_replica_healthy{job="intervalkv-ok", shard="1"}', values: 1x9}
+    alert_rule_test:
+      - {alertname: IntervalKvShardsDegraded, eval_time: 4m}
+      - alertname: IntervalKvShardsDegraded
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "2 shards lack a healthy replica. Run 'intervalkv status'."
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="intervalkv", instance="a"}', values: 0x5}
+      - {series: 'up{job="intervalkv", instance="b"}', values: 1x5}
+      - {series: 'intervalkv_node_healthy{job="intervalkv", instance="b"}', values: 0x5}
+      - {series: 'up{job="intervalkv-ok"}', values: 1x5}
+      - {series: 'intervalkv_node_healthy{job="intervalkv-ok"}', values: 1x5}
+    alert_rule_test:
+      - {alertname: IntervalKvNodeDown, eval_time: 0m}
+      - alertname: IntervalKvNodeDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: "The node is unreachable, stalled, or stopped by a disk error."
+          - exp_labels: {job: intervalkv, instance: b, severity: warning}
+            exp_annotations:
+              summary: "The node is unreachable, stalled, or stopped by a disk error."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_node_ready{job="intervalkv"}', values: 0x20}
+      - {series: 'intervalkv_node_healthy{job="intervalkv"}', values: 1x20}
+      - {series: 'intervalkv_node_ready{job="intervalkv-ok"}', values: 1x20}
+      - {series: 'intervalkv_node_healthy{job="intervalkv-ok"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: IntervalKvNodeNotReady, eval_time: 14m}
+      - alertname: IntervalKvNodeNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node runs, but is not ready. /ready gives the reason."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv"}', values: 14x9}
+      - {series: 'intervalkv_disk_size_bytes{job="intervalkv"}', values: 100x9}
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv-ok"}', values: 16x9}
+      - {series: 'intervalkv_disk_size_bytes{job="intervalkv-ok"}', values: 100x9}
+    alert_rule_test:
+      - {alertname: IntervalKvDiskSpaceLow, eval_time: 4m}
+      - alertname: IntervalKvDiskSpaceLow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "Less than 15% of the data disk is free. The node stops when it is full."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_storage_delay_seconds{job="intervalkv", loop="0"}', values: 0.001x9}
+      - {series: 'intervalkv_storage_delay_seconds{job="intervalkv", loop="1"}', values: 0.02x9}
+      - {series: 'intervalkv_storage_delay_seconds{job="intervalkv-ok"}', values: 0.011x9}
+    alert_rule_test:
+      - {alertname: IntervalKvDiskSlow, eval_time: 4m}
+      - alertname: IntervalKvDiskSlow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node waits over 12 ms for its disk on average."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_clock_offset_seconds{job="intervalkv", loop="0"}', values: -2x9}
+      - {series: 'intervalkv_clock_offset_seconds{job="intervalkv-ok"}', values: 0.9x9}
+    alert_rule_test:
+      - {alertname: IntervalKvClockOffset, eval_time: 4m}
+      - alertname: IntervalKvClockOffset
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node's clock differs from the cluster time by over 1 s."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_certificate_expiry_timestamp_seconds{job="intervalkv"}', values: 2592090x5}
+      - {series: 'intervalkv_certificate_expiry_timestamp_seconds{job="intervalkv-ok"}', values: 2600000x5}
+    alert_rule_test:
+      - {alertname: IntervalKvCertificateExpiring, eval_time: 1m}
+      - alertname: IntervalKvCertificateExpiring
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node's certificate expires within 30 days."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_max_undecided_seconds{job="intervalkv"}', values: 6+60x5}
+      - {series: 'intervalkv_max_undecided_seconds{job="intervalkv-ok"}', values: 4x5}
+    alert_rule_test:
+      - {alertname: IntervalKvTransactionsUndecided, eval_time: 0m}
+      - alertname: IntervalKvTransactionsUndecided
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "Transactions have held keys for over 5 s. Run 'intervalkv undecided'."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv", le="0.05"}', values: 0+980x9}
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv", le="0.1"}', values: 0+1000x9}
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv", le="+Inf"}', values: 0+1000x9}
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv-ok", le="0.05"}', values: 0+995x9}
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv-ok", le="0.1"}', values: 0+1000x9}
+      - {series: 'intervalkv_prepare_duration_seconds_bucket{job="intervalkv-ok", le="+Inf"}', values: 0+1000x9}
+    alert_rule_test:
+      - {alertname: IntervalKvPreparesSlow, eval_time: 5m}
+      - alertname: IntervalKvPreparesSlow
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The p99 of votes is above 50 ms. See the slow-transaction log."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_transactions_total{job="intervalkv", outcome="aborted"}', values: 0+60x9}
+      - {series: 'intervalkv_transactions_total{job="intervalkv", outcome="committed"}', values: 0+940x9}
+      - {series: 'intervalkv_transactions_total{job="intervalkv-ok", outcome="aborted"}', values: 0+40x9}
+      - {series: 'intervalkv_transactions_total{job="intervalkv-ok", outcome="committed"}', values: 0+960x9}
+      - {series: 'intervalkv_transactions_total{job="intervalkv-idle", outcome="aborted"}', values: 0+1x9}
+    alert_rule_test:
+      - {alertname: IntervalKvAbortRatioHigh, eval_time: 5m}
+      - alertname: IntervalKvAbortRatioHigh
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "Over 5% of the commit attempts abort. 'intervalkv status' names the contended keys."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_events_total{job="intervalkv", event="keys_overloaded"}', values: 0+600x9}
+      - {series: 'intervalkv_events_total{job="intervalkv", event="log_syncs"}', values: 0+600x9}
+      - {series: 'intervalkv_events_total{job="intervalkv-ok", event="keys_overloaded"}', values: 0+50x9}
+    alert_rule_test:
+      - {alertname: IntervalKvRequestsRefused, eval_time: 5m}
+      - alertname: IntervalKvRequestsRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, event: keys_overloaded, severity: warning}
+            exp_annotations:
+              summary: "Nodes refuse requests: keys_overloaded."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_events_total{job="intervalkv", event="elections_won"}', values: 0+12x20}
+      - {series: 'intervalkv_shards{job="intervalkv"}', values: 13x20}
+      - {series: 'intervalkv_events_total{job="intervalkv-ok", event="elections_won"}', values: 0+8x20}
+      - {series: 'intervalkv_shards{job="intervalkv-ok"}', values: 13x20}
+    alert_rule_test:
+      - {alertname: IntervalKvElectionsFrequent, eval_time: 5m}
+      - alertname: IntervalKvElectionsFrequent
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "Shards changed their leaders over 10 times in 15 minutes on average."

@@ -1,0 +1,103 @@
+# Prometheus alert rules; docs/monitoring.md describes the metrics. One scrape job holds the nodes
+# of one cluster, and its name starts with "intervalkv". A shard-level alert fires once per cluster.
+groups:
+  - name: intervalkv
+    rules:
+      - alert: IntervalKvShardsUnavailable
+        # Subtracting also counts the shards of which no replica reports.
+        expr: |
+          max by (job) (intervalkv_shards)
+            - sum by (job) (max by (job, shard) (intervalkv_replica_leader)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader. Run 'intervalkv status'."
+      - alert: IntervalKvClusterDown
+        expr: |
+          count by (job) (up{job=~"intervalkv.*"}) unless on (job) intervalkv_replica_leader
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports a replica."
+      - alert: IntervalKvShardsDegraded
+        expr: |
+          count by (job) (
+            sum by (job, shard) (intervalkv_replica_healthy)
+              < max by (job, shard) (intervalkv_shard_replicas))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a healthy replica. Run 'intervalkv status'."
+      - alert: IntervalKvNodeDown
+        expr: up{job=~"intervalkv.*"} == 0 or intervalkv_node_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node is unreachable, stalled, or stopped by a disk error."
+      - alert: IntervalKvNodeNotReady
+        expr: intervalkv_node_ready == 0 and intervalkv_node_healthy == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node runs, but is not ready. /ready gives the reason."
+      - alert: IntervalKvDiskSpaceLow
+        expr: intervalkv_disk_free_bytes / intervalkv_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 15% of the data disk is free. The node stops when it is full."
+      - alert: IntervalKvDiskSlow
+        expr: max without (loop) (intervalkv_storage_delay_seconds) > 0.012
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node waits over 12 ms for its disk on average."
+      - alert: IntervalKvClockOffset
+        expr: max without (loop) (abs(intervalkv_clock_offset_seconds)) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node's clock differs from the cluster time by over 1 s."
+      - alert: IntervalKvCertificateExpiring
+        expr: intervalkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The node's certificate expires within 30 days."
+      - alert: IntervalKvTransactionsUndecided
+        expr: max by (job) (intervalkv_max_undecided_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Transactions have held keys for over 5 s. Run 'intervalkv undecided'."
+      - alert: IntervalKvPreparesSlow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(intervalkv_prepare_duration_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of votes is above 50 ms. See the slow-transaction log."
+      - alert: IntervalKvAbortRatioHigh
+        expr: |
+          sum by (job) (rate(intervalkv_transactions_total{outcome="aborted"}[5m]))
+            / (sum by (job) (rate(intervalkv_transactions_total[5m])) > 1) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of the commit attempts abort. 'intervalkv status' names the contended keys."
+      - alert: IntervalKvRequestsRefused
+        expr: |
+          sum by (job, event) (rate(intervalkv_events_total{
+            event=~"keys_overloaded|requests_backlogged|requests_overloaded"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes refuse requests: {{ $labels.event }}."
+      - alert: IntervalKvElectionsFrequent
+        # A rolling restart causes 2 elections per shard.
+        expr: |
+          sum by (job) (increase(intervalkv_events_total{event="elections_won"}[15m]))
+            / max by (job) (intervalkv_shards) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards changed their leaders over 10 times in 15 minutes on average."
