@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -185,7 +186,14 @@ final class TlsHandshaker {
 
     private void failConnection(Throwable error) {
       timer.cancel(false);
-      loop.execute(() -> connection.failWithError(error));
+      loop.execute(
+          () -> {
+            if (error instanceof ClosedChannelException) {
+              connection.fail("connection closed during the TLS handshake");
+            } else {
+              connection.failWithError(error);
+            }
+          });
       channel.close();
     }
   }
