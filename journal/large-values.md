@@ -78,6 +78,45 @@ versions are about 950 MiB. The first column is `22b1f87`, so it also lacks the 
 The old policy kept less garbage under load, by copying a quarter of the data in every compaction. That cost grows with
 the size of the database, and the new one does not.
 
+## 13 GB per node, on separate machines
+
+The set-up and the commands are in `docs/large-values.md`. The load of 26.5 GB took 129 s. All runs are listed in their order, with
+2,000 reservations/s. Steal is the approximate share of CPU time that the host withheld from the worst server. Latencies are in ms.
+
+| Run | Documents/s | Commit p50 / p99 | End-to-end p99 | Steal | Limits |
+|---|---|---|---|---|---|
+| Reservations alone, 30 s | 0 | 9.6 / 23 | 47 | Not sampled | Held |
+| Ended before its invariant check | 500 | 14.7 / 63 | 165 | 20% | Missed |
+| 30 s after a restart of all nodes | 250 | 9.8 / 34 | 120 | 21% | Missed |
+| Warm | 250 | 10.9 / 37 | 68 | 21% | Held |
+| Warm | 250 | 7.0 / 22 | 50 | 6% | Held |
+| Warm | 250 | 8.9 / 28 | 55 | 12% | Held |
+| Rebuild of a follower, 128 s | 250 | 18.8 / 70 | 309 | 27% | Missed |
+| The same with throttled snapshots, 113 s | 250 | 13.7 / 74 | 231 | 24% | Missed, also before the rebuild began |
+| The machine with the most steal is replaced and rebuilt; throttled snapshots, 112 s | 250 | 9.6 / 26 | 61 | 18% | Held |
+| That machine is erased again; no throttling, 169 s | 250 | 14.0 / 48 | 90 | 15% | Held |
+| 4.4 GiB per machine, the rest filled by a tmpfs | 250 | 10.8 / 25 | 45 | 19% | Held, also in every 1 s window |
+
+No check found a violation. Of the runs with documents, only the last and the third warm one held in every 10 s window.
+
+**The miss at 500/s is the network.** The first guess was the disk, but a probe's `fdatasync` had a p99 of 1 to 4 ms, and few
+collector pauses passed 10 ms. On the server with the most steal, TCP's round trips were 30 to 55 ms instead of 2, and 8% of the reply
+bytes were retransmitted, at about 53 MB/s. Its traffic is tunnelled through its own cores. Log entries wait in the same queue as replies.
+
+The rate limit cannot see or remove that queue. It subtracts the present round trip, which includes the queue. And its minimum rates,
+32 MB/s of reads and 8 MB/s to each follower, already fill such a link. Two changes were tried, and neither is kept:
+
+- **Subtracting the lowest round trip of 10 to 20 s, with minimum rates of 8 and 2 MB/s.** In a diagnostic minute at 500/s, the commit p99
+  of 2 s windows was mostly 40 to 90, as before. The controller reacts only when a fifth of its samples are slow, which does not bound a p99.
+- **The same subtraction, and a rate limit of that kind for snapshot chunks,** down to 16 MB/s. The four rebuilds above differ more by
+  steal than by this change. A comparison needs quiet machines and a capped link.
+
+Also observed:
+
+- In the first rebuild, a leader that judged itself slow handed over for 5 s. A transfer ends with its leader's term, and that shard
+  took 128 s instead of the other's 81.
+- The replica comparison of `bench reservation` computes checksums of all documents too, which took 1 to 2 minutes after each run.
+
 ## Left
 
 - Under a heavy overload with 4 MiB values, most of those transactions time out, because each gets only some of its reads.

@@ -81,7 +81,8 @@ fast, so the time went to reads and retries. That was not examined further.
 | `d93dfa8` | 330 s | Power loss of one node and twice of all, partitions, a replaced machine, clock jumps, packet loss | Passed; 123,201 commits |
 | `4c16bd2` | 1,830 s | About 100, mostly drawn at random: the same kinds with two replaced machines, pauses and slow disks | **Failed** with two findings; 765,103 commits, 22,586 unknown outcomes, 771 client deaths, no finding about data |
 | `8ee7d3b` | 1,830 s | About 130: the same kinds, clock jumps of all nodes, and 17 power losses of all nodes, four of them in the last 45 s | Passed; 739,498 commits, 28,855 unknown outcomes, 1,012 client deaths |
-| `0ab1cfc` | 1,830 s | About 110: the same kinds, power loss of a zone, and 21 power losses of all nodes | **Failed**: three calls exposed a `FUTURE_VERSION` refusal when all clocks jumped 45 s ahead; not fixed. 772,330 commits, 30,682 unknown outcomes, 1,100 client deaths, no finding about data |
+| `0ab1cfc` | 1,830 s | About 110: the same kinds, power loss of a zone, and 21 power losses of all nodes | **Failed**: three calls exposed a `FUTURE_VERSION` refusal when all clocks jumped 45 s ahead. 772,330 commits, 30,682 unknown outcomes, 1,100 client deaths, no finding about data |
+| `54c4fc1` with `4f928af` | 1,830 s | About 130: the same kinds, slow links between zones, 26 power losses of all nodes, and 9 permanent jumps of all clocks by +45 s | Passed; 717,584 commits, 27,198 unknown outcomes, 938 client deaths |
 
 Both findings of `4c16bd2` came in the last 15 s, during three power losses of all nodes in a row.
 
@@ -91,6 +92,16 @@ Both findings of `4c16bd2` came in the last 15 s, during three power losses of a
 
 The fixed code (`3a19c22`) passed 150 s with five power losses of all nodes, and then the 30 minutes as `8ee7d3b`.
 With 8 s between two power losses only about 100 commits succeeded each time, so a restart of all nodes takes most of that on 2 cores.
+
+**The finding of `0ab1cfc`.** After a step of all clocks, the shards adopt the new time at different moments, so one refuses a version
+or an id that another has just issued. Read-write attempts already aborted and retried. Snapshot reads, enumerations, pins and outcome
+queries passed the refusal on as a plain `DatabaseException`, and the simulator had an exemption for exactly that message. They now repeat
+the request until their deadline (`ClockLagRetry`), and the exemption is gone. `TransientRefusalTest` runs seven kinds of call against
+`FUTURE_VERSION`, `OVERLOADED` and `NOT_LEADER`. The retry is not in the router: a prepare should abort and release its other shards, and
+the router would count the wait as silence of the shard. The price is that a token from the far future fails only at the timeout.
+
+A jump of +45 s that is undone leaves the cluster time ahead for 48 minutes, so later jumps of that size change little. That is why
+the last run also has permanent ones.
 
 ## Seeds 1 to 100,000 of the simulator
 
