@@ -3,6 +3,14 @@
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
+  # Two shards take turns in moving their leaders, so every scrape misses one leader.
+  - interval: 20s
+    input_series:
+      - {series: 'intervalkv_shards{job="intervalkv"}', values: 2x9}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", shard="0"}', values: 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", shard="1"}', values: 0 1 0 1 0 1 0 1 0 1}
+    alert_rule_test:
+      - {alertname: IntervalKvShardsUnavailable, eval_time: 3m}
   - interval: 1m
     input_series:
       - {series: 'intervalkv_shards{job="intervalkv", instance="a"}', values: 3x5}

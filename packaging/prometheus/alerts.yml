@@ -4,10 +4,11 @@ groups:
   - name: intervalkv
     rules:
       - alert: IntervalKvShardsUnavailable
-        # Subtracting also counts the shards of which no replica reports.
+        # Subtracting also counts the shards of which no replica reports. Nodes are scraped at
+        # different times, so a single sample would miss a leader that has just moved.
         expr: |
           max by (job) (intervalkv_shards)
-            - sum by (job) (max by (job, shard) (intervalkv_replica_leader)) > 0
+            - sum by (job) (max by (job, shard) (max_over_time(intervalkv_replica_leader[1m]))) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -22,7 +23,7 @@ groups:
       - alert: IntervalKvShardsDegraded
         expr: |
           count by (job) (
-            sum by (job, shard) (intervalkv_replica_healthy)
+            sum by (job, shard) (max_over_time(intervalkv_replica_healthy[1m]))
               < max by (job, shard) (intervalkv_shard_replicas))
         for: 5m
         labels: {severity: warning}

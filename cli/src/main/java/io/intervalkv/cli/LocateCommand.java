@@ -22,11 +22,11 @@ final class LocateCommand implements Callable<Integer> {
   @Mixin ClientOptions clientOptions;
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     Key key = keyOptions.createKey();
     ClusterStatus status;
     try (Database database = clientOptions.connect()) {
-      status = database.getClusterStatus();
+      status = StatusSampler.sampleStatus(database::getClusterStatus);
     }
     int shardId = status.map().findShard(key.getHashPosition()).shardId();
     ShardHealth shard =

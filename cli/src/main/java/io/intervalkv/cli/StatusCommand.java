@@ -52,7 +52,7 @@ final class StatusCommand implements Callable<Integer> {
     List<WriteJob> jobs;
     long deadlineNanos = computeDeadlineNanos();
     try (Database database = connectBefore(deadlineNanos)) {
-      status = database.getClusterStatus();
+      status = StatusSampler.sampleStatus(database::getClusterStatus);
       while (!status.isHealthy() && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(POLL_INTERVAL);
         status = database.getClusterStatus();

@@ -33,7 +33,7 @@ final class StatusText {
                 status.nodes().size(),
                 status.map().getDataShards().size()));
     lines.add(
-        "tolerated failure count: %d nodes, %d zones"
+        "tolerated failure count %d, tolerated zone failure count %d"
             .formatted(status.getToleratedFailureCount(), status.getToleratedZoneFailureCount()));
     ClusterDiagnosis.listFindings(status).stream()
         .collect(Collectors.groupingBy(Finding::kind, TreeMap::new, Collectors.toList()))

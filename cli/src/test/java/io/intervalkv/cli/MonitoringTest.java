@@ -117,7 +117,7 @@ class MonitoringTest {
     assertThat(degraded.getStdout())
         .contains(
             ": degraded",
-            "tolerated failure count: 0 nodes",
+            "tolerated failure count 0,",
             "problem: node 1 (",
             "is unreachable",
             "2 of 3 replicas healthy in 4 of 4 shards: 0-3");
@@ -138,7 +138,7 @@ class MonitoringTest {
     second.start();
     assertThat(
             Commands.runClient(cluster.getConnectString(), "status", "--wait=60").assertSuccess())
-        .contains(": healthy", "tolerated failure count: 1 nodes, 1 zones")
+        .contains(": healthy", "tolerated failure count 1, tolerated zone failure count 1")
         .doesNotContain("problem");
   }
 

@@ -49,7 +49,7 @@ class StatusTextTest {
     assertThat(formatLines())
         .containsExactly(
             "cluster 0000000000000001: healthy, 90 nodes, 300 data shards",
-            "tolerated failure count: 1 nodes, 1 zones",
+            "tolerated failure count 1, tolerated zone failure count 1",
             "zone zone0  30 of 30 nodes reachable, 301 replicas, 0 leaders",
             "zone zone1  30 of 30 nodes reachable, 301 replicas, 301 leaders",
             "zone zone2  30 of 30 nodes reachable, 301 replicas, 0 leaders");
@@ -77,10 +77,10 @@ class StatusTextTest {
   @Test
   void countsNoLaggingReplicaAndNoSharedZone() {
     nodes.set(1, new NodeInfo(2, new NodeAddress("db2", 7400), "zone1", 1));
-    assertThat(formatLines()).contains("tolerated failure count: 1 nodes, 0 zones");
+    assertThat(formatLines()).contains("tolerated failure count 1, tolerated zone failure count 0");
     rolesByNodeId.put(5, ReplicaStatus.Role.LAGGING);
     assertThat(formatLines())
-        .contains("tolerated failure count: 0 nodes, 0 zones")
+        .contains("tolerated failure count 0, tolerated zone failure count 0")
         .anyMatch(
             line ->
                 line.contains(
@@ -112,6 +112,18 @@ class StatusTextTest {
             "node 7 has an event loop that runs 30 ms late on average",
             "node 7 has a clock that differs from the cluster time by 3000 ms",
             "a replica is moving in 1 of 301 shards: 30");
+  }
+
+  @Test
+  void samplesAgainDuringATransferButReportsAnOutage() throws InterruptedException {
+    ClusterStatus healthy = createStatus();
+    rolesByNodeId.put(1, ReplicaStatus.Role.CANDIDATE);
+    ClusterStatus leaderless = createStatus();
+    assertThat(StatusSampler.sampleStatus(List.of(leaderless, healthy).iterator()::next))
+        .isSameAs(healthy);
+    assertThat(
+            StatusSampler.sampleStatus(List.of(leaderless, leaderless, healthy).iterator()::next))
+        .isSameAs(leaderless);
   }
 
   private List<String> formatLines() {

@@ -28,8 +28,9 @@ final class Requests {
           "timeout_ms=" + timeoutMillis + " is above " + MAX_TIMEOUT.toMillis());
     }
     TransactionOptions options =
-        TransactionOptions.DEFAULT.withTimeout(
-            timeoutMillis == 0 ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis));
+        TransactionOptions.DEFAULT
+            .withTimeout(timeoutMillis == 0 ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis))
+            .withTag(message.getTag());
     if (!message.getSessionToken().isEmpty()) {
       options = options.withSessionToken(SessionToken.parse(message.getSessionToken()));
     }

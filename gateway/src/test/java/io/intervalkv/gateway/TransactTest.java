@@ -255,6 +255,9 @@ class TransactTest {
       assertThat(error.getCode()).isEqualTo(Code.INVALID_REQUEST);
       assertThat(error.getMessage()).contains(entry.getKey());
     }
+    var longTag = TransactionOptions.newBuilder().setTag("x".repeat(65));
+    assertThat(gateway.sendRequest(createCommit().setOptions(longTag)).getError().getMessage())
+        .contains("tag size");
     assertThat(gateway.getOutcome("17").getError().getMessage()).contains("transaction id \"17\"");
   }
 

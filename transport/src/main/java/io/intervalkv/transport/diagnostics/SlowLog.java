@@ -7,15 +7,19 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.TokenBucket;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The slow-transaction log of one event loop, to which it is confined. It writes at most 10 lines
- * at once and then one a second. No entry has a field that could hold a value.
+ * The slow-transaction log of one event loop, to which it is confined. For each phase it writes at
+ * most 10 lines at once and then one a second, so that a hot key cannot hide a slow disk. No entry
+ * has a field that could hold a value.
  */
 public final class SlowLog {
   public static final Duration DEFAULT_THRESHOLD = Duration.ofMillis(100);
@@ -41,7 +45,7 @@ public final class SlowLog {
   private final EventLoop loop;
   private final long thresholdNanos;
   private final Consumer<String> output;
-  private final TokenBucket lineBucket = new TokenBucket(Duration.ofSeconds(1), BURST_LINE_COUNT);
+  private final Map<Phase, TokenBucket> lineBuckets = new EnumMap<>(Phase.class);
   private long entryCount;
   private long suppressedCount;
 
@@ -54,6 +58,9 @@ public final class SlowLog {
     this.loop = loop;
     this.thresholdNanos = threshold.toNanos();
     this.output = output;
+    for (Phase phase : Phase.values()) {
+      lineBuckets.put(phase, new TokenBucket(Duration.ofSeconds(1), BURST_LINE_COUNT));
+    }
   }
 
   public boolean isSlow(long durationNanos) {
@@ -67,7 +74,8 @@ public final class SlowLog {
 
   public void addEntry(long clusterId, Entry entry) {
     entryCount++;
-    if (!lineBucket.tryAcquireToken(loop.getMonotonicNanos())) {
+    if (!Objects.requireNonNull(lineBuckets.get(entry.phase()))
+        .tryAcquireToken(loop.getMonotonicNanos())) {
       suppressedCount++;
       return;
     }

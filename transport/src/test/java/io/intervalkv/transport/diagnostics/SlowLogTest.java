@@ -31,6 +31,9 @@ class SlowLogTest {
         .endsWith(
             "Slow read: duration_ms=200 phase=key_wait phase_ms=150 shard=7 key=\"a\" suppressed=990");
     assertThat(log.getEntryCount()).isEqualTo(1002);
+    log.addEntry(
+        1, new SlowLog.Entry("read", 0, Phase.STORAGE, 0, 7, null, TransactionTag.NONE, null));
+    assertThat(lines).as("each phase has its own limit").hasSize(12);
   }
 
   @Test
