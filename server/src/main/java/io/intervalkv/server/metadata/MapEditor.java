@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.MembershipChanges;
@@ -14,105 +15,148 @@ import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Changes the cluster map during one term of the metadata leader. The requests since the last epoch
- * and one step of the {@link PlacementPlanner} form the next one. One entry is in flight at a time.
+ * and one step of the {@link PlacementPlanner} form the next one. One epoch is planned, on another
+ * thread, or in flight at a time.
  */
 final class MapEditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapEditor.class);
   private static final byte[] EMPTY_COMMAND = new byte[0];
 
+  private record PendingRequest(Request.MembershipRequest request, Responder responder) {}
+
+  /**
+   * @param refusals by request, in their order
+   */
+  private record Plan(ClusterMap map, byte[] command, List<Optional<String>> refusals) {}
+
   private final LoopContext context;
+  private final BlockingExecutor executor;
   private final EventLoop loop;
   private final MembershipSettings settings;
   private final Proposer proposer;
 
-  /** The map of the entry in flight, or else the committed one. */
-  private ClusterMap proposedMap;
+  private ClusterMap committedMap;
+  private List<PendingRequest> waitingRequests = new ArrayList<>();
 
-  private MapDraft draft;
-  private List<Responder> draftResponders = new ArrayList<>();
+  /** Answers the requests of the entry in flight, if there is one. */
+  private @Nullable Runnable commitTask;
 
-  /** Null unless an entry is in flight. */
-  private @Nullable List<Responder> proposalResponders;
+  /** Whether an epoch is scheduled, being planned or in flight. */
+  private boolean isBusy;
 
-  private EventLoop.@Nullable Timer timer;
   private long nextEpochNanos;
   private boolean isStopped;
 
-  MapEditor(LoopContext context, MembershipSettings settings, Proposer proposer, ClusterMap map) {
+  MapEditor(
+      LoopContext context,
+      BlockingExecutor executor,
+      MembershipSettings settings,
+      Proposer proposer,
+      ClusterMap map) {
     this.context = context;
     this.loop = context.getEventLoop();
     this.settings = settings;
     this.proposer = proposer;
-    this.proposedMap = map;
-    this.draft = new MapDraft(map);
+    this.executor = executor;
+    this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
-    scheduleProposal();
+    schedulePlan();
   }
 
   void handleRequest(Request.MembershipRequest request, Responder responder) {
-    String refusal = MembershipChanges.applyRequest(draft, request);
-    if (refusal != null) {
-      responder.sendReply(new Reply.Failure(ErrorCode.INVALID_REQUEST, refusal));
-      return;
+    waitingRequests.add(new PendingRequest(request, responder));
+    if (!isBusy) {
+      schedulePlan();
     }
-    draftResponders.add(responder);
-    scheduleProposal();
   }
 
   /** Reports an applied command, which during this term is the one in flight. */
   void handleApplied() {
-    List<Responder> responders = proposalResponders;
-    if (responders != null && !isStopped) {
-      proposalResponders = null;
-      Reply reply = new Reply.MapReply(proposedMap);
-      responders.forEach(responder -> responder.sendReply(reply));
-      scheduleProposal();
+    Runnable task = commitTask;
+    commitTask = null;
+    if (task != null && !isStopped) {
+      task.run();
     }
   }
 
   void stop() {
     isStopped = true;
-    if (timer != null) {
-      timer.cancel();
-    }
   }
 
-  private void scheduleProposal() {
-    if (timer == null && proposalResponders == null) {
-      timer =
-          loop.schedule(Math.max(0, nextEpochNanos - loop.getMonotonicNanos()), this::proposeDraft);
-    }
+  private void schedulePlan() {
+    isBusy = true;
+    loop.schedule(Math.max(0, nextEpochNanos - loop.getMonotonicNanos()), this::startPlan);
   }
 
-  private void proposeDraft() {
-    timer = null;
-    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode());
-    ClusterMap map = draft.buildMap();
-    boolean isChanged = map.getEpoch() > proposedMap.getEpoch();
-    if (!isChanged && draftResponders.isEmpty()) {
+  private void startPlan() {
+    if (isStopped) {
       return;
     }
+    ClusterMap base = committedMap;
+    List<PendingRequest> requests = waitingRequests;
+    waitingRequests = new ArrayList<>();
+    executor.submit(() -> computePlan(base, requests), plan -> proposePlan(plan, requests));
+  }
+
+  private Plan computePlan(ClusterMap base, List<PendingRequest> requests) {
+    MapDraft draft = new MapDraft(base);
+    List<Optional<String>> refusals = new ArrayList<>();
+    for (PendingRequest pending : requests) {
+      refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));
+    }
+    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode());
+    ClusterMap map = draft.buildMap();
+    return new Plan(
+        map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);
+  }
+
+  private void proposePlan(Plan plan, List<PendingRequest> requests) {
+    if (isStopped) {
+      return;
+    }
+    if (plan.command.length == 0 && requests.isEmpty()) {
+      finishPlan(plan, requests);
+    } else {
+      commitTask = () -> finishPlan(plan, requests);
+      proposer.propose(plan.command);
+    }
+  }
+
+  private void finishPlan(Plan plan, List<PendingRequest> requests) {
+    boolean isChanged = plan.command.length > 0;
     if (isChanged) {
       nextEpochNanos = loop.getMonotonicNanos() + settings.planInterval().toNanos();
-      context.countEvent("map_epochs_proposed");
-      logNodeChanges(map);
+      context.countEvent("map_epochs_committed");
+      logNodeChanges(plan.map);
+      committedMap = plan.map;
     }
-    proposedMap = map;
-    draft = new MapDraft(map);
-    proposalResponders = draftResponders;
-    draftResponders = new ArrayList<>();
-    proposer.propose(isChanged ? map.encodeToBytes() : EMPTY_COMMAND);
+    isBusy = false;
+    if (isChanged || !waitingRequests.isEmpty()) {
+      schedulePlan();
+    }
+    for (int index = 0; index < requests.size(); index++) {
+      requests
+          .get(index)
+          .responder
+          .sendReply(
+              plan.refusals
+                  .get(index)
+                  .<Reply>map(reason -> new Reply.Failure(ErrorCode.INVALID_REQUEST, reason))
+                  .orElse(new Reply.MapReply(plan.map)));
+    }
   }
 
   private void logNodeChanges(ClusterMap map) {
     for (NodeInfo node : map.getNodes()) {
-      if (!proposedMap.hasNode(node.nodeId()) || !proposedMap.getNode(node.nodeId()).equals(node)) {
+      if (!committedMap.hasNode(node.nodeId())
+          || !committedMap.getNode(node.nodeId()).equals(node)) {
         LOGGER.info(
             "Node {} at {} is {} and {} in epoch {}",
             node.nodeId(),
@@ -122,7 +166,7 @@ final class MapEditor {
             map.getEpoch());
       }
     }
-    for (NodeInfo node : proposedMap.getNodes()) {
+    for (NodeInfo node : committedMap.getNodes()) {
       if (!map.hasNode(node.nodeId())) {
         LOGGER.info(
             "Node {} at {} is removed in epoch {}", node.nodeId(), node.address(), map.getEpoch());

@@ -2,6 +2,7 @@ package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataStateMachine implements StateMachine {
   private final LoopContext context;
+  private final BlockingExecutor executor;
   private final MembershipSettings settings;
   private final ShardState state;
   private final Consumer<ClusterMap> mapListener;
@@ -23,15 +25,18 @@ public final class MetadataStateMachine implements StateMachine {
   private @Nullable MapEditor editor;
 
   /**
+   * @param executor runs the planner
    * @param mapListener receives each committed map, also one of an epoch that it has seen
    */
   public MetadataStateMachine(
       LoopContext context,
+      BlockingExecutor executor,
       MembershipSettings settings,
       ShardState state,
       ShardState.MemoryImage image,
       Consumer<ClusterMap> mapListener) {
     this.context = context;
+    this.executor = executor;
     this.settings = settings;
     this.state = state;
     this.mapListener = mapListener;
@@ -58,7 +63,7 @@ public final class MetadataStateMachine implements StateMachine {
   public LeaderService startLeading(Proposer proposer) {
     ClusterMap nodeMap = context.getClusterMap();
     ClusterMap latestMap = map == null || map.getEpoch() < nodeMap.getEpoch() ? nodeMap : map;
-    editor = new MapEditor(context, settings, proposer, latestMap);
+    editor = new MapEditor(context, executor, settings, proposer, latestMap);
     return new MetadataService(context, editor);
   }
 

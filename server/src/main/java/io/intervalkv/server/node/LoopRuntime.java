@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.metadata.MetadataStateMachine;
@@ -41,6 +42,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   private final int endpoint;
   private final EventLoop loop;
   private final LoopStorage storage;
+  private final BlockingExecutor backgroundExecutor;
   private final PeerMonitor peerMonitor;
   private final RestartCheck restartCheck;
   private final ShardRouter router;
@@ -70,6 +72,7 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
     this.endpoint = endpoint;
     this.loop = resources.eventLoop();
     this.storage = storage;
+    this.backgroundExecutor = resources.stateExecutors().backgroundExecutor();
     this.rowCache = new RowCache(node.getRowCacheBytesPerLoop());
     this.peerMonitor =
         new PeerMonitor(
@@ -249,7 +252,8 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
   public StateMachine createStateMachine(
       ShardInfo shard, ShardState state, ShardState.MemoryImage image) {
     return shard.shardId() == ClusterMap.METADATA_SHARD_ID
-        ? new MetadataStateMachine(this, tuning.membership(), state, image, node::offerMap)
+        ? new MetadataStateMachine(
+            this, backgroundExecutor, tuning.membership(), state, image, node::offerMap)
         : new ShardStateMachine(this, tuning.shard(), shard, state, image);
   }
 

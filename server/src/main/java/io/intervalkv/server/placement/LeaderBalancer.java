@@ -1,11 +1,18 @@
 package io.intervalkv.server.placement;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 
 /** Selects the preferred leaders, so that their counts per node, and then per loop, are even. */
 public final class LeaderBalancer {
@@ -28,18 +35,86 @@ public final class LeaderBalancer {
     replicaLists.forEach(replicas -> balancer.countLeader(replicas.getFirst(), 1));
     boolean hasMovedLeader = true;
     while (hasMovedLeader) {
-      hasMovedLeader = false;
-      for (List<Integer> replicas : replicaLists) {
+      hasMovedLeader = balancer.swapLeaders(replicaLists) || balancer.shiftLeaders(replicaLists);
+    }
+  }
+
+  private boolean swapLeaders(List<List<Integer>> replicaLists) {
+    boolean hasMovedLeader = false;
+    for (List<Integer> replicas : replicaLists) {
+      for (int index = 1; index < replicas.size(); index++) {
+        if (isImprovement(replicas.getFirst(), replicas.get(index))) {
+          moveLeader(replicas, index);
+          hasMovedLeader = true;
+        }
+      }
+    }
+    return hasMovedLeader;
+  }
+
+  /** Passes a leadership along a chain of nodes, between two that share no suitable shard. */
+  private boolean shiftLeaders(List<List<Integer>> replicaLists) {
+    Map<Integer, List<List<Integer>>> shardsByLeader =
+        replicaLists.stream()
+            .collect(
+                Collectors.groupingBy(
+                    replicas -> Endpoints.getNodeId(replicas.getFirst()),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<Integer> nodeIds = new ArrayList<>(shardsByLeader.keySet());
+    nodeIds.sort(Comparator.comparingInt(nodeId -> -getNodeCount(nodeId)));
+    // A node that was reached from a fuller one leads to no node that is empty enough.
+    Set<Integer> visitedIds = new HashSet<>();
+    for (int nodeId : nodeIds) {
+      if (visitedIds.add(nodeId)
+          && shiftLeader(nodeId, getNodeCount(nodeId) - 2, shardsByLeader, visitedIds)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Searches breadth-first from {@code firstId} for a node with at most {@code maxCount} leaders.
+   */
+  private boolean shiftLeader(
+      int firstId,
+      int maxCount,
+      Map<Integer, List<List<Integer>>> shardsByLeader,
+      Set<Integer> visitedIds) {
+    record Link(List<Integer> replicas, int index) {}
+    Map<Integer, Link> linksByNodeId = new HashMap<>();
+    ArrayDeque<Integer> queue = new ArrayDeque<>(List.of(firstId));
+    while (!queue.isEmpty()) {
+      int nodeId = queue.remove();
+      if (getNodeCount(nodeId) <= maxCount) {
+        for (Link link; (link = linksByNodeId.get(nodeId)) != null; ) {
+          nodeId = Endpoints.getNodeId(link.replicas.getFirst());
+          moveLeader(link.replicas, link.index);
+        }
+        return true;
+      }
+      for (List<Integer> replicas : shardsByLeader.getOrDefault(nodeId, List.of())) {
         for (int index = 1; index < replicas.size(); index++) {
-          if (balancer.isImprovement(replicas.getFirst(), replicas.get(index))) {
-            balancer.countLeader(replicas.getFirst(), -1);
-            Collections.swap(replicas, 0, index);
-            balancer.countLeader(replicas.getFirst(), 1);
-            hasMovedLeader = true;
+          int nextId = Endpoints.getNodeId(replicas.get(index));
+          if (ranks.applyAsInt(nextId) == ranks.applyAsInt(nodeId) && visitedIds.add(nextId)) {
+            linksByNodeId.put(nextId, new Link(replicas, index));
+            queue.add(nextId);
           }
         }
       }
     }
+    return false;
+  }
+
+  private void moveLeader(List<Integer> replicas, int index) {
+    countLeader(replicas.getFirst(), -1);
+    Collections.swap(replicas, 0, index);
+    countLeader(replicas.getFirst(), 1);
+  }
+
+  private int getNodeCount(int nodeId) {
+    return countsByNodeId.getOrDefault(nodeId, 0);
   }
 
   private void countLeader(int endpoint, int sign) {
@@ -54,8 +129,7 @@ public final class LeaderBalancer {
     if (rankDifference != 0) {
       return rankDifference > 0;
     }
-    int nodeDifference =
-        countsByNodeId.getOrDefault(sourceNodeId, 0) - countsByNodeId.getOrDefault(targetNodeId, 0);
+    int nodeDifference = getNodeCount(sourceNodeId) - getNodeCount(targetNodeId);
     int loopDifference =
         countsByEndpoint.getOrDefault(source, 0) - countsByEndpoint.getOrDefault(target, 0);
     return nodeDifference > 1 || (nodeDifference == 1 && loopDifference > 1);

@@ -63,17 +63,9 @@ public final class MapDraft {
     return Objects.requireNonNull(nodes.get(Endpoints.getNodeId(endpoint)));
   }
 
-  /** Returns how many of the shard's replicas, other than {@code source}, are in {@code zone}. */
-  int countZoneReplicas(ShardInfo shard, int source, String zone) {
-    int replicaCount = 0;
-    for (int endpoint : shard.replicas()) {
-      replicaCount += endpoint != source && getHost(endpoint).zone().equals(zone) ? 1 : 0;
-    }
-    return replicaCount;
-  }
-
-  static boolean hasReplica(ShardInfo shard, NodeInfo node) {
-    return shard.replicas().stream().anyMatch(id -> Endpoints.getNodeId(id) == node.nodeId());
+  boolean hasMajority(ShardInfo shard) {
+    return 2 * shard.replicas().stream().filter(id -> getHost(id).isDown()).count()
+        < shard.replicas().size();
   }
 
   /** A dead node that is being removed gives up its replicas even to a zone that has more. */

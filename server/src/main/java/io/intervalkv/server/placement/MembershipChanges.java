@@ -79,18 +79,18 @@ public final class MembershipChanges {
     if (MapDraft.mayLoseZone(node)) {
       return null;
     }
+    Layout layout = new Layout(draft);
     for (ShardInfo shard : draft.listShards()) {
-      for (int source : shard.replicas()) {
-        if (Endpoints.getNodeId(source) == node.nodeId()
-            && remainingNodes.stream()
-                .noneMatch(
-                    target ->
-                        !MapDraft.hasReplica(shard, target)
-                            && draft.countZoneReplicas(shard, source, target.zone())
-                                <= draft.countZoneReplicas(shard, source, node.zone()))) {
-          return "without node %d, more replicas of shard %d would share a zone; add a node in zone \"%s\" or in a new zone first"
-              .formatted(node.nodeId(), shard.shardId(), node.zone());
-        }
+      int shardId = shard.shardId();
+      int source = layout.findReplica(shardId, node);
+      if (source != Endpoints.NONE
+          && remainingNodes.stream()
+              .noneMatch(
+                  target ->
+                      layout.findReplica(shardId, target) == Endpoints.NONE
+                          && layout.compareZones(shardId, source, target.zone()) <= 0)) {
+        return "without node %d, more replicas of shard %d would share a zone; add a node in zone \"%s\" or in a new zone first"
+            .formatted(node.nodeId(), shardId, node.zone());
       }
     }
     return null;

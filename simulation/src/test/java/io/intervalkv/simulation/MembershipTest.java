@@ -1,0 +1,292 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.metadata.MembershipSettings;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.check.PlacementConvergence;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.transport.Handshake;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replica moves in a cluster with one data shard and production timeouts. Times are simulated. */
+class MembershipTest {
+  private static final Key KEY = Key.of("key");
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(8);
+  private static final ClusterConfiguration CONFIGURATION =
+      ClusterConfiguration.DEFAULT
+          .withSize(3, 1)
+          .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(REBUILD_DELAY));
+
+  enum Victims {
+    SOURCE,
+    TARGET,
+    OTHER_VOTER,
+    ALL
+  }
+
+  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, CONFIGURATION);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final SimulatedClient client = cluster.startClient();
+  private final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+  private final SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+  private final List<SimulatedNode> followers =
+      cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+  private byte lastValue;
+
+  static Stream<Arguments> listStepsAndVictims() {
+    return Stream.of(
+            "replicas_created",
+            "move_learner_additions",
+            "move_joint_entries",
+            "move_leader_transfers",
+            "move_joint_exits",
+            "move_completion_reports",
+            "replicas_deleted")
+        .flatMap(step -> Stream.of(Victims.values()).map(victims -> Arguments.of(step, victims)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStepsAndVictims")
+  void finishesDrainAfterPowerLossAtStep(String counterName, Victims victims) {
+    SimulatedNode target = addNode();
+    setNodeState(leader, NodeState.DRAINING);
+    waitForEvent(counterName);
+    List<SimulatedNode> stoppedNodes =
+        switch (victims) {
+          case SOURCE -> List.of(leader);
+          case TARGET -> List.of(target);
+          case OTHER_VOTER -> followers.subList(0, 1);
+          case ALL -> cluster.getNodes();
+        };
+    stoppedNodes.forEach(SimulatedNode::cutPower);
+    scheduler.advanceTime(Duration.ofMillis(300));
+    stoppedNodes.forEach(SimulatedNode::start);
+
+    PlacementConvergence.waitForConvergence(cluster);
+
+    assertThat(leader.getReplicas()).isEmpty();
+    assertThat(target.getReplicas()).hasSize(2);
+    verifyAndChangeValue();
+  }
+
+  /** Source and target are in one zone. With four plain voters, their loss would stop the shard. */
+  @ParameterizedTest
+  @ValueSource(strings = {"move_learner_additions", "move_joint_entries", "move_joint_exits"})
+  void survivesLossOfSourceAndTargetAtStep(String counterName) {
+    SimulatedNode source = followers.getFirst();
+    SimulatedNode target = cluster.addNode(source.getConfig().zone(), 1);
+    cluster.waitUntil("the join", target::isRecovered);
+    verifyAndChangeValue();
+    setNodeState(source, NodeState.DRAINING);
+    waitForEvent(counterName);
+    source.cutPower();
+    target.cutPower();
+
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void rebuildsReplicasAfterDelayAndDeletesThemOnReturn() {
+    SimulatedNode spare = addNode();
+    leader.cutPower();
+    scheduler.advanceTime(REBUILD_DELAY.minusSeconds(1));
+    assertThat(spare.getReplicas()).isEmpty();
+
+    cluster.waitUntil("the rebuild", () -> getMap().listHostedShards(findNodeId(leader)).isEmpty());
+    followers.getFirst().cutPower();
+    verifyAndChangeValue();
+    followers.getFirst().start();
+    leader.start();
+    PlacementConvergence.waitForConvergence(cluster);
+
+    assertThat(leader.getDisk().listStoredShardIds()).isEmpty();
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void cancelsMoveToDeadTarget() {
+    SimulatedNode target = addNode();
+    setNodeState(leader, NodeState.DRAINING);
+    waitForEvent("move_learner_additions");
+    target.loseMachine();
+
+    PlacementConvergence.waitForConvergence(cluster);
+
+    assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void replacesAllFoundersWhoseOldDisksThenServeNothing() {
+    List<SimulatedNode> founders = List.copyOf(cluster.getNodes());
+    verifyAndChangeValue();
+    List<SimulatedDisk> backups =
+        founders.stream().map(node -> node.getDisk().copyBlocks()).toList();
+    founders.forEach(_ -> addNode());
+    founders.forEach(node -> setNodeState(node, NodeState.REMOVING));
+    assertThat(PlacementConvergence.waitForConvergence(cluster).getNodes())
+        .extracting(NodeInfo::nodeId)
+        .containsExactly(4, 5, 6);
+    verifyAndChangeValue();
+
+    // A single old disk is a minority of the old group, and none of the nodes that it knows runs.
+    founders.getFirst().replaceDisk(backups.getFirst());
+    founders.getFirst().start();
+    founders.subList(1, 3).forEach(SimulatedNode::start);
+    scheduler.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(founders.getFirst().getReplicas())
+        .allMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
+    assertThat(founders.subList(1, 3)).allMatch(SimulatedNode::isRemoved);
+    verifyAndChangeValue();
+  }
+
+  /** The old members are a majority of the group that the restored disk remembers. */
+  @Test
+  void electsNoLeaderWithDiskFromBeforeMove() {
+    SimulatedNode source = followers.getFirst();
+    SimulatedNode lagging = followers.getLast();
+    SimulatedNode target = addNode();
+    SimulatedDisk backup = leader.getDisk().copyBlocks();
+    source.cutPower();
+    setNodeState(source, NodeState.DRAINING);
+    cluster.waitUntil("the move", () -> getMap().listHostedShards(findNodeId(source)).isEmpty());
+    lagging.cutPower();
+    verifyAndChangeValue();
+    target.cutPower();
+    leader.replaceDisk(backup);
+    FrameRule gossip =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.purpose() == Handshake.Purpose.GOSSIP
+                        || frame.isRequest(Request.GetClusterMap.class));
+
+    List.of(leader, source, lagging).forEach(SimulatedNode::start);
+    for (int step = 0; step < 50; step++) {
+      scheduler.advanceTime(Duration.ofMillis(100));
+      assertThat(cluster.findLeader(1)).isEmpty();
+    }
+    gossip.remove();
+    target.start();
+    verifyAndChangeValue();
+  }
+
+  /** A vote floor at the end of the learner's log would be out of every voter's reach. */
+  @Test
+  void electsLeaderWhileLearnerHasLongestLog() {
+    SimulatedNode target = addNode();
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.shardId() == 1
+                    && raftFrame.message() instanceof RaftMessage.AppendRequest
+                    && frame.source().equals(leader.getMachine())
+                    && !frame.target().equals(target.getMachine())
+                    && target.getReplicas().stream()
+                        .anyMatch(
+                            replica ->
+                                replica.shardId() == 1
+                                    && replica.role() != ReplicaStatus.Role.RECOVERING));
+    setNodeState(followers.getFirst(), NodeState.DRAINING);
+    cluster.waitUntil(
+        "the learner to catch up", () -> target.getReplicas().size() == 2 && target.isRecovered());
+    scheduler.advanceTime(Duration.ofMillis(50));
+    leader.wipeDisk();
+    followers.forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void spreadsMapAndCommitsWhileMetadataShardIsDown() {
+    SimulatedNode stale = addNode();
+    stale.cutPower();
+    addNode();
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.message() instanceof PeerFrame.ShardFrame shardFrame
+                    && shardFrame.shardId() == ClusterMap.METADATA_SHARD_ID);
+    leader.cutPower();
+    stale.start();
+
+    verifyAndChangeValue();
+
+    assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).isEmpty();
+    assertThat(stale.listMaps()).singleElement().matches(map -> map.hasNode(5));
+  }
+
+  /** One data shard needs no balancing, so the new node stays empty. */
+  private SimulatedNode addNode() {
+    verifyAndChangeValue();
+    SimulatedNode node = cluster.addNode("zone" + (cluster.getNodes().size() + 1), 1);
+    cluster.waitUntil("the join", node::isRecovered);
+    return node;
+  }
+
+  private ClusterMap getMap() {
+    return cluster.findLatestMap().orElseThrow();
+  }
+
+  private int findNodeId(SimulatedNode node) {
+    return getMap().findNode(node.getConfig().advertisedAddress()).orElseThrow().nodeId();
+  }
+
+  private void setNodeState(SimulatedNode node, NodeState state) {
+    Request.SetNodeState request = new Request.SetNodeState(findNodeId(node), state);
+    assertThat(
+            cluster.waitForResult(
+                client.sendMembershipRequest(getMap(), request, Duration.ofSeconds(5))))
+        .containsInstanceOf(Reply.MapReply.class);
+  }
+
+  private void waitForEvent(String counterName) {
+    cluster.waitUntil(counterName, () -> cluster.getServerEventCount(counterName) > 0);
+  }
+
+  private void verifyAndChangeValue() {
+    byte expectedValue = lastValue++;
+    byte[] value =
+        cluster.waitForResult(
+            database.runTransactionAsync(
+                transaction ->
+                    transaction
+                        .getAsync(KEY)
+                        .thenApply(
+                            stored -> {
+                              transaction.put(KEY, new byte[] {lastValue});
+                              return stored.orElse(new byte[1]);
+                            })));
+    assertThat(value).containsExactly(expectedValue);
+  }
+}
