@@ -302,6 +302,19 @@ end-to-end p99 of the unaffected requests in ms, and the share above 100 ms, for
   showed no such growth, and the medium load was better without the subtraction: 113 and 142 ms against 155 and 175.
 - The price: a transaction with two hot keys waits up to 7/16 of its timeout longer, and is the first that a full queue refuses.
 
+Real processes confirm it. On a quiet 32-core machine, three alternating runs each:
+
+| Load | Figure | `672822f` | `f024065` |
+|---|---|---|---|
+| `--rate 3000 --keys 1200000 --skew 0.99 --round-trip-ms 3.5 --seconds 12` | End-to-end p99 of unaffected, ms | 971, 1,458, 514 | 118, 158, 114 |
+| | Commit p50, ms | 12.6, 11.0, 10.5 | 11.1, 10.8, 10.6 |
+| | Commits/s | 2,614, 2,579, 2,657 | 2,609, 2,584, 2,647 |
+| | Failures of all requests, % | 10.4, 11.4, 9.4 | 11.4, 12.0, 10.8 |
+| `--rate 15000 --keys 1000000 --skew 0 --seconds 8` | Server CPU per commit, µs | 603, 590, 573 | 607, 576, 571 |
+| | Client CPU per commit, µs | 95, 98, 93 | 105, 92, 96 |
+
+On the busy development machine, two runs each gave p99s of 1.8 to 4.6 s with both commits, and up to a third of the unaffected requests failed.
+
 Tried and dropped, mostly with one seed:
 
 | Attempt | Result |
