@@ -75,7 +75,9 @@ the changes below:
 - An export built each page in a `StringWriter`. Building bytes took 1 GiB of 4 MiB values from 19.1 to 14.8 CPU seconds at
   parallelism 8, with no gain in wall time (10.8 and 11.1 s), and from 21.8 to 14.5 at parallelism 64 (14.4 and 10.5 s).
 - An import takes 1.5 times as long as a restore of the same rows. Its checking pass explains only 3 to 6 s. The rest is not
-  profiled; a restore's batches are sorted by hash, and an import's are not.
+  profiled; a restore's batches are sorted by hash, and an import's are not. A later pair of runs at a load average of 15 did not
+  repeat that ratio: 1.5 million rows took 11.4 s and 9.9 s, with 19.4 and 9.4 s of user CPU time. The import parses its file twice,
+  and nothing was changed for a gap of 15%.
 - A backup of 87 s with `--pin-seconds 10` completed, past the 40 s for which an unpinned version stays readable.
 
 ### Under load
