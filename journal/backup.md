@@ -97,3 +97,20 @@ Median of the per-second commit p99 in ms, at 1,000 requests/s:
 
 CPU time is less sensitive to that noise. With 256-byte rows and the default limits, a node used 0.25 cores during a backup
 and 0.37 during an import, against 0.04 when idle.
+
+### The default read limits
+
+`bin/bench-backup ... --keys 1000000 --skew 0 --rate 25000 --warmup-seconds 14 --seconds 11 --no-check-history` at `fc959e3`, on an
+otherwise idle 32-core virtual machine. The defaults were 30,000 rows and 20 MiB per second and node, and the backup took 12.5 s.
+
+| Run | Commit p99, ms | End-to-end p99, ms | Failures | Elections |
+|---|---|---|---|---|
+| 1 | 127 | 782 | 2.9% | 20 |
+| 2 | 64 | 477 | 0 | 6 |
+| 3 | 43 | 379 | 0 | 6 |
+
+All three missed the limits. There was no control run without a backup, and the warm-up was short, so the backup's share is
+unknown. On a machine with a load average of 30 to 60, one run at 12,000/s kept the limits during its backup (28 and 55 ms), and
+one at 25,000/s missed them both before and during it. The defaults were lowered to 10,000 rows and 10 MiB, which still copies 2 TB
+from 90 nodes in about 35 minutes. That setting has not been measured. A suspect that no rate limit removes is the first page of each
+shard, which makes its leader write its whole row buffer.

@@ -55,14 +55,61 @@ at 300/s then throttled themselves to exactly the minimum rates, and 40% failed.
 are timed, and a delay that 10 intervals near the minimum rate do not remove becomes the baseline. With that, a shorter run on
 less data had no failure.
 
-Its gain has not been measured on an idle machine. One run each on a busy one (load average 35 to 40), with 3 nodes,
-1,000 reservations/s and 150 requests/s of 4 MiB values, is weak evidence, and neither run keeps the limits:
+Its gain on an idle machine is [below](#fragments-and-a-window-in-the-session). The first evidence was one run each on a busy one (load average 35 to 40), with 3 nodes,
+1,000 reservations/s and 150 requests/s of 4 MiB values. Neither run keeps the limits:
 
 | | Without (`c940ef2`) | With |
 |---|---|---|
 | Reservations: commit p50; p99 | 20; 165 ms | 24; 114 ms |
 | End-to-end p99; failures; elections | 1,040 ms; 0.16%; 6 | 537 ms; 0; 1 |
 | Reads and updates of documents | 14/s | 5/s |
+
+## Fragments and a window in the session
+
+The 92% of failures above predate the rate limit. With it, the flood still took the reservations past their limits, and its own
+transactions ended by timeout. Separate floods on a busy machine showed that updates do the most harm: reads alone caused no failure,
+and updates alone 2.7%. There were two causes.
+
+1. **A log commits in order.** One vote carried up to 16 MiB, and each small vote behind it waited for its copies, its transfer and
+   its sync on three replicas. No rate shortens that wait; it only makes it rarer. The leader now logs the values in fragments of
+   256 KiB before it validates, each after the previous one has committed. They are stored in place of the vote, so snapshots and
+   restarts need no new mechanism. Splitting entries below Raft was rejected by reasoning: the order of the log would remain.
+2. **Sessions counted attempts, not bytes.** The nodes divided their capacity among all offered transactions, which got some of their
+   reads and timed out, and refused prepares were sent again in full. A session now runs 32 MiB of large attempts at a time.
+   Holding back a whole shard after a refusal would have been simpler, but would stop the session's small transactions too.
+
+The first version of the window made it worse (2 documents/s, on a very busy machine): the oldest waiters started just before their
+deadline, and timed out halfway. Large waiters are now refused after half of their timeout.
+
+Each change by itself, in the simulator: `LargeValueFloodTest` with 100 writes/s of 4 MiB for 4 s, links of 50 MB/s, a timeout of 2 s,
+and one seed. It has no CPU cost per byte, and no large reads.
+
+| Rate limit | Fragments | Window | Slowest small transaction, ms | Large: committed | Refused | Other failures |
+|---|---|---|---|---|---|---|
+| | | | 362 | 301 | 0 | 99 |
+| Yes | | | 201 | 177 | 0 | 223 |
+| | Yes | | 28 | 149 | 0 | 251 |
+| | | Yes | 305 | 246 | 154 | 0 |
+| | Yes | Yes | 31 | 124 | 276 | 0 |
+| Yes | Yes | Yes | 31 | 124 | 276 | 0 |
+
+So fragments remove the delay, at half of the large throughput on that link, and the window turns timeouts into refusals. The
+simulator suggested removing the rate limit. That guess was wrong on real nodes, where copies and the disk are the bottleneck.
+`bin/bench-mixed DIRECTORY 10 --keys 200 --value-bytes 4194304 --rate 300`, alternately on an otherwise idle 32-core virtual machine,
+at `fc959e3` with the absent mechanisms disabled:
+
+| | Rate limit only | Fragments and window only | All three |
+|---|---|---|---|
+| Reservations: commit p50, ms | 6.0, 6.3, 4.5 | 23, 18, 18 | 10, 3.9, 3.8 |
+| Commit p99, ms | 118, 91, 67 | 96, 63, 189 | 52, 26, 45 |
+| End-to-end p99, ms | 360, 383, 141 | 1,016, 198, 827 | 95, 54, 83 |
+| Failures | 0 | 2.4%, 0, 0.15% | 0 |
+| Elections | 1, 1, 1 | 0 | 0 |
+| Documents served per second | 15, 23, 21 | 30, 36, 27 | 31, 21, 28 |
+| Documents that timed out or stayed unknown | 296, 196, 171 | 0 | 1, 0, 0 |
+| Documents: commit p50, ms | 117, 163, 136 | 725, 395, 791 | 471, 281, 297 |
+
+The rate limit stays.
 
 ## Disk use
 
@@ -119,8 +166,6 @@ Also observed:
 
 ## Left
 
-- Under a heavy overload with 4 MiB values, most of those transactions time out, because each gets only some of its reads.
-  At 1,000 requests/s from 16 sessions, none finished. Sessions count attempts, not bytes, and admit at least 4 each.
-- Values are still copied on the event loop: out of the frame, into the entry, the log batch, each peer's output and the
-  row buffer. A 4 MiB value occupies the loop for milliseconds.
+- Values are still copied on the event loop: out of the frame, out of the fragments, into the row buffer, and into each
+  reply. A 4 MiB value occupies the loop for milliseconds.
 - A scan of 1 MiB values took three times as long as a multi-get of the same size, since each page holds one such value.

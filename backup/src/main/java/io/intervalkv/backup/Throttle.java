@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Spaces batches so that neither a row rate nor a byte rate is exceeded. Thread-safe. */
 final class Throttle {
-  private static final double READ_ROWS_PER_NODE = 30_000;
-  private static final double READ_MIB_PER_NODE = 20;
+  private static final double READ_ROWS_PER_NODE = 10_000;
+  private static final double READ_MIB_PER_NODE = 10;
 
   // Lower, because all replicas log, apply and compact each row.
   private static final double WRITE_ROWS_PER_NODE = 5_000;
