@@ -17,6 +17,7 @@ The runs after the changes shared the machine with other builds, at a load avera
 | `javac` with C1 only and the serial collector; the `raft` module, both variants at once | 59 s of CPU, 22.9 s | 38 s of CPU, 21.4 s |
 | A [smaller heap](garbage-collector.md#the-default-heap-is-limited-per-core) for `server`; `ServerCommandTest` | 42 s | 18 s |
 | All of `.ci/run` | 16 min | 7:15 |
+| The same, with 75 more tests | | 8:16 |
 
 Both counts round down to at least 1, so 2 cores run one test class at a time, and the release check before them.
 
