@@ -109,6 +109,14 @@ final class ServerOptions {
           "How long another node must be unreachable before its replicas are rebuilt elsewhere. The lowest value of any node applies. Default: ${DEFAULT-VALUE}.")
   int rebuildDelaySeconds = (int) MembershipSettings.DEFAULT.rebuildDelay().toSeconds();
 
+  @Option(
+      names = "--snapshot-mib-per-second",
+      paramLabel = "MIB",
+      description =
+          "Rate of each replica copy that this node sends, for a move or a rebuild. Default: ${DEFAULT-VALUE}.")
+  int snapshotMebibytesPerSecond =
+      (int) (MembershipSettings.DEFAULT.snapshotBytesPerSecond() >> 20);
+
   @Mixin MonitoringOptions monitoringOptions = new MonitoringOptions();
 
   @Mixin TlsOptions tlsOptions = new TlsOptions();
@@ -144,6 +152,17 @@ final class ServerOptions {
     return dataDirectory;
   }
 
+  private MembershipSettings createMembershipSettings() {
+    if (rebuildDelaySeconds < 1 || snapshotMebibytesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "--rebuild-delay is %d and --snapshot-mib-per-second is %d, but each must be at least 1"
+              .formatted(rebuildDelaySeconds, snapshotMebibytesPerSecond));
+    }
+    return MembershipSettings.DEFAULT
+        .withRebuildDelay(Duration.ofSeconds(rebuildDelaySeconds))
+        .withSnapshotRate((long) snapshotMebibytesPerSecond << 20);
+  }
+
   private ClusterSource createClusterSource(NodeAddress address) {
     if (joinAddresses == null) {
       List<NodeAddress> nodes =
@@ -168,10 +187,7 @@ final class ServerOptions {
       throw new IllegalArgumentException(
           "other machines cannot connect to the wildcard address " + address + "; set --advertise");
     }
-    if (rebuildDelaySeconds < 1) {
-      throw new IllegalArgumentException(
-          "--rebuild-delay is " + rebuildDelaySeconds + ", but must be at least 1");
-    }
+
     NodeConfig config =
         new NodeConfig(
             address,
@@ -180,9 +196,7 @@ final class ServerOptions {
             loopCount,
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT
-                .withMembership(
-                    MembershipSettings.DEFAULT.withRebuildDelay(
-                        Duration.ofSeconds(rebuildDelaySeconds)))
+                .withMembership(createMembershipSettings())
                 .withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();
     return config

@@ -87,7 +87,8 @@ final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, Reques
     this.restartCheck =
         new RestartCheck(this, storage.getLog(), peerMonitor, endpoint, node.getRestartQuorum());
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
-    this.snapshotScheduler = new SnapshotScheduler(tuning.snapshot());
+    this.snapshotScheduler =
+        new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());

@@ -9,13 +9,18 @@ import io.intervalkv.server.peer.PeerFrame.SnapshotOffer;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.SnapshotReader;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one snapshot to one follower: an offer, then a sliding window of chunks. Without progress
- * it repeats the offer, which asks for the receiver's status, and the whole window.
+ * Sends one snapshot to one follower: an offer, then a sliding window of chunks, at a limited rate.
+ * Without progress it repeats the offer, which asks for the receiver's status, and the whole
+ * window.
  */
 final class OutgoingSnapshot {
+  /** Unused time up to this much still counts, because only ticks resume a paced transfer. */
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Receives the result, unless the transfer is cancelled first. */
   interface Listener {
     void handleCompletion(LogPosition position, long durationNanos);
@@ -38,6 +43,8 @@ final class OutgoingSnapshot {
   private boolean hasReadLastChunk;
   private boolean isEnded;
   private int nextChunkNumber;
+  private long bytesPerSecond;
+  private long nextChunkNanos;
   private long startIndex;
   private long startNanos;
   private long lastAckNanos;
@@ -76,10 +83,12 @@ final class OutgoingSnapshot {
     return startIndex;
   }
 
-  void start() {
+  void start(long maxBytesPerSecond) {
+    bytesPerSecond = maxBytesPerSecond;
     isStarted = true;
     startIndex = state.getAppliedIndex();
     startNanos = loop.getMonotonicNanos();
+    nextChunkNanos = startNanos;
     state.openSnapshot(
         openedReader -> {
           if (isEnded) {
@@ -142,6 +151,9 @@ final class OutgoingSnapshot {
     } else if (nowNanos - lastResendNanos > settings.resendTimeout().toNanos()) {
       resendWindow(reader);
     }
+    if (nextChunkNumber > 0) {
+      readNextChunk();
+    }
   }
 
   private void resendWindow(SnapshotReader openReader) {
@@ -158,6 +170,7 @@ final class OutgoingSnapshot {
     if (reader == null
         || isReading
         || hasReadLastChunk
+        || loop.getMonotonicNanos() < nextChunkNanos
         || unacknowledgedChunks.size() >= settings.windowChunkCount()) {
       return;
     }
@@ -167,6 +180,9 @@ final class OutgoingSnapshot {
         chunk -> {
           isReading = false;
           hasReadLastChunk = chunk.isLast();
+          nextChunkNanos =
+              Math.max(nextChunkNanos, loop.getMonotonicNanos() - MAX_CREDIT_NANOS)
+                  + TimeUnit.SECONDS.toNanos(chunk.data().length) / bytesPerSecond;
           SnapshotData data = new SnapshotData(shardId, term, transferId, nextChunkNumber++, chunk);
           unacknowledgedChunks.add(data);
           receiver.sendFrame(data);

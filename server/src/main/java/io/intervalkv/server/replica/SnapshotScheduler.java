@@ -6,11 +6,13 @@ import java.util.List;
 /** Runs a few of a loop's outgoing snapshots at a time, in the order of their requests. */
 public final class SnapshotScheduler {
   private final int maxTransferCount;
+  private final long bytesPerSecond;
 
   /** Holds at most one live transfer per follower of each replica. */
   private final List<OutgoingSnapshot> transfers = new ArrayList<>();
 
-  public SnapshotScheduler(SnapshotSettings settings) {
+  public SnapshotScheduler(SnapshotSettings settings, long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
     this.maxTransferCount = settings.maxTransferCount();
   }
 
@@ -25,7 +27,7 @@ public final class SnapshotScheduler {
       if (transfer.isStarted()) {
         transfer.tick(nowNanos);
       } else if (!transfer.isEnded()) {
-        transfer.start();
+        transfer.start(bytesPerSecond);
       }
     }
   }

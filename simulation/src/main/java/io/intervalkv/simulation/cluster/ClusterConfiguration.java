@@ -167,7 +167,8 @@ public record ClusterConfiguration(
         random.nextBoolean() ? drawDuration(random, 300, 1500) : drawDuration(random, 3000, 5000),
         drawDuration(random, 10, 300),
         drawDuration(random, 200, 2000),
-        random.nextInt(1, 4));
+        random.nextInt(1, 4),
+        drawLogUniform(random, 64 << 10, 32 << 20));
   }
 
   private static RequestLimits drawRequestLimits(RandomGenerator random) {
