@@ -17,6 +17,8 @@ import io.intervalkv.transport.netty.NettyServer;
 import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,6 +121,24 @@ class TlsConnectionTest {
     assertAuthenticationFailure(null, startServer(node), "the node requires TLS");
     assertAuthenticationFailure(client, startServer(null), "the other side does not use TLS");
     assertThat(acceptedRoles).isEmpty();
+  }
+
+  @Test
+  void reportsAServerThatStopsDuringTheHandshakeAsARetryableClose() throws Exception {
+    byte[] closeNotify = {21, 3, 3, 0, 2, 1, 0};
+    byte[] internalError = {21, 3, 3, 0, 2, 2, 80};
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+      for (byte[] lastBytes : List.of(new byte[0], closeNotify, internalError)) {
+        BlockingQueue<String> result =
+            sendFrame(startLoop(client), new NodeAddress(HOST, server.getLocalPort()), "a");
+        try (Socket socket = server.accept()) {
+          assertThat(socket.getInputStream().read()).isPositive();
+          socket.getOutputStream().write(lastBytes);
+          socket.shutdownOutput();
+          assertThat(result.poll(30, TimeUnit.SECONDS)).startsWith("closed: ");
+        }
+      }
+    }
   }
 
   @Test

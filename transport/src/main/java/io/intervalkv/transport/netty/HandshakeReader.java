@@ -17,6 +17,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,12 +59,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
         channel
             .eventLoop()
             .schedule(
-                () ->
-                    refuseConnection(
-                        ControlType.REFUSED,
-                        "no handshake within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"),
-                WireFormat.HANDSHAKE_TIMEOUT_MILLIS,
-                TimeUnit.MILLISECONDS);
+                this::handleTimeout, WireFormat.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -110,6 +106,9 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     String tlsFailure = isTlsRequired ? TlsHandshaker.describeFailure(error) : null;
+    if (tlsFailure == null && error.getCause() instanceof SSLException cause) {
+      tlsFailure = WireFormat.sanitizeReason("TLS error: " + cause.getMessage());
+    }
     if (tlsFailure == null) {
       LOGGER.debug("The connection from {} failed during its handshake", peerName, error);
     } else if (!isRefused) {
@@ -117,6 +116,17 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
     isRefused = true;
     context.close();
+  }
+
+  private void handleTimeout() {
+    String reason = "no handshake within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms";
+    if (isTlsRequired) {
+      // A slow client would conclude from a plaintext reason that this node does not use TLS.
+      refusalLog.accept(peerName, reason);
+      channel.close();
+    } else {
+      refuseConnection(ControlType.REFUSED, reason);
+    }
   }
 
   private void moveChannel(WireFormat.Negotiation request, AccessRole peerRole) {

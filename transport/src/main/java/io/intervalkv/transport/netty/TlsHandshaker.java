@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class TlsHandshaker {
   /** Frames carry their sizes, so a lost close_notify alert cannot hide a truncation. */
   private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
+
+  /** The JDK reports the type of an alert only in the message. */
+  private static final Pattern CERTIFICATE_ALERT =
+      Pattern.compile("Received fatal alert: (\\w*certificate|unknown_ca)");
 
   private final TlsDirectory directory;
   private final SingleThreadIoEventLoop ioLoop;
@@ -86,22 +91,22 @@ final class TlsHandshaker {
     return ioLoop.isTerminated();
   }
 
-  /** Returns why a handshake failed, or null if {@code error} is only a network error. */
+  /**
+   * Returns why the authentication failed, or null if a retry may succeed, as after a close during
+   * the handshake.
+   */
   static @Nullable String describeFailure(Throwable error) {
     String reason = null;
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      String message = String.valueOf(cause.getMessage());
+      String message = WireFormat.sanitizeReason(String.valueOf(cause.getMessage()));
       if (cause instanceof CertificateException) {
-        return WireFormat.sanitizeReason(message);
+        return message;
       } else if (cause instanceof NotSslRecordException) {
         return "the other side does not use TLS";
-      } else if (cause instanceof SSLException && reason == null) {
+      } else if (cause instanceof SSLException && CERTIFICATE_ALERT.matcher(message).find()) {
         reason =
-            WireFormat.sanitizeReason(
-                message.contains("Received fatal alert") && message.contains("certificate")
-                    ? "the other side rejected the local certificate, whose authority may be missing from its ca.crt: "
-                        + message
-                    : "TLS error: " + message);
+            "the other side rejected the local certificate, whose authority may be missing from its ca.crt: "
+                + message;
       }
     }
     return reason;
