@@ -65,7 +65,7 @@ final class NodeChange {
   }
 
   /** The metadata shard checks the map alone, in which a node is down only after a delay. */
-  static Optional<String> findObstacle(ClusterStatus status, int nodeId) {
+  private static Optional<String> findObstacle(ClusterStatus status, int nodeId) {
     List<ShardInfo> shards = status.map().listHostedShards(nodeId);
     List<Integer> leaderlessIds =
         status.getLeaderlessShardIds().stream()
@@ -76,8 +76,8 @@ final class NodeChange {
             .toList();
     if (!leaderlessIds.isEmpty()) {
       return Optional.of(
-          "the shards %s have no leader, and a move needs a majority; restart their nodes first"
-              .formatted(leaderlessIds));
+          "%d shards, such as shard %d, have no leader, and a move needs a majority; restart their nodes first"
+              .formatted(leaderlessIds.size(), leaderlessIds.getFirst()));
     }
     long targetCount =
         status.nodes().stream()

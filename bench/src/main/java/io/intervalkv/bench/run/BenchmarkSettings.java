@@ -84,7 +84,7 @@ public record BenchmarkSettings(
     }
     if (fault.canWipeDisk() && cluster.nodeCount() < 3) {
       throw new IllegalArgumentException(
-          "--fault %s wipes a disk, so it needs --nodes 3 or more".formatted(fault));
+          "--fault %s loses a disk, so it needs --nodes 3 or more".formatted(fault));
     }
     if (fault.isNodeFault() && cluster.connectString() != null) {
       throw new IllegalArgumentException(
