@@ -98,8 +98,12 @@ final class BlobCollector implements AutoCloseable {
     }
   }
 
+  long getGarbageBytes() throws RocksDBException {
+    return getProperty("live-blob-file-garbage-size");
+  }
+
   private boolean hasExcessGarbage() throws RocksDBException {
-    return getProperty("live-blob-file-garbage-size")
+    return getGarbageBytes()
         > Math.max(MIN_GARBAGE_BYTES, MAX_GARBAGE_RATIO * getProperty("live-blob-file-size"));
   }
 

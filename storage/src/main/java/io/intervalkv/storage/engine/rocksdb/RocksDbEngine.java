@@ -46,6 +46,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final CompactionThrottle throttle = new CompactionThrottle();
   private final RocksDB database;
   final BlobCollector blobCollector;
   private final RocksDbCursor cachedCursor;
@@ -53,7 +54,7 @@ public final class RocksDbEngine implements StorageEngine {
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
     this.directory = directory;
-    databaseOptions = resources.createDatabaseOptions();
+    databaseOptions = resources.createDatabaseOptions().setRateLimiter(throttle.getLimiter());
     for (KeySpace keySpace : KeySpace.values()) {
       byte[] name =
           keySpace == KeySpace.METADATA
@@ -90,6 +91,7 @@ public final class RocksDbEngine implements StorageEngine {
       RocksDbWriter writer = new RocksDbWriter(this, writeBatch);
       batch.accept(writer);
       if (writeBatch.count() > 0) {
+        updateCompactionRate();
         database.write(writeOptions, writeBatch);
       }
       if (writer.hasLargeDeletions()) {
@@ -98,6 +100,19 @@ public final class RocksDbEngine implements StorageEngine {
     } catch (RocksDBException exception) {
       throw translateException("write", exception);
     }
+  }
+
+  private void updateCompactionRate() throws RocksDBException {
+    long backlogBytes = 0;
+    long excessTableCount = 0;
+    for (int index = 0; index < columnFamilies.size(); index++) {
+      ColumnFamilyHandle family = columnFamilies.get(index);
+      backlogBytes += database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
+      long tableCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
+      int triggerCount = descriptors.get(index).getOptions().level0FileNumCompactionTrigger();
+      excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
+    }
+    throttle.updateRate(backlogBytes, excessTableCount, blobCollector.getGarbageBytes());
   }
 
   @Override
@@ -162,6 +177,7 @@ public final class RocksDbEngine implements StorageEngine {
     writeOptions.close();
     descriptors.forEach(descriptor -> descriptor.getOptions().close());
     databaseOptions.close();
+    throttle.close();
   }
 
   RocksIterator createIterator(KeySpace keySpace, ReadOptions options) {
