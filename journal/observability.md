@@ -15,6 +15,15 @@ A reservation makes about 15 reads and prepares on the nodes. Two designs were c
 A request costs one more clock read at its arrival, and a read another at its barrier; the reply shares the read that it already had.
 Only a wait for a key allocates. An absent tag is one byte on the wire and a shared object.
 
+Measured on a quiet 32-core machine, three alternating runs of `bench reservation --nodes 3 --shards 12 --loops 2 --keys 500000
+--skew 0 --rate 12000 --warmup-seconds 12 --seconds 10 --seed 5`, in µs of CPU per commit:
+
+| Change | Server before | Server after | Client before | Client after |
+|---|---|---|---|---|
+| Tags, histograms and the nodes' slow log (8262f80) | 471, 435, 443 | 440, 444, 430 | 110, 112, 115 | 109, 109, 106 |
+
+The difference is below the noise between runs.
+
 The JVM's thread metrics are left out, because their search for deadlocks is a safepoint. The registry is created by the first
 scrape, which took 330 ms on a loaded machine; later ones took 40 to 60 ms for 16 KB.
 

@@ -146,6 +146,7 @@ class DiagnosticsCommandTest {
                 "--replicas=1",
                 "--shards=2",
                 "--loops=1",
+                "--warmup-seconds=0",
                 "--memory-mib=1024")
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("log" + nodeId).toFile())
