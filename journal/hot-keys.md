@@ -260,8 +260,12 @@ stall or the warm-up of the JVM multiplied it.
 | Its estimate starts at 1 ms per handover, and grows by at most 1/16 with each | All nodes pause for 1 s | 342, 360 |
 
 Both were measured together. The ninth refusal of a short wait also failed a transaction, whatever its deadline. Refusals after
-the fourth now double the short wait instead. The real test passed under the same load, once. The cost: for its first 40 to 70
-handovers, a new queue admits waiters that may time out in it. A queue that takes longer than the timeout still refuses clients.
+the fourth now double the short wait instead. The cost: for its first 40 to 70 handovers, a new queue admits waiters that may time out in it.
+
+The real test then still failed in 3 of 4 runs on two pairs of cores, with expected waits of only 0.4 to 0.7 s. Starved clients repeat their requests, and
+the copies filled the queue: it had 264 entries for 118 transactions. The limit and the estimate now count transactions. A copy of the
+test then passed both cases on five of six pairs of cores, each with a busy process, at a load average of 40 to 55 on 32 cores. On the sixth, which other jobs used too, one case
+took 24 s and transactions reached their timeout of 10 s. Expired leases were a wrong guess: a case had at most 16 takeovers.
 
 ## Slow and unsteady commits
 

@@ -87,6 +87,19 @@ final class IntentQueue {
     return position;
   }
 
+  /**
+   * Counts the turns of the waiters before {@code endIndex}. The requests that a client has
+   * repeated are adjacent and share one turn, and a released owner takes none.
+   */
+  int countTurns(int endIndex) {
+    int turnCount = 0;
+    for (int index = 0; index < endIndex; index++) {
+      IntentOwner owner = waiters.get(index).owner;
+      turnCount += owner.isReleased || hasWaiter(owner, index) ? 0 : 1;
+    }
+    return turnCount;
+  }
+
   /** Returns whether {@code owner}, which would queue at {@code position}, is queued already. */
   boolean hasWaiter(IntentOwner owner, int position) {
     return position > 0 && waiters.get(position - 1).owner.equals(owner);
@@ -108,8 +121,8 @@ final class IntentQueue {
   }
 
   /** The refusal of a long wait fails a transaction, so its estimate is the optimistic one. */
-  long estimateWaitNanos(int position, boolean isLongWait) {
-    return (position + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
+  long estimateWaitNanos(int turnCount, boolean isLongWait) {
+    return (turnCount + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
   }
 
   long getGrantNanos() {

@@ -38,7 +38,11 @@ final class IntentTable {
   private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
 
   private static final int MISSED_RENEWAL_COUNT = 2;
-  private static final int MAX_QUEUE_LENGTH = 256;
+  private static final int MAX_TURN_COUNT = 256;
+
+  /** Bounds a queue together with its repeated requests. */
+  private static final int MAX_QUEUE_LENGTH = 2048;
+
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
@@ -153,11 +157,13 @@ final class IntentTable {
       queue = new IntentQueue(nowNanos, HANDOVER_ROUND_TRIP_COUNT * context.roundTrip.getNanos());
     }
     int position = queue.findPosition(acquisition);
-    long waitNanos = queue.estimateWaitNanos(position, acquisition.claim.isLongWait());
+    int turnCount = queue.countTurns(position);
+    long waitNanos = queue.estimateWaitNanos(turnCount, acquisition.claim.isLongWait());
     // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
     boolean isTooSlow =
-        waitNanos > acquisition.maxWaitNanos && !queue.hasWaiter(acquisition.owner, position);
-    if (isTooSlow || position >= MAX_QUEUE_LENGTH) {
+        (waitNanos > acquisition.maxWaitNanos || turnCount >= MAX_TURN_COUNT)
+            && !queue.hasWaiter(acquisition.owner, position);
+    if (isTooSlow || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
       refuseAcquisition(acquisition, state, waitNanos);
       return;
     }
@@ -169,12 +175,12 @@ final class IntentTable {
         new Blocker(state.key, null, holder == null ? TransactionTag.NONE : holder.tag);
     acquisition.owner.queuedRequestCount++;
     queue.waiters.add(position, acquisition);
-    if (queue.waiters.size() > MAX_QUEUE_LENGTH) {
+    while (queue.countTurns(queue.waiters.size()) > MAX_TURN_COUNT) {
       Acquisition last = queue.waiters.removeLast();
       last.owner.queuedRequestCount--;
       last.responder.endPhase(Phase.INTENT_WAIT, last.blocker);
       refuseAcquisition(
-          last, state, queue.estimateWaitNanos(MAX_QUEUE_LENGTH, last.claim.isLongWait()));
+          last, state, queue.estimateWaitNanos(MAX_TURN_COUNT, last.claim.isLongWait()));
     }
     if (position == 0) {
       scheduleQueue(state, queue, 0);

@@ -260,6 +260,17 @@ class ShardIntentTest {
   }
 
   @Test
+  void repeatedRequestsDoNotFillQueue() {
+    shard.readForUpdate(shard.createClaim(true, 1000), key);
+    for (int index = 0; index < 120; index++) {
+      IntentClaim claim = createLongClaim(0);
+      for (int copyIndex = 0; copyIndex < 3; copyIndex++) {
+        assertThat(shard.readForUpdate(claim, key).reply).isNull();
+      }
+    }
+  }
+
+  @Test
   void intentOfSilentClientExpires() {
     shard.readForUpdate(createClaim(), key);
     Call read = shard.readForUpdate(createClaim(), key);
