@@ -73,6 +73,7 @@ class SimulationTest {
                 "client_death.SENDING_DECISION.close",
                 "node.disk_error",
                 "node.power_loss_in_file_operation",
+                "fault.at_membership_change",
                 "node.lost",
                 "node.removed_with_old_disk",
                 "node.stopped_after_removal",

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
 public final class NodeRecordFile implements NodeRecordStore {
   public static final String FILE_NAME = "node.meta";
-  private static final FileFormat FORMAT = new FileFormat(0x494B564E, 1); // "IKVN"
+  private static final FileFormat FORMAT = new FileFormat(0x494B564E, 2); // "IKVN"
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
 

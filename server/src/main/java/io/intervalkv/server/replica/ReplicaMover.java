@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -8,6 +9,7 @@ import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.peer.Peer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +169,7 @@ final class ReplicaMover {
         Stream.concat(shard.listPlannedReplicas().stream(), raft.getMembership().voters().stream())
             .distinct()
             .filter(id -> id != raft.getMemberId())
+            .sorted(Comparator.comparing(this::avoidsLeadership))
             .toList();
     for (int rank = 0; rank < successorIds.size(); rank++) {
       int successorId = successorIds.get((transferCount + rank) % successorIds.size());
@@ -180,6 +183,12 @@ final class ReplicaMover {
       }
     }
     return Endpoints.NONE;
+  }
+
+  private boolean avoidsLeadership(int memberId) {
+    ClusterMap map = environment.getClusterMap();
+    int nodeId = Endpoints.getNodeId(memberId);
+    return !map.hasNode(nodeId) || map.getNode(nodeId).avoidsLeadership();
   }
 
   private void changeMembership(Membership membership, String counterName) {

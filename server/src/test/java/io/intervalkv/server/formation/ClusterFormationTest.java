@@ -91,6 +91,23 @@ class ClusterFormationTest {
   }
 
   @Test
+  void joiningNodeDoesNotHelpToFormCluster() {
+    processes.put(3, new NodeProcess(3, new ClusterSource.Join(ADDRESSES)));
+    startNodes(1, 2);
+    assertThat(getClusterIds()).isEmpty();
+  }
+
+  @Test
+  void joiningNodeReplacesDiskOfMemberAtItsAddress() {
+    startNodes(1, 2, 3);
+    disks.remove(2);
+    processes.put(2, new NodeProcess(2, new ClusterSource.Join(ADDRESSES)));
+    startNodes();
+    assertThat(disks.get(2).nodeId()).isEqualTo(2);
+    assertThat(disks.get(2).recoveringShardIds()).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
   void neverHoldsTwoClustersUnderCrashesAndWipes() {
     for (int seed = 0; seed < 300; seed++) {
       loop = new ManualEventLoop(seed);
@@ -134,7 +151,7 @@ class ClusterFormationTest {
     private final ClusterFormation formation;
     private boolean hasJoined;
 
-    NodeProcess(int nodeId, ClusterSettings settings) {
+    NodeProcess(int nodeId, ClusterSource settings) {
       this.nodeId = nodeId;
       NodeInfo node = new NodeInfo(nodeId, ADDRESSES.get(nodeId - 1), "zone", 1);
       formation = new ClusterFormation(loop, this, this, settings, node, _ -> hasJoined = true);

@@ -6,10 +6,14 @@ import static io.intervalkv.simulation.runtime.Draws.drawElement;
 import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
 import static io.intervalkv.simulation.runtime.Draws.drawSubset;
 
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameFaults;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
@@ -36,6 +40,8 @@ public final class FaultInjector {
   private static final long SMALL_JUMP_MICROS = TimeUnit.SECONDS.toMicros(1);
   private static final long LARGE_JUMP_MICROS = TimeUnit.HOURS.toMicros(8);
 
+  private static final double STEP_FAULT_PROBABILITY = 0.15;
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
@@ -48,6 +54,7 @@ public final class FaultInjector {
   private final @Nullable MembershipFaults membershipFaults;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private @Nullable Machine machineWithWrongClock;
+  private long nextStepFaultNanos;
   private boolean isStopped;
 
   public FaultInjector(SimulatedCluster cluster) {
@@ -74,6 +81,7 @@ public final class FaultInjector {
             () -> "faults %s every %s, and %s".formatted(kinds, meanInterval, backgroundFaults));
     network.setFrameFaults(backgroundFaults);
     scheduleFault();
+    network.addObserver(this::injectFaultAtMembershipChange);
     if (membershipFaults != null) {
       membershipFaults.scheduleFault();
     }
@@ -95,15 +103,47 @@ public final class FaultInjector {
         random.nextLong(2 * meanInterval.toNanos()),
         () -> {
           if (!isStopped) {
-            injectFault(drawElement(random, kinds), drawDuration(random, 10, maxDurationMillis));
+            injectFault(drawElement(random, cluster.getNodes()));
             scheduleFault();
           }
         });
   }
 
-  private void injectFault(FaultKind kind, Duration duration) {
+  /** The steps of a move are too short for faults at random times to hit them often. */
+  private void injectFaultAtMembershipChange(Frame frame) {
+    if (!isStopped
+        && scheduler.getNowNanos() >= nextStepFaultNanos
+        && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+        && raftFrame.message() instanceof RaftMessage.AppendRequest request
+        && request.entries().stream()
+            .anyMatch(
+                entry ->
+                    entry.type() == LogEntry.Type.MEMBERSHIP
+                        && entry.index() > request.commitIndex())
+        && drawChance(random, STEP_FAULT_PROBABILITY)) {
+      nextStepFaultNanos = scheduler.getNowNanos() + meanInterval.toNanos();
+      Machine machine = random.nextBoolean() ? frame.source() : frame.target();
+      SimulatedNode node =
+          cluster.getNodes().stream()
+              .filter(candidate -> candidate.getMachine().equals(machine))
+              .findFirst()
+              .orElseThrow();
+      scheduler.schedule(
+          random.nextLong(3 * cluster.getConfiguration().networkLatency().toNanos()),
+          () -> {
+            if (!isStopped) {
+              scheduler.getTrace().recordEvent("fault.at_membership_change", machine);
+              injectFault(node);
+            }
+          });
+    }
+  }
+
+  private void injectFault(SimulatedNode node) {
+    FaultKind kind = drawElement(random, kinds);
+    Duration duration = drawDuration(random, 10, maxDurationMillis);
     List<SimulatedNode> nodes = List.copyOf(cluster.getNodes());
-    SimulatedNode node = drawElement(random, nodes);
+
     Machine machine = node.getMachine();
     scheduler.getTrace().recordEvent("fault." + kind, machine + " for " + duration);
     switch (kind) {
