@@ -22,7 +22,8 @@ Measured on a quiet 32-core machine, three alternating runs of `bench reservatio
 |---|---|---|---|---|
 | Tags, histograms and the nodes' slow log (8262f80) | 471, 435, 443 | 440, 444, 430 | 110, 112, 115 | 109, 109, 106 |
 
-The difference is below the noise between runs.
+The difference is below the noise between runs. These runs had no scrapes, and preceded the client's slow log, which
+adds one clock read for each read call and two for each commit.
 
 The JVM's thread metrics are left out, because their search for deadlocks is a safepoint. The registry is created by the first
 scrape, which took 330 ms on a loaded machine; later ones took 40 to 60 ms for 16 KB.
