@@ -32,6 +32,12 @@ final class LoopStorage {
 
   private static final long MAX_UNCONGESTED_LOG_BYTES = 2 << 20;
 
+  /**
+   * Only reads that stall for longer count as a delay. Queued reads do not: they follow the
+   * leadership, and a successor's caches are colder still. See journal/full-scale.md.
+   */
+  private static final long TOLERATED_READ_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   /** The executors whose delays slow down a leader. */
   private record Timers(
       TimedExecutor logWrites, TimedExecutor stateWrites, TimedExecutor stateReads) {}
@@ -115,8 +121,11 @@ final class LoopStorage {
     // Two followers commit without the leader's log, so its delay counts half. State writes delay
     // requests only through backpressure.
     long writeNanos = timers.stateWrites.sampleDelayNanos();
+    long readStallNanos = timers.stateReads.getStallNanos();
     return Math.max(
-        Math.max(timers.logWrites.sampleDelayNanos() / 2, timers.stateReads.sampleDelayNanos()),
+        Math.max(
+            timers.logWrites.sampleDelayNanos() / 2,
+            readStallNanos > TOLERATED_READ_STALL_NANOS ? readStallNanos : 0),
         stateStore.isBackpressureActive() ? writeNanos : 0);
   }
 

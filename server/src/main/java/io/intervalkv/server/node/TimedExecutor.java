@@ -43,9 +43,11 @@ final class TimedExecutor implements BlockingExecutor {
   long sampleDelayNanos() {
     long delayNanos = shortestTaskNanos;
     shortestTaskNanos = Long.MAX_VALUE;
-    if (delayNanos != Long.MAX_VALUE) {
-      return delayNanos;
-    }
+    return delayNanos == Long.MAX_VALUE ? getStallNanos() : delayNanos;
+  }
+
+  /** Returns for how long tasks have been pending without any of them finishing. */
+  long getStallNanos() {
     return pendingCount == 0 ? 0 : loop.getMonotonicNanos() - lastProgressNanos;
   }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The sockets, threads, files and RocksDB databases of a node. */
 final class LocalEnvironment implements NodeEnvironment {
-  private static final int READ_THREAD_COUNT = 2;
+  /** The queue depth of lookups on the disk. A new leader misses its caches with most of them. */
+  private static final int READ_THREAD_COUNT = 16;
 
   /** A flush, a segment allocation and a snapshot read must not wait for each other. */
   private static final int BACKGROUND_THREAD_COUNT = 4;
