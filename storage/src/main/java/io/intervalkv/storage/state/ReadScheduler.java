@@ -8,15 +8,12 @@ import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs the reads that one loop iteration issues in groups that share a task and a cursor. */
+/** Runs the reads that one loop iteration issues in a single executor task, on a shared cursor. */
 final class ReadScheduler {
   interface Read {
     /** Runs on a reader thread, and returns the action that completes the read on the loop. */
     Runnable executeRead(EngineCursor rowCursor);
   }
-
-  /** The reads of one task wait for the disk one after the other. */
-  private static final int MAX_TASK_READ_COUNT = 4;
 
   private static final int MAX_MISS_EXCESS = 32;
   private static final int SAMPLE_PERIOD = 16;
@@ -82,10 +79,7 @@ final class ReadScheduler {
   private void submitReads() {
     List<Read> reads = queuedReads;
     queuedReads = new ArrayList<>();
-    for (int start = 0; start < reads.size(); start += MAX_TASK_READ_COUNT) {
-      submitReads(
-          reads.subList(start, Math.min(start + MAX_TASK_READ_COUNT, reads.size())), executor);
-    }
+    submitReads(reads, executor);
   }
 
   private void submitReads(List<Read> reads, BlockingExecutor target) {
