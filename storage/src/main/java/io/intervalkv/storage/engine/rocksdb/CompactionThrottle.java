@@ -1,14 +1,19 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /**
  * Lets the compactions of one database run only as fast as their backlog requires. At full speed
  * they delay log syncs, on all replicas of a shard at once. See journal/full-scale.md.
  *
  * <p>It limits reads, because RocksDB would charge a limit on writes to flushes too. Lookups and
- * scans are not charged.
+ * scans are not charged. It also spreads the deletion of their input files, which stalls a disk
+ * that discards freed blocks.
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 12L << 20;
@@ -24,9 +29,26 @@ final class CompactionThrottle implements AutoCloseable {
 
   private static final int MAX_DOUBLING_COUNT = 10;
 
+  private static final int DELETION_RATE_FACTOR = 2;
+  private static final long DELETION_STEP_BYTES = 4 << 20;
+
+  /** Files are deleted at once while those that wait exceed this multiple of the live ones. */
+  private static final double MAX_TRASH_RATIO = 1.5;
+
+  private final SstFileManager fileManager;
   private final RateLimiter limiter =
       new RateLimiter(
           MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, FAIRNESS, RateLimiterMode.READS_ONLY);
+
+  CompactionThrottle() throws RocksDBException {
+    fileManager =
+        new SstFileManager(
+            Env.getDefault(),
+            null,
+            DELETION_RATE_FACTOR * MIN_BYTES_PER_SECOND,
+            MAX_TRASH_RATIO,
+            DELETION_STEP_BYTES);
+  }
 
   /**
    * @param excessTableCount the level-0 tables beyond the count that starts a compaction
@@ -39,17 +61,19 @@ final class CompactionThrottle implements AutoCloseable {
     return tableRate + blobGarbageBytes / BLOB_GARBAGE_SECONDS;
   }
 
-  RateLimiter getLimiter() {
-    return limiter;
+  void configureOptions(DBOptions options) {
+    options.setRateLimiter(limiter).setSstFileManager(fileManager);
   }
 
   void updateRate(long backlogBytes, long excessTableCount, long blobGarbageBytes) {
-    limiter.setBytesPerSecond(
-        computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes));
+    long bytesPerSecond = computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
+    limiter.setBytesPerSecond(bytesPerSecond);
+    fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
   }
 
   @Override
   public void close() {
     limiter.close();
+    fileManager.close();
   }
 }

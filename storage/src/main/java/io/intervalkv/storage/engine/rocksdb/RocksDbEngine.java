@@ -46,7 +46,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
-  private final CompactionThrottle throttle = new CompactionThrottle();
+  private final CompactionThrottle throttle;
   private final RocksDB database;
   final BlobCollector blobCollector;
   private final RocksDbCursor cachedCursor;
@@ -54,7 +54,13 @@ public final class RocksDbEngine implements StorageEngine {
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
     this.directory = directory;
-    databaseOptions = resources.createDatabaseOptions().setRateLimiter(throttle.getLimiter());
+    try {
+      throttle = new CompactionThrottle();
+    } catch (RocksDBException exception) {
+      throw translateException("open", exception);
+    }
+    databaseOptions = resources.createDatabaseOptions();
+    throttle.configureOptions(databaseOptions);
     for (KeySpace keySpace : KeySpace.values()) {
       byte[] name =
           keySpace == KeySpace.METADATA
