@@ -39,3 +39,11 @@ It delays each start by about 5 s, also after a crash. Local clusters skip it, b
 A wrong guess: the warm-up alone, with the first gate, was not enough (on a busy machine, end-to-end p99 522 ms against 827 ms).
 I also considered waiting longer than 1 s at SIGTERM for a lagging successor, and dropped it: the follower that completes the quorum
 never lags.
+
+The warm-up's profiles could have made the steady state slower. At 30,000 requests/s on 16 cores, two alternating runs each, a commit cost the servers 348 and
+347 µs with it, and 363 and 344 µs without. An idle node keeps about 55 MiB more resident memory.
+
+## What remains
+
+About one second after a restart begins, one second often has a commit p99 of 40 to 80 ms. The cause is not known. Two candidates
+are the new process, which maps its heap on the cores and the disk that all nodes share, and the successors' cold row caches.

@@ -9,9 +9,13 @@ import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.bench.cluster.Polling;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.Key;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,17 +26,23 @@ class NodeCommandTest {
       LocalClusterSettings.createWithFreePorts(4, 2).withNodeCounts(4, 3).withLoopCount(1);
 
   @TempDir Path directory;
+
+  /** Its connect string has only node 1, and its first map only the initial nodes. */
+  private Database session;
+
   private LocalCluster cluster;
 
   @BeforeEach
   void startThreeNodes() {
     cluster = LocalCluster.open(directory, settings);
     LocalCluster.open(directory, settings.withNodeCounts(3, 3)).start();
+    session = Database.connect(cluster.getNodes().getFirst().getAddress().toString());
   }
 
   @AfterEach
   void killNodes() {
     cluster.getNodes().forEach(NodeProcess::kill);
+    session.close();
   }
 
   @Test
@@ -50,6 +60,7 @@ class NodeCommandTest {
     assertThat(runClient("node", "list").assertSuccess())
         .containsPattern("\n1 +127.0.0.1:\\d+ +zone1 +drained +up +0 +0\n");
 
+    assertThat(runClient("node", "drain", "1", "--cancel").assertSuccess()).contains("is active");
     assertThat(runJson("node", "remove", "1", "--json").get("state").getAsString())
         .isEqualTo("removed");
     assertThat(Polling.waitUntil(() -> !firstNode.isRunning(), Duration.ofMinutes(1))).isTrue();
@@ -58,7 +69,11 @@ class NodeCommandTest {
         .map(JsonElement::getAsJsonObject)
         .map(node -> node.get("node_id") + ":" + node.get("replica_count"))
         .containsExactly("2:3", "3:3", "4:3");
-    assertThat(runClient("get", "key").assertSuccess()).isEqualTo("value");
+    Optional<byte[]> value = session.runTransaction(transaction -> transaction.get(Key.of("key")));
+    assertThat(value).contains("value".getBytes(StandardCharsets.UTF_8));
+    assertThat(session.getClusterStatus().nodes())
+        .map(report -> report.node().nodeId())
+        .containsExactly(2, 3, 4);
 
     cluster.getNodes().get(1).kill();
     CommandResult wait = runClient("node", "wait", "--max-wait=1");
