@@ -127,6 +127,34 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  /**
+   * An earlier replica on its endpoint may have voted, so the other members' answers do not
+   * suffice.
+   */
+  @Test
+  void keepsNewReplicaFromVotingUntilLeaderHasUpdatedIt() {
+    SimulatedNode target = addNode();
+    FrameRule raftFrames =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.target().equals(target.getMachine())
+                        && frame.message() instanceof PeerFrame.ShardFrame);
+    setNodeState(leader, NodeState.DRAINING);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      scheduler.advanceTime(Duration.ofSeconds(3));
+      assertThat(target.getReplicas())
+          .hasSize(2)
+          .allMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
+      target.cutPower();
+      target.start();
+    }
+    assertThat(cluster.getServerEventCount("move_joint_entries")).isZero();
+    raftFrames.remove();
+    PlacementConvergence.waitForConvergence(cluster);
+  }
+
   @Test
   void cancelsMoveToDeadTarget() {
     SimulatedNode target = addNode();
