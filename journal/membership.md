@@ -36,6 +36,10 @@ witnesses have forgotten them too.
 as its vote floor, which no voter could reach, and the shard never elected a leader again. A learner now reports an empty log: each commit
 has another voter as a holder.
 
+**Found by seed 11,066, after about 11,000 had passed.** A target was killed just after its promotion, while another voter was lost. Its
+log showed a finished recovery, but `node.meta` still listed the shard as lost, so it restarted without a vote, and the joint membership had no
+quorum. The record now counts only for a new log, and the end of a recovery is logged at once instead of at the next tick.
+
 Two more rules came from reasoning. The log lists the replicas that it holds, so that an old `node.meta` cannot revive a deleted replica
 as an empty voter. And the high bits of an incarnation hold the map's epoch, so that a former peer's memory of a replaced disk is not
 taken for evidence of a rollback.

@@ -22,6 +22,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
@@ -153,6 +154,30 @@ class MembershipTest {
     assertThat(cluster.getServerEventCount("move_joint_entries")).isZero();
     raftFrames.remove();
     PlacementConvergence.waitForConvergence(cluster);
+  }
+
+  /**
+   * The epoch that adds the node also makes it a target, so its first record lists the shard as
+   * lost.
+   */
+  @Test
+  void keepsPromotedReplicaAfterCrashBeforeNodeRecordIsUpdated() {
+    followers.getFirst().loseMachine();
+    cluster.waitUntil(
+        "a node to be down", () -> getMap().getNode(findNodeId(followers.getFirst())).isDown());
+    SimulatedNode target = cluster.addNode("zone4", 1);
+    cluster.waitUntil("the replicas", () -> !target.getReplicas().isEmpty());
+    InMemoryDirectory firstRecord = target.getDisk().nodeDirectory().copyBlocks();
+    cluster.waitUntil(
+        "both promotions", () -> cluster.getServerEventCount("move_joint_exits") == 2);
+
+    target.replaceDisk(
+        new SimulatedDisk(
+            firstRecord, target.getDisk().logDirectories(), target.getDisk().engines()));
+    leader.loseMachine();
+    target.start();
+
+    verifyAndChangeValue();
   }
 
   @Test

@@ -455,6 +455,7 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public void onRecoveryFinished() {
+      environment.getRestartCheck().handleRecoveryEnd(shard.shardId());
       environment.countEvent("recoveries_finished");
       LOGGER.info("Shard {} has recovered and votes again", shard.shardId());
     }

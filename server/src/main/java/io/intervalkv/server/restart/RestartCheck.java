@@ -115,7 +115,8 @@ public final class RestartCheck {
           state
               .suspicions()
               .getOrDefault(replica.shardId, isLogNew ? DiskSuspicion.NONE : DiskSuspicion.OLD);
-      if (lostShardIds.contains(replica.shardId)) {
+      // The node record lags behind the log, which holds the verdict from its first batch on.
+      if (isLogNew && lostShardIds.contains(replica.shardId)) {
         replica.suspicion = DiskSuspicion.OLD;
       } else if (replica.suspicion == DiskSuspicion.NONE && !log.hasOriginalFiles()) {
         replica.suspicion = DiskSuspicion.COPIED;
@@ -129,6 +130,18 @@ public final class RestartCheck {
     }
 
     saveState();
+  }
+
+  /**
+   * Logs the end of a recovery at once, and so before any entry that the leader appends after it
+   * has seen that end. The promotion of a learner relies on this order.
+   */
+  public void handleRecoveryEnd(int shardId) {
+    uncheckedReplicas.stream()
+        .filter(replica -> replica.shardId == shardId)
+        .findFirst()
+        .filter(ReplicaCheck::finishIfCurrent)
+        .ifPresent(this::finishCheck);
   }
 
   /** Returns the count of replicas that have yet to record durably that their disk is current. */
