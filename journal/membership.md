@@ -123,3 +123,7 @@ not show. Replicas of several gigabytes, and separate machines, were not measure
 - Small rows of a deleted replica leave the disk only with later compactions, so a drained node without writes keeps them.
 - Nothing can prevent a second cluster if all initial nodes start empty with `--initial-nodes` after later nodes have taken over: none
   of them knows another address. The clusters have different ids and refuse each other.
+- A member that catches up from the log files gets one append per disk read, and nothing slows the leader for it. If the shard writes
+  faster than that, a move waits, safely, until the load falls. Seed 25,184, the only failure among seeds 20,001 to 26,000 at commit
+  `de56a34`, shows it: appends of 86 bytes and reads of 2.6 ms gave a learner, and a lagging follower, less than the 500 entries/s of the
+  load. Production appends have 256 KiB. Reading ahead would lift the limit.
