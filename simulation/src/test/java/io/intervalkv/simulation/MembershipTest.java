@@ -22,6 +22,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
@@ -124,6 +125,58 @@ class MembershipTest {
     PlacementConvergence.waitForConvergence(cluster);
 
     assertThat(leader.getDisk().listStoredShardIds()).isEmpty();
+    verifyAndChangeValue();
+  }
+
+  /**
+   * An earlier replica on its endpoint may have voted, so the other members' answers do not
+   * suffice.
+   */
+  @Test
+  void keepsNewReplicaFromVotingUntilLeaderHasUpdatedIt() {
+    SimulatedNode target = addNode();
+    FrameRule raftFrames =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.target().equals(target.getMachine())
+                        && frame.message() instanceof PeerFrame.ShardFrame);
+    setNodeState(leader, NodeState.DRAINING);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      scheduler.advanceTime(Duration.ofSeconds(3));
+      assertThat(target.getReplicas())
+          .hasSize(2)
+          .allMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
+      target.cutPower();
+      target.start();
+    }
+    assertThat(cluster.getServerEventCount("move_joint_entries")).isZero();
+    raftFrames.remove();
+    PlacementConvergence.waitForConvergence(cluster);
+  }
+
+  /**
+   * The epoch that adds the node also makes it a target, so its first record lists the shard as
+   * lost.
+   */
+  @Test
+  void keepsPromotedReplicaAfterCrashBeforeNodeRecordIsUpdated() {
+    followers.getFirst().loseMachine();
+    cluster.waitUntil(
+        "a node to be down", () -> getMap().getNode(findNodeId(followers.getFirst())).isDown());
+    SimulatedNode target = cluster.addNode("zone4", 1);
+    cluster.waitUntil("the replicas", () -> !target.getReplicas().isEmpty());
+    InMemoryDirectory firstRecord = target.getDisk().nodeDirectory().copyBlocks();
+    cluster.waitUntil(
+        "both promotions", () -> cluster.getServerEventCount("move_joint_exits") == 2);
+
+    target.replaceDisk(
+        new SimulatedDisk(
+            firstRecord, target.getDisk().logDirectories(), target.getDisk().engines()));
+    leader.loseMachine();
+    target.start();
+
     verifyAndChangeValue();
   }
 
