@@ -38,6 +38,12 @@ final class AppendStream {
   /** The store lacks the next entry. It is not read again until a transfer may start. */
   private boolean isAwaitingSnapshot;
 
+  /**
+   * The size of the next read of the store. It doubles while each read is sent completely: with one
+   * append per read, a member would never catch up with proposals that outpace those reads.
+   */
+  private long readBytes;
+
   private long lastProgressNanos;
   private long earliestSnapshotNanos;
 
@@ -159,6 +165,7 @@ final class AppendStream {
     matchIndex = Math.min(matchIndex, previousIndex);
     inFlightAppends.clear();
     inFlightBytes = 0;
+    readBytes = context.settings.maxAppendBytes();
     isAwaitingSnapshot = false;
     isProbing = true;
     probeIndex = previousIndex;
@@ -206,11 +213,13 @@ final class AppendStream {
     }
     long readEpoch = epoch;
     long readNextIndex = nextIndex;
+    long freeWindowBytes = context.settings.maxInFlightBytes() - inFlightBytes;
+    readBytes = Math.max(context.settings.maxAppendBytes(), Math.min(readBytes, freeWindowBytes));
     isReadingStore = true;
     context.store.readEntries(
         knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1,
         entries.getBaseIndex(),
-        context.settings.maxAppendBytes(),
+        (int) readBytes,
         stored -> {
           isReadingStore = false;
           if (epoch == readEpoch && nextIndex == readNextIndex && !isSendingSnapshot) {
@@ -226,13 +235,30 @@ final class AppendStream {
       requestSnapshot();
       return;
     }
-    List<LogEntry> batch = stored;
+    int startOffset = 0;
     if (stored.getFirst().index() < nextIndex) {
       rememberEntry(stored.getFirst());
-      batch = stored.subList(1, stored.size());
+      startOffset = 1;
     }
-    if (!batch.isEmpty() && isWindowOpen()) {
-      sendAppend(knownTerm, batch);
+    boolean canSend = isWindowOpen();
+    while (canSend && startOffset < stored.size()) {
+      int endOffset = findAppendEnd(stored, startOffset);
+      sendAppend(knownTerm, stored.subList(startOffset, endOffset));
+      startOffset = endOffset;
+      canSend = isWindowOpen() && context.host.canSendEntries(memberId);
     }
+    readBytes = startOffset == stored.size() ? 2 * readBytes : readBytes / 2;
+  }
+
+  /** Returns the offset after the entries from {@code startOffset} that form one append. */
+  private int findAppendEnd(List<LogEntry> stored, int startOffset) {
+    long sizeBytes = EntryBuffer.getSizeBytes(stored.get(startOffset));
+    for (int offset = startOffset + 1; offset < stored.size(); offset++) {
+      sizeBytes += EntryBuffer.getSizeBytes(stored.get(offset));
+      if (sizeBytes > context.settings.maxAppendBytes()) {
+        return offset;
+      }
+    }
+    return stored.size();
   }
 }

@@ -94,6 +94,31 @@ class ReplicationTest {
     assertThat(cluster.installCount).isZero();
   }
 
+  /** Five appends are proposed in the time of one read. */
+  @Test
+  void catchesUpFromStoreWhileProposalsContinue() {
+    SimulatedCluster group =
+        new SimulatedCluster(
+            1, 3, new RaftSettings(15_000_000, 40_000_000, 100, 10_000, 500, 100_000));
+    SimulatedMember sender = group.waitForLeader();
+    SimulatedMember receiver = group.listOtherMembers(sender).getFirst();
+    group.minDiskDelayMillis = 5;
+    group.maxDiskDelayMillis = 5;
+    group.isolateMember(receiver.id);
+    group.waitUntilApplied(sender, group.proposeCommands(sender, 200, 4));
+    group.unblockLinks();
+
+    for (int step = 0; step < 500; step++) {
+      group.proposeCommands(sender, 1, 4);
+      group.runFor(1);
+    }
+
+    assertThat(sender.replica.getLastIndex() - receiver.replica.getLastIndex())
+        .as("the lag, which was 200 entries")
+        .isLessThan(50);
+    assertThat(group.installCount).isZero();
+  }
+
   @Test
   void resendsNothingWhenHeartbeatsOvertakeAppends() {
     cluster.extraDataDelayMillis = 4 * SimulatedCluster.ELECTION_TIMEOUT_MILLIS;
