@@ -218,6 +218,22 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  @Test
+  void stopsRemovedNodeWhoseMapListsNoRemainingNode() {
+    List<SimulatedNode> founders = List.copyOf(cluster.getNodes());
+    SimulatedDisk backup = leader.getDisk().copyFiles();
+    founders.forEach(_ -> addNode());
+    founders.forEach(node -> setNodeState(node, NodeState.REMOVING));
+    PlacementConvergence.waitForConvergence(cluster);
+
+    cluster.configureJoins();
+    leader.replaceDisk(backup);
+    leader.start();
+    cluster.waitUntil("the removed node to stop", leader::isRemoved);
+
+    verifyAndChangeValue();
+  }
+
   /** The old members are a majority of the group that the restored disk remembers. */
   @Test
   void electsNoLeaderWithDiskFromBeforeMove() {

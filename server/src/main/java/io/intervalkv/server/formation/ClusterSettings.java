@@ -41,6 +41,11 @@ public record ClusterSettings(List<NodeAddress> initialNodes, int shardCount, in
   }
 
   @Override
+  public List<NodeAddress> contacts() {
+    return initialNodes;
+  }
+
+  @Override
   public int findNodeId(NodeAddress address) {
     return initialNodes.indexOf(address) + 1;
   }

@@ -8,6 +8,9 @@ public sealed interface ClusterSource permits ClusterSettings, ClusterSource.Joi
   /** Returns the id of the initial node at {@code address}, or 0 if there is none. */
   int findNodeId(NodeAddress address);
 
+  /** Returns the configured addresses of other nodes, and perhaps that of this one. */
+  List<NodeAddress> contacts();
+
   /** The node never helps to create a cluster. It joins that of any of {@code contacts}. */
   record Join(List<NodeAddress> contacts) implements ClusterSource {
     public Join {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>In an exchange, two nodes compare epochs on a short-lived connection, and the later map goes
  * to the other node. A node that starts or adopts a map exchanges with its successors in a de
  * Bruijn graph, which reaches all nodes in a logarithmic count of steps. A periodic exchange with a
- * random node repairs what failures have left out.
+ * random node repairs what failures have left out. It includes the configured contacts, because a
+ * removed node is not contacted, and all other nodes of its map may have left too.
  */
 public final class MapGossip {
   private static final int SUCCESSOR_COUNT = 3;
@@ -35,6 +37,7 @@ public final class MapGossip {
   private final EventLoop loop;
   private final Connector connector;
   private final int nodeId;
+  private final List<NodeAddress> contacts;
   private final long intervalNanos;
   private final Consumer<ClusterMap> mapListener;
   private ClusterMap map;
@@ -47,12 +50,14 @@ public final class MapGossip {
       Connector connector,
       int nodeId,
       ClusterMap map,
+      List<NodeAddress> contacts,
       Duration interval,
       Consumer<ClusterMap> mapListener) {
     this.loop = loop;
     this.connector = connector;
     this.nodeId = nodeId;
     this.map = map;
+    this.contacts = contacts;
     this.intervalNanos = interval.toNanos();
     this.mapListener = mapListener;
   }
@@ -90,10 +95,14 @@ public final class MapGossip {
 
   private void exchangePeriodically() {
     loop.schedule(intervalNanos, this::exchangePeriodically);
-    List<NodeInfo> others =
-        map.getNodes().stream().filter(node -> node.nodeId() != nodeId).toList();
+    NodeAddress localAddress = map.getNode(nodeId).address();
+    List<NodeAddress> others =
+        Stream.concat(map.getNodes().stream().map(NodeInfo::address), contacts.stream())
+            .distinct()
+            .filter(address -> !address.equals(localAddress))
+            .toList();
     if (!others.isEmpty()) {
-      startExchange(others.get(loop.getRandom().nextInt(others.size())).address());
+      startExchange(others.get(loop.getRandom().nextInt(others.size())));
     }
   }
 

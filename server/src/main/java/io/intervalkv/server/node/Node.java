@@ -137,6 +137,7 @@ public final class Node {
             first.connector(),
             joinedRecord.nodeId(),
             joinedRecord.requireCluster().map(),
+            config.cluster().contacts(),
             config.tuning().membership().gossipInterval(),
             recordKeeper::offerMap);
     gossip.start();
