@@ -22,6 +22,12 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- Only for the classes that are generated from gateway.proto. -->
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.code.gson</groupId>
       <artifactId>gson</artifactId>
     </dependency>

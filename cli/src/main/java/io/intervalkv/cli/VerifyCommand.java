@@ -35,6 +35,11 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Load this cluster, and inject no node faults.")
   @Nullable String connectString;
 
+  @Option(
+      names = "--backups",
+      description = "With --connect: also check backups, which copy all rows to temporary files.")
+  boolean hasBackups;
+
   @Mixin TlsOptions tlsOptions;
 
   @Option(names = "--nodes", description = "Nodes of the temporary cluster; at least 3.")
@@ -82,7 +87,15 @@ final class VerifyCommand implements Callable<Integer> {
   private void validateOptions() {
     refuseCombination("--connect", "--nodes", "--shards");
     refuseCombination(
-        "--check", "--connect", "--nodes", "--shards", "--seconds", "--rate", "--seed", "--record");
+        "--check",
+        "--connect",
+        "--nodes",
+        "--shards",
+        "--seconds",
+        "--rate",
+        "--seed",
+        "--record",
+        "--backups");
     requireAtLeast("--nodes", nodeCount, 3);
     requireAtLeast("--shards", shardCount, 1);
     requireAtLeast("--seconds", durationSeconds, 1);
@@ -128,7 +141,7 @@ final class VerifyCommand implements Callable<Integer> {
     Report report =
         connectString == null
             ? verification.verifyLocalCluster(nodeCount, shardCount)
-            : verification.verifyRunningCluster(connectString);
+            : verification.verifyRunningCluster(connectString, hasBackups);
     if (recordFile == null && report.isPassed()) {
       Files.delete(file);
     } else {

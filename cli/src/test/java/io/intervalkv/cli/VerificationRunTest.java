@@ -22,6 +22,8 @@ class VerificationRunTest {
     assertThat(report.examples()).isEmpty();
     assertThat(report.gaps()).isEmpty();
     assertThat(report.statistics().get("attempts_during_outage_count")).isPositive();
+    assertThat(report.statistics().get("gateway_committed_count")).isPositive();
+    assertThat(report.statistics().get("backup_count")).isPositive();
     assertThat(Verification.checkRecord(recordFile)).isEqualTo(report);
   }
 }

@@ -33,6 +33,7 @@ final class FaultInjector {
   /** A signal is delivered asynchronously, so a paused node may run for a moment longer. */
   private static final Duration SIGNAL_DELAY = Duration.ofMillis(20);
 
+  private static final int FAULTS_PER_REPLACEMENT = 5;
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(300);
   private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
@@ -57,7 +58,9 @@ final class FaultInjector {
   private final Recorder recorder;
   private final SplittableRandom random;
   private final Consumer<String> progress;
+  private final NodeReplacer replacer;
   private final List<FaultKind> remainingKinds = new ArrayList<>();
+  private int faultCount;
 
   FaultInjector(
       LocalCluster cluster,
@@ -70,6 +73,7 @@ final class FaultInjector {
     this.recorder = recorder;
     this.random = random;
     this.progress = progress;
+    this.replacer = new NodeReplacer(cluster, load, random, this::recordFault);
   }
 
   /**
@@ -86,6 +90,9 @@ final class FaultInjector {
               Collections.shuffle(remainingKinds, random);
             }
             injectFault(remainingKinds.removeLast());
+            if (++faultCount % FAULTS_PER_REPLACEMENT == 0 && recorder.getNanos() < endNanos) {
+              replacer.replaceNextNode();
+            }
           }
         });
   }
@@ -113,15 +120,13 @@ final class FaultInjector {
     Collections.shuffle(replicas, random);
     NodeProcess node = replicas.getFirst();
     List<NodeProcess> majority = replicas.subList(0, replicas.size() / 2 + 1);
-    String description =
-        kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList();
-    recorder.record(new Event.Fault(recorder.getNanos(), description));
-    progress.accept("fault: " + description);
+    recordFault(
+        kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList());
     switch (kind) {
       case KILL -> interruptNodes(map, List.of(node), NodeProcess::kill, NodeProcess::start);
       case PAUSE -> interruptNodes(map, List.of(node), NodeProcess::pause, NodeProcess::resume);
       case KILL_ALL ->
-          interruptNodes(map, cluster.getNodes(), NodeProcess::kill, NodeProcess::start);
+          interruptNodes(map, replacer.listMembers(), NodeProcess::kill, NodeProcess::start);
       case KILL_MAJORITY -> interruptNodes(map, majority, NodeProcess::kill, NodeProcess::start);
       case PAUSE_MAJORITY -> interruptNodes(map, majority, NodeProcess::pause, NodeProcess::resume);
       case ISOLATE_FROM_PEERS ->
@@ -144,6 +149,11 @@ final class FaultInjector {
           eraseDiskBesideLaggingReplica(node, replicas.get(1), replicas.get(2));
     }
     waitUntilRepaired();
+  }
+
+  private void recordFault(String description) {
+    recorder.record(new Event.Fault(recorder.getNanos(), description));
+    progress.accept("fault: " + description);
   }
 
   private void interruptNodes(
@@ -240,11 +250,5 @@ final class FaultInjector {
 
   private void sleepMillis(long minMillis, long maxMillis) {
     Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
-  }
-
-  private static final class NodeFailureException extends RuntimeException {
-    NodeFailureException(String message) {
-      super(message);
-    }
   }
 }

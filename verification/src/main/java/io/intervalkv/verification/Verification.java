@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -44,35 +45,51 @@ public record Verification(
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
   private static final Duration FINAL_PHASE_TIMEOUT = Duration.ofMinutes(5);
 
+  /** Each replacement of a node uses one. */
+  private static final int SPARE_NODE_COUNT = 4;
+
+  /** Longer than the faults that expect an unchanged placement. */
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(20);
+
   /** Checks the record of an earlier run. */
   public static Report checkRecord(Path recordFile) throws IOException {
     return HistoryChecker.checkEvents(RecordFormat.readEvents(recordFile));
   }
 
-  /** Loads a cluster into which someone else injects faults. */
-  public Report verifyRunningCluster(String connectString) throws IOException {
-    return recordAndCheck(connectString, null);
+  /**
+   * Loads a cluster into which someone else injects faults.
+   *
+   * @param hasBackups whether to check backups, which copy all rows of the cluster
+   */
+  public Report verifyRunningCluster(String connectString, boolean hasBackups) throws IOException {
+    return recordAndCheck(connectString, null, hasBackups);
   }
 
   /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
   public Report verifyLocalCluster(int nodeCount, int shardCount) throws IOException {
+    int totalNodeCount = nodeCount + SPARE_NODE_COUNT;
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
-            LocalClusterSettings.createWithFreePorts(nodeCount, shardCount),
+            LocalClusterSettings.createWithFreePorts(totalNodeCount, shardCount)
+                .withNodeCounts(totalNodeCount, nodeCount)
+                .withExtraServerFlags(
+                    List.of("--rebuild-delay", Long.toString(REBUILD_DELAY.toSeconds()))),
             Set.of(ClusterFeature.NETWORK_FAULTS, ClusterFeature.DISK_FAULTS))) {
-      Report report = recordAndCheck(cluster.getConnectString(), cluster);
+      Report report = recordAndCheck(cluster.getConnectString(), cluster, true);
       if (!report.isPassed()) {
         for (NodeProcess node : cluster.getNodes()) {
           Path copy = Path.of(recordFile + ".node" + node.getNumber() + ".log");
-          Files.copy(node.getLogFile(), copy, StandardCopyOption.REPLACE_EXISTING);
+          if (Files.exists(node.getLogFile())) {
+            Files.copy(node.getLogFile(), copy, StandardCopyOption.REPLACE_EXISTING);
+          }
         }
       }
       return report;
     }
   }
 
-  private Report recordAndCheck(String connectString, @Nullable LocalCluster cluster)
-      throws IOException {
+  private Report recordAndCheck(
+      String connectString, @Nullable LocalCluster cluster, boolean hasBackups) throws IOException {
     String namespace = "verify-" + UUID.randomUUID();
     progress.accept("seed=" + seed + " namespace=" + namespace + " record=" + recordFile);
     try (Recorder recorder = new Recorder(RecordFormat.createWriter(recordFile));
@@ -83,6 +100,9 @@ public record Verification(
                   "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
       SplittableRandom random = new SplittableRandom(seed);
       load.start(requestsPerSecond, random.split());
+      if (hasBackups) {
+        load.startBackups(new SplittableRandom(seed).split());
+      }
       long endNanos = recorder.getNanos() + duration.toNanos();
       boolean isClusterIntact = true;
       if (cluster == null) {

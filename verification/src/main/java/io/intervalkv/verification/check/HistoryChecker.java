@@ -58,13 +58,20 @@ public final class HistoryChecker {
       findings.addCount(attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);
       findings.addCount("read_count", attempt.reads().size());
       hasSuccessByWorkload.merge(
-          attempt.workload(),
+          attempt.workload().startsWith(Attempt.GATEWAY_PREFIX) ? "gateway" : attempt.workload(),
           attempt.beginNanos() >= warmUpEndNanos
               && (resolved.isCommitted() || !attempt.reads().isEmpty()),
           Boolean::logicalOr);
       attempt.writes().forEach(write -> writtenKeys.add(write.key()));
       if (attempt.workload().equals(Attempt.FINAL_READ)) {
         attempt.reads().forEach(read -> finalKeys.add(read.key()));
+      }
+      if (attempt.workload().equals(Attempt.BACKUP)) {
+        findings.addCount(
+            attempt.snapshot() == null ? "abandoned_backup_count" : "backup_count", 1);
+      } else if (attempt.workload().startsWith(Attempt.GATEWAY_PREFIX)) {
+        findings.addCount(
+            "gateway_" + attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);
       }
       if (resolved.status == Status.UNKNOWN) {
         unresolvedCount++;

@@ -23,7 +23,7 @@ final class OutcomeChecker {
         ResolvedAttempt writer = history.findAttempt(read.writerId());
         if (writer != null) {
           // Without this, an unanswered outcome query would make a correct read look wrong.
-          if (writer.status == Status.UNKNOWN && read.hasVersions()) {
+          if (writer.status == Status.UNKNOWN && read.writeVersion() != Read.NO_VERSION) {
             writer.status = Status.COMMITTED;
             writer.version = read.writeVersion();
             findings.addCount("outcome_inferred_count", 1);

@@ -212,7 +212,9 @@ final class ReadChecker {
     long nextVersion = key.getVersion(position + 1);
     // The record of a delete may have been discarded.
     boolean isWriteVersionCorrect =
-        read.writeVersion() == version || (read.writeVersion() == 0 && !read.isPresent());
+        read.writeVersion() == version
+            || read.writeVersion() == Read.NO_VERSION
+            || (read.writeVersion() == 0 && !read.isPresent());
     if (read.hasVersions()
         && (!isWriteVersionCorrect
             || read.validFrom() < version

@@ -34,6 +34,12 @@ public record Attempt(
   /** The workload of the reads that follow the load and the outcome queries. */
   public static final String FINAL_READ = "final-read";
 
+  /** The workload whose reads are the content of a backup. */
+  public static final String BACKUP = "backup";
+
+  /** Starts the name of a workload that runs through a gateway. */
+  public static final String GATEWAY_PREFIX = "gateway-";
+
   /** Ends the name of a workload that runs only beside a fault, and therefore need not succeed. */
   public static final String PROBE_SUFFIX = "-probe";
 
@@ -53,7 +59,8 @@ public record Attempt(
    *
    * @param writerId the attempt id in the value, {@link #ABSENT}, {@link #COUNTER} or {@link
    *     #CORRUPT}
-   * @param writeVersion like the validity range, {@link #NO_VERSION} if the call reports none
+   * @param writeVersion {@link #NO_VERSION} if the call reports none, and likewise the validity
+   *     range
    */
   public record Read(
       String key,

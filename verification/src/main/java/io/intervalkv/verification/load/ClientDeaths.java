@@ -71,7 +71,7 @@ final class ClientDeaths {
     RecordedTransaction transaction = victim.beginAttempt(request);
     try (victim) {
       transaction.runBody(request);
-      var _ = transaction.commitAsync();
+      transaction.startCommit();
       LockSupport.parkNanos(random.nextLong(2_000_000));
     } catch (TransactionAbortedException | DatabaseUnavailableException readFailure) {
       return;

@@ -23,6 +23,7 @@ public final class Load implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final int WARM_UP_REQUEST_COUNT = 100;
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(10);
+  private static final Duration MIN_BACKUP_PERIOD = Duration.ofSeconds(10);
   private static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofMillis(400);
 
   /** The long hold outlasts the versions that shards keep without a pin. */
@@ -37,6 +38,8 @@ public final class Load implements AutoCloseable {
   private final List<Session> sessions = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<PinnedSnapshotReader> pinnedSnapshotReaders = new ArrayList<>();
+  private final GatewayProcess gateway;
+  private final GatewayCaller gatewayCaller;
   private volatile boolean isStopped;
 
   /** Connects the sessions. {@code namespace} must be empty in the cluster. */
@@ -45,18 +48,21 @@ public final class Load implements AutoCloseable {
     this.namespace = namespace;
     this.recorder = recorder;
     this.resolver = new OutcomeResolver(recorder);
+    this.gateway = new GatewayProcess(connectString, recorder);
     try {
       while (sessions.size() < SESSION_COUNT) {
         sessions.add(connectSession(resolver::trackAttempt));
       }
+      gatewayCaller = new GatewayCaller(connectSession(resolver::trackAttempt), gateway);
     } catch (RuntimeException exception) {
-      close();
+      sessions.forEach(Session::close);
       throw exception;
     }
   }
 
   /** Starts at most {@code requestsPerSecond} on average. A blocked worker skips its requests. */
   public void start(int requestsPerSecond, SplittableRandom random) {
+    gateway.restart();
     runWarmUp(random.split());
     recorder.record(new Event.WarmUpEnd(recorder.getNanos()));
     double meanPeriodNanos = 1e9 * WORKER_COUNT / requestsPerSecond;
@@ -68,10 +74,7 @@ public final class Load implements AutoCloseable {
             long nextNanos =
                 recorder.getNanos() + (long) workerRandom.nextDouble(2 * meanPeriodNanos);
             runRandomRequest(session, workerRandom);
-            while (!isStopped && recorder.getNanos() < nextNanos) {
-              Threads.sleep(
-                  Duration.ofNanos(Math.min(nextNanos - recorder.getNanos(), 500_000_000)));
-            }
+            sleepUntil(nextNanos);
           });
     }
     sessions.forEach(session -> startLoop(() -> resolver.queryNextOutcome(session)));
@@ -82,6 +85,40 @@ public final class Load implements AutoCloseable {
       pinnedSnapshotReaders.add(reader);
       startLoop(reader::readNextSnapshot);
     }
+    SplittableRandom gatewayRandom = random.split();
+    startLoop(
+        () -> {
+          long killNanos =
+              recorder.getNanos() + Duration.ofSeconds(gatewayRandom.nextInt(10, 30)).toNanos();
+          if (sleepUntil(gateway.isRunning() ? killNanos : 0)) {
+            gateway.restart();
+          }
+        });
+  }
+
+  /** Backs up the whole cluster into temporary directories until the load stops. */
+  public void startBackups(SplittableRandom random) {
+    BackupReader reader = new BackupReader(this, recorder, random);
+    startLoop(
+        () -> {
+          reader.readNextBackup();
+          // Each backup adds all keys to the record, so the period grows with their count.
+          sleepUntil(
+              recorder.getNanos()
+                  + Math.max(MIN_BACKUP_PERIOD.toNanos(), recorder.getNanos() / 10));
+        });
+  }
+
+  /** Returns false as soon as the load stops. */
+  private boolean sleepUntil(long endNanos) {
+    while (!isStopped && recorder.getNanos() < endNanos) {
+      Threads.sleep(Duration.ofNanos(Math.min(endNanos - recorder.getNanos(), 500_000_000)));
+    }
+    return !isStopped;
+  }
+
+  boolean isStopped() {
+    return isStopped;
   }
 
   /**
@@ -131,6 +168,8 @@ public final class Load implements AutoCloseable {
       } else if (percentile < 41) {
         session.runOnce(
             request, transaction -> commitDuringQuery(transaction, pickSession(random)));
+      } else if (percentile < 56 && gateway.isRunning()) {
+        gatewayCaller.runTransaction(request);
       } else {
         session.runOnce(request);
       }
@@ -257,6 +296,8 @@ public final class Load implements AutoCloseable {
   public void close() {
     stop();
     pinnedSnapshotReaders.forEach(PinnedSnapshotReader::close);
+    gatewayCaller.close();
+    gateway.close();
     sessions.forEach(Session::close);
   }
 }

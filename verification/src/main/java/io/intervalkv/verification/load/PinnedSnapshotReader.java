@@ -74,7 +74,8 @@ final class PinnedSnapshotReader implements AutoCloseable {
     Session.Invocation invocation =
         new Session.Invocation(
             WORKLOAD, Session.DEFAULT_TIMEOUT, owner.createId(), TransactionOptions.DEFAULT, null);
-    RecordedView view = new RecordedView(owner, invocation, snapshot, currentPin.beginNanos());
+    RecordedView view =
+        new RecordedView(owner, invocation, new ClientReads(snapshot), currentPin.beginNanos());
     Status status =
         SnapshotReader.runReads(
             view,

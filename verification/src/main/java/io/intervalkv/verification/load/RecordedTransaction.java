@@ -1,7 +1,6 @@
 package io.intervalkv.verification.load;
 
 import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.Transaction;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.verification.history.Attempt;
@@ -11,15 +10,17 @@ import io.intervalkv.verification.history.Attempt.WriteKind;
 import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** One attempt of a transaction. A counter must not be read or written again after its write. */
 final class RecordedTransaction extends RecordedView {
-  private final Transaction transaction;
+  private final TransactionCalls transaction;
   private boolean isForUpdate;
 
   RecordedTransaction(
-      Session session, Session.Invocation invocation, Transaction transaction, long beginNanos) {
+      Session session,
+      Session.Invocation invocation,
+      TransactionCalls transaction,
+      long beginNanos) {
     super(session, invocation, transaction, beginNanos);
     this.transaction = transaction;
   }
@@ -28,7 +29,7 @@ final class RecordedTransaction extends RecordedView {
   void runBody(Request<RecordedTransaction> request) {
     request.body().accept(this);
     if (!writes.isEmpty()) {
-      transactionId = transaction.getId().toString();
+      transactionId = transaction.getTransactionId();
     }
   }
 
@@ -38,9 +39,7 @@ final class RecordedTransaction extends RecordedView {
 
   @Override
   List<VersionedValue> readValues(List<Key> keys) {
-    return isForUpdate
-        ? transaction.getAllVersionedForUpdate(keys, List.of())
-        : super.readValues(keys);
+    return isForUpdate ? transaction.readValuesForUpdate(keys) : super.readValues(keys);
   }
 
   void put(String name, long amount) {
@@ -78,8 +77,9 @@ final class RecordedTransaction extends RecordedView {
     return timeCall("commit", transaction::commit);
   }
 
-  CompletableFuture<CommitResult> commitAsync() {
-    return transaction.commitAsync();
+  /** Starts the commit and ignores its result. The attempt must use the Java client. */
+  void startCommit() {
+    ((ClientTransaction) transaction).startCommit();
   }
 
   void rollback() {
@@ -90,7 +90,16 @@ final class RecordedTransaction extends RecordedView {
     return createAttempt(status, version, null, null);
   }
 
-  Attempt createAbortedAttempt(CommitResult.Aborted result) {
+  Attempt createAttempt(CommitResult result) {
+    return switch (result) {
+      case CommitResult.Committed(long version) -> createAttempt(Status.COMMITTED, version);
+      case CommitResult.NoWrites _ -> createAttempt(Status.NO_WRITES, 0);
+      case CommitResult.Unknown _ -> createAttempt(Status.UNKNOWN, 0);
+      case CommitResult.Aborted aborted -> createAbortedAttempt(aborted);
+    };
+  }
+
+  private Attempt createAbortedAttempt(CommitResult.Aborted result) {
     Key key = result.key();
     String name = key == null ? "" : KeySpace.getName(key);
     return switch (result.reason()) {

@@ -1,8 +1,5 @@
 package io.intervalkv.verification.load;
 
-import io.intervalkv.client.ReadView;
-import io.intervalkv.client.ScanPage;
-import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.verification.history.Attempt;
@@ -12,10 +9,10 @@ import io.intervalkv.verification.history.Attempt.Write;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +25,13 @@ class RecordedView {
   @Nullable String transactionId;
 
   private final Session.Invocation invocation;
-  private final ReadView view;
+  private final ReadCalls view;
   private final long id;
   private final long beginNanos;
   private final List<Read> reads = new ArrayList<>();
   private int firstCallReadCount = -1;
 
-  RecordedView(Session session, Session.Invocation invocation, ReadView view, long beginNanos) {
+  RecordedView(Session session, Session.Invocation invocation, ReadCalls view, long beginNanos) {
     this.session = session;
     this.keySpace = session.getKeySpace();
     this.invocation = invocation;
@@ -68,24 +65,21 @@ class RecordedView {
   }
 
   List<VersionedValue> readValues(List<Key> keys) {
-    return view.getAllVersioned(keys);
+    return view.readValues(keys);
   }
 
   /** Scans the partition whose only possible keys are {@code names}. Returns a read for each. */
   List<Read> scanPartition(List<String> names, int pageRowCount, boolean isReverse) {
     Key partition = keySpace.createKey(names.getFirst()).withSort(new byte[0]);
-    Optional<ScanQuery> nextQuery =
-        Optional.of(ScanQuery.of(partition).withLimit(pageRowCount).withReverse(isReverse));
+    Iterator<List<VersionedValue>> pages = view.scanPages(partition, pageRowCount, isReverse);
     List<VersionedValue> rows = new ArrayList<>();
     int pageCount = 0;
-    for (; nextQuery.isPresent(); pageCount++) {
-      ScanQuery query = nextQuery.get();
-      ScanPage page = timeCall("scan", () -> view.scan(query));
-      if (page.rows().size() > pageRowCount) {
-        recordAnomaly(ViolationKind.WRONG_ROWS, page.rows().size() + " rows for " + query);
+    for (; pages.hasNext(); pageCount++) {
+      List<VersionedValue> page = timeCall("scan", pages::next);
+      if (page.size() > pageRowCount) {
+        recordAnomaly(ViolationKind.WRONG_ROWS, page.size() + " rows for limit " + pageRowCount);
       }
-      rows.addAll(page.rows());
-      nextQuery = page.continuation();
+      rows.addAll(page);
     }
     List<Key> keys =
         (isReverse ? rows.reversed() : rows).stream().map(VersionedValue::key).toList();

@@ -121,7 +121,7 @@ final class RetriedCall {
       finishAttempt(Status.ABORTED, 0);
     } catch (CounterException rejection) {
       session.recordAttempt(
-          Objects.requireNonNull(lastAttempt).createAbortedAttempt(rejection.getResult()));
+          Objects.requireNonNull(lastAttempt).createAttempt(rejection.getResult()));
     } catch (OutcomeUnknownException unknown) {
       finishAttempt(Status.UNKNOWN, 0);
     }
@@ -132,7 +132,8 @@ final class RetriedCall {
   private String runBody(Transaction transaction) {
     finishAttempt(Status.ABORTED, 0);
     RecordedTransaction attempt =
-        new RecordedTransaction(session, invocation, transaction, previousEndNanos);
+        new RecordedTransaction(
+            session, invocation, new ClientTransaction(transaction), previousEndNanos);
     lastAttempt = attempt;
     bodyRunCount++;
     try {

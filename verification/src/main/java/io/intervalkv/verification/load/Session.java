@@ -25,7 +25,7 @@ final class Session implements AutoCloseable {
           .withStatusTimeout(Duration.ofMillis(500));
 
   /** The ids of a session start at its number times this, so processes need not coordinate. */
-  private static final long IDS_PER_SESSION = 1_000_000_000;
+  static final long IDS_PER_SESSION = 1_000_000_000;
 
   /** What the attempts of one call have in common. */
   record Invocation(
@@ -100,7 +100,10 @@ final class Session implements AutoCloseable {
     Invocation invocation = createInvocation(request, createId());
     long beginNanos = recorder.getNanos();
     return new RecordedTransaction(
-        this, invocation, database.beginTransaction(invocation.options()), beginNanos);
+        this,
+        invocation,
+        new ClientTransaction(database.beginTransaction(invocation.options())),
+        beginNanos);
   }
 
   Attempt runOnce(Request<RecordedTransaction> request) {
@@ -119,14 +122,7 @@ final class Session implements AutoCloseable {
       transaction.rollback();
       return recordAttempt(transaction.createAttempt(Status.ABORTED, 0));
     }
-    return recordAttempt(
-        switch (finisher.apply(transaction)) {
-          case CommitResult.Committed(long version) ->
-              transaction.createAttempt(Status.COMMITTED, version);
-          case CommitResult.NoWrites _ -> transaction.createAttempt(Status.NO_WRITES, 0);
-          case CommitResult.Unknown _ -> transaction.createAttempt(Status.UNKNOWN, 0);
-          case CommitResult.Aborted aborted -> transaction.createAbortedAttempt(aborted);
-        });
+    return recordAttempt(transaction.createAttempt(finisher.apply(transaction)));
   }
 
   Attempt recordAttempt(Attempt attempt) {

@@ -18,7 +18,8 @@ final class SnapshotReader {
     long beginNanos = session.getRecorder().getNanos();
     SnapshotTransaction transaction =
         session.getDatabase().beginSnapshotTransaction(invocation.options());
-    RecordedView view = new RecordedView(session, invocation, transaction, beginNanos);
+    RecordedView view =
+        new RecordedView(session, invocation, new ClientReads(transaction), beginNanos);
     Status status = runReads(view, () -> request.body().accept(view));
     OptionalLong version = transaction.getVersion();
     Attempt.Snapshot snapshot =

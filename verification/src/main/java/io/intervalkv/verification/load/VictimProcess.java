@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,19 +29,10 @@ final class VictimProcess {
 
   static Process start(int sessionNumber, String connectString, String namespace)
       throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx128m",
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:-UsePerfData",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
+    return ChildProcesses.createBuilder(
+            128,
             VictimProcess.class.getName(),
-            Integer.toString(sessionNumber),
-            connectString,
-            namespace)
+            List.of(Integer.toString(sessionNumber), connectString, namespace))
         .redirectError(ProcessBuilder.Redirect.DISCARD)
         .start();
   }

@@ -78,6 +78,31 @@ class HistoryCheckerTest {
     return record.addReader().setWorkload(Attempt.FINAL_READ).setTimes(9000, 9001);
   }
 
+  /** Returns a backup at version 20, between two commits that each write a value and a counter. */
+  private AttemptBuilder addBackup() {
+    record.addCommit(10).addPut("x", 1).addCounterPut("count", 1);
+    record.addCommit(30).addPut("x", 2).addDelta("count", 1);
+    return record.addReader().setWorkload(Attempt.BACKUP).setSnapshot(20, true, 0);
+  }
+
+  @Test
+  void acceptsBackupWithTheRowsOfItsVersion() {
+    addBackup().addBackupRow("x", 1, 1).addBackupRow("count", Read.COUNTER, 1);
+    assertViolations();
+  }
+
+  @Test
+  void detectsMissingRowInBackup() {
+    addBackup().addBackupRow("x", Read.ABSENT, 0);
+    assertViolations(WRONG_VERSION);
+  }
+
+  @Test
+  void detectsLaterWritesInBackup() {
+    addBackup().addBackupRow("x", 2, 2).addBackupRow("count", Read.COUNTER, 2);
+    assertViolations(WRONG_VERSION, WRONG_COUNTER);
+  }
+
   @Test
   void acceptsCompleteRecordAfterRoundTripThroughFile(@TempDir Path directory) throws IOException {
     AttemptBuilder last = addSerialUpdates();

@@ -150,6 +150,20 @@ final class RecordBuilder {
       return this;
     }
 
+    /** Requires {@link #setSnapshot}. A row of a backup has no write version. */
+    AttemptBuilder addBackupRow(String key, long writerId, long amount) {
+      reads.add(
+          new Read(
+              key,
+              SHARD_ID,
+              writerId,
+              amount,
+              Read.NO_VERSION,
+              snapshot.version(),
+              snapshot.version()));
+      return this;
+    }
+
     private Attempt buildAttempt() {
       return new Attempt(
           id,

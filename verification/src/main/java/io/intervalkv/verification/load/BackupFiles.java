@@ -1,0 +1,88 @@
+package io.intervalkv.verification.load;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+
+/** Parses a backup as docs/backup.md specifies it, without the product's own parser. */
+record BackupFiles(Path directory) {
+  private static final int FORMAT_VERSION = 1;
+
+  long readVersion() throws IOException {
+    return SnapshotToken.parse(readManifest().get("snapshot_token").getAsString()).version();
+  }
+
+  /** Throws {@link IOException} if a checksum or a row count differs from the recorded one. */
+  void visitRows(BiConsumer<Key, Value> visitor) throws IOException {
+    JsonArray files = readManifest().getAsJsonArray("files");
+    for (int index = 0; index < files.size(); index++) {
+      Path file = directory.resolve("rows-%05d.bin".formatted(index));
+      long rowCount = visitFile(file, visitor);
+      if (rowCount != files.get(index).getAsJsonObject().get("row_count").getAsLong()) {
+        throw new IOException(file + " has " + rowCount + " rows, not " + files.get(index));
+      }
+    }
+  }
+
+  private JsonObject readManifest() throws IOException {
+    return JsonParser.parseString(Files.readString(directory.resolve("manifest.json")))
+        .getAsJsonObject()
+        .getAsJsonObject("content");
+  }
+
+  private static long visitFile(Path file, BiConsumer<Key, Value> visitor) throws IOException {
+    long rowCount = 0;
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      int checksum = 0;
+      for (long remainingBytes = Files.size(file); remainingBytes > 0; ) {
+        byte[] payload = input.readNBytes(input.readInt());
+        CRC32C expectedChecksum = new CRC32C();
+        expectedChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+        expectedChecksum.update(payload);
+        checksum = input.readInt();
+        ByteBuffer rows = ByteBuffer.wrap(payload);
+        if (checksum != (int) expectedChecksum.getValue() || rows.get() != FORMAT_VERSION) {
+          throw new IOException(file + " has an invalid block after row " + rowCount);
+        }
+        for (; rows.hasRemaining(); rowCount++) {
+          String namespace = new String(readString(rows), StandardCharsets.UTF_8);
+          visitor.accept(
+              Key.of(
+                  namespace.isEmpty() ? Key.DEFAULT_NAMESPACE : namespace,
+                  readString(rows),
+                  readString(rows)),
+              rows.get() == 0
+                  ? new Value.Bytes(readString(rows))
+                  : new Value.Counter(rows.getLong()));
+        }
+        remainingBytes -= payload.length + 2L * Integer.BYTES;
+      }
+    }
+    return rowCount;
+  }
+
+  private static byte[] readString(ByteBuffer buffer) {
+    int length = 0;
+    byte lengthByte = -1;
+    for (int shift = 0; lengthByte < 0; shift += 7) {
+      lengthByte = buffer.get();
+      length |= (lengthByte & 0x7f) << shift;
+    }
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+}

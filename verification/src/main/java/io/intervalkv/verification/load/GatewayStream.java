@@ -1,0 +1,242 @@
+package io.intervalkv.verification.load;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.gateway.v1.Add;
+import io.intervalkv.gateway.v1.Commit;
+import io.intervalkv.gateway.v1.Delete;
+import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.Read;
+import io.intervalkv.gateway.v1.Rollback;
+import io.intervalkv.gateway.v1.Row;
+import io.intervalkv.gateway.v1.Rows;
+import io.intervalkv.gateway.v1.Scan;
+import io.intervalkv.gateway.v1.TransactRequest;
+import io.intervalkv.gateway.v1.TransactResponse;
+import io.intervalkv.gateway.v1.TransactionOptions;
+import io.intervalkv.gateway.v1.Write;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.verification.history.Attempt;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code Transact} stream, as gateway.proto specifies it. Its calls go to the last attempt. */
+final class GatewayStream implements TransactionCalls, AutoCloseable {
+  private static final Set<Code> TRANSIENT_ERROR_CODES =
+      Set.of(Code.ABORTED, Code.UNAVAILABLE, Code.OVERLOADED, Code.KEY_OVERLOADED);
+
+  /** The attempt wrote nothing. */
+  static final class AttemptAbortedException extends RuntimeException {
+    /** Whether the stream continues with another attempt. */
+    final boolean isRetried;
+
+    AttemptAbortedException(boolean isRetried) {
+      this.isRetried = isRetried;
+    }
+  }
+
+  private final BlockingClientCall<TransactRequest, TransactResponse> call;
+  private final Consumer<String> tokenListener;
+  private TransactRequest.Builder nextRequest;
+  private int retryCount;
+  private String transactionId = "";
+
+  GatewayStream(
+      BlockingClientCall<TransactRequest, TransactResponse> call,
+      TransactionOptions options,
+      Consumer<String> tokenListener) {
+    this.call = call;
+    this.tokenListener = tokenListener;
+    this.nextRequest = TransactRequest.newBuilder().setOptions(options);
+  }
+
+  @Override
+  public List<VersionedValue> readValues(List<Key> keys) {
+    return read(keys, Read.newBuilder().addAllKeys(encodeKeys(keys)));
+  }
+
+  @Override
+  public List<VersionedValue> readValuesForUpdate(List<Key> keys) {
+    return read(keys, Read.newBuilder().addAllUpdateKeys(encodeKeys(keys)));
+  }
+
+  private List<VersionedValue> read(List<Key> keys, Read.Builder read) {
+    nextRequest.setRead(read);
+    Rows rows = checkResponse(sendRequest()).getRows();
+    return IntStream.range(0, keys.size())
+        .mapToObj(index -> decodeRow(keys.get(index), rows.getRows(index)))
+        .toList();
+  }
+
+  @Override
+  public Iterator<List<VersionedValue>> scanPages(
+      Key partition, int pageRowCount, boolean isReverse) {
+    return new Iterator<>() {
+      private @Nullable Scan nextScan =
+          Scan.newBuilder()
+              .setPartition(encodeKey(partition))
+              .setLimit(pageRowCount)
+              .setReverse(isReverse)
+              .build();
+
+      @Override
+      public boolean hasNext() {
+        return nextScan != null;
+      }
+
+      @Override
+      public List<VersionedValue> next() {
+        nextRequest.setScan(Objects.requireNonNull(nextScan));
+        Rows rows = checkResponse(sendRequest()).getRows();
+        nextScan = rows.hasContinuation() ? rows.getContinuation() : null;
+        return rows.getRowsList().stream()
+            .map(row -> decodeRow(partition.withSort(row.getSort().toByteArray()), row))
+            .toList();
+      }
+    };
+  }
+
+  @Override
+  public void put(Key key, byte[] value) {
+    nextRequest.addWrites(createWrite(key).setPut(ByteString.copyFrom(value)));
+  }
+
+  @Override
+  public void delete(Key key) {
+    nextRequest.addWrites(createWrite(key).setDelete(Delete.getDefaultInstance()));
+  }
+
+  @Override
+  public void putCounter(Key key, long amount) {
+    nextRequest.addWrites(createWrite(key).setPutCounter(amount));
+  }
+
+  @Override
+  public void add(Key key, long delta, long min, long max) {
+    nextRequest.addWrites(
+        createWrite(key).setAdd(Add.newBuilder().setDelta(delta).setMin(min).setMax(max)));
+  }
+
+  @Override
+  public String getTransactionId() {
+    if (transactionId.isEmpty()) {
+      checkResponse(sendRequest());
+    }
+    return transactionId;
+  }
+
+  @Override
+  public CommitResult commit() {
+    TransactionId id = TransactionId.parse(getTransactionId());
+    nextRequest.setCommit(Commit.getDefaultInstance());
+    TransactResponse response = sendRequest();
+    if (response == null || response.getError().getCode() == Code.OUTCOME_UNKNOWN) {
+      return new CommitResult.Unknown(id, "no outcome from the gateway");
+    }
+    var error = response.getError();
+    if (error.getCode() == Code.BOUND_VIOLATED || error.getCode() == Code.COUNTER_ABSENT) {
+      Key key =
+          Key.of(
+              error.getKey().getPartition().toByteArray(), error.getKey().getSort().toByteArray());
+      return new CommitResult.Aborted(
+          AbortReason.valueOf(error.getCode().name()), key, error.getMessage());
+    }
+    if (!checkResponse(response).hasCommitted()) {
+      throw new IllegalStateException("a commit got " + response.getResultCase().name());
+    }
+    long version = response.getCommitted().getVersion();
+    return version == 0 ? new CommitResult.NoWrites() : new CommitResult.Committed(version);
+  }
+
+  @Override
+  public void rollback() {
+    nextRequest.setRollback(Rollback.getDefaultInstance());
+    checkResponse(sendRequest());
+  }
+
+  /** Returns null if the stream broke. A stream that outlasts its gRPC deadline is a violation. */
+  private @Nullable TransactResponse sendRequest() {
+    TransactRequest request = nextRequest.setRetryCount(retryCount).build();
+    nextRequest = TransactRequest.newBuilder();
+    try {
+      call.write(request);
+      TransactResponse response = call.read();
+      if (response == null) {
+        throw new IllegalStateException("the stream ended without a response");
+      }
+      tokenListener.accept(response.getSessionToken());
+      transactionId = response.getTransactionId();
+      return response;
+    } catch (StatusException exception) {
+      if (exception.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        throw new IllegalStateException("the gateway ignored timeout_ms", exception);
+      }
+      return null;
+    } catch (InterruptedException exception) {
+      throw Threads.convertInterrupt(exception);
+    }
+  }
+
+  private TransactResponse checkResponse(@Nullable TransactResponse response) {
+    if (response == null || TRANSIENT_ERROR_CODES.contains(response.getError().getCode())) {
+      throw new AttemptAbortedException(false);
+    }
+    if (response.hasRetry()) {
+      retryCount++;
+      throw new AttemptAbortedException(true);
+    }
+    if (response.hasError()) {
+      throw new IllegalStateException(
+          "the gateway answered "
+              + response.getError().getCode().name()
+              + ": "
+              + response.getError().getMessage());
+    }
+    return response;
+  }
+
+  /** A row has no validity range, but its value is valid at the version that wrote it. */
+  private static VersionedValue decodeRow(Key key, Row row) {
+    Value value =
+        switch (row.getValueCase()) {
+          case DATA -> new Value.Bytes(row.getData().toByteArray());
+          case COUNTER -> new Value.Counter(row.getCounter());
+          case VALUE_NOT_SET -> null;
+        };
+    long version = value == null ? Attempt.Read.NO_VERSION : row.getWriteVersion();
+    return new VersionedValue(key, value, version, version, version);
+  }
+
+  private static Write.Builder createWrite(Key key) {
+    return Write.newBuilder().setKey(encodeKey(key));
+  }
+
+  private static List<io.intervalkv.gateway.v1.Key> encodeKeys(List<Key> keys) {
+    return keys.stream().map(GatewayStream::encodeKey).toList();
+  }
+
+  private static io.intervalkv.gateway.v1.Key encodeKey(Key key) {
+    return io.intervalkv.gateway.v1.Key.newBuilder()
+        .setNamespace(key.getNamespace())
+        .setPartition(ByteString.copyFrom(key.getPartition()))
+        .setSort(ByteString.copyFrom(key.getSort()))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    call.cancel("the transaction has ended", null);
+  }
+}
