@@ -44,6 +44,22 @@ Two more rules came from reasoning. The log lists the replicas that it holds, so
 as an empty voter. And the high bits of an incarnation hold the map's epoch, so that a former peer's memory of a replaced disk is not
 taken for evidence of a rollback.
 
+## Catching up from the log files
+
+**Found by seed 25,184,** the only failure among seeds 20,001 to 26,000 at commit `de56a34`. The leader read one append from its log
+files, sent it, and only then read the next. Appends of 86 bytes and reads of 2.6 ms gave a learner less than the 500 entries/s of the
+load, so its move never ended. Production appends have 256 KiB, which has the same limit at a higher rate.
+
+| Option | Result |
+|---|---|
+| Several reads in flight | The start of a read depends on the size of the previous one, which only the store knows. Not built |
+| Read up to 1 MiB into a buffer that the appends drain | 25 entries behind; the seed passes. Holds memory for each lagging member, also a dead one |
+| **Double the read while all of it can be sent, up to the free window** | Chosen. 25 entries behind; the seed passes. An unsent rest is read again |
+
+For these figures, a follower of the Raft simulator stalled for 500 ms under 1,000 entries/s, with reads of 5 ms and 3 entries per append.
+Its lag was taken another 500 ms later, and was 603 entries with one append per read. The gain on real disks was not measured.
+`ReplicationTest.catchesUpFromStoreWhileProposalsContinue` covers the case.
+
 ## Detecting dead nodes and spreading the map
 
 | Option | Result |
@@ -123,7 +139,5 @@ not show. Replicas of several gigabytes, and separate machines, were not measure
 - Small rows of a deleted replica leave the disk only with later compactions, so a drained node without writes keeps them.
 - Nothing can prevent a second cluster if all initial nodes start empty with `--initial-nodes` after later nodes have taken over: none
   of them knows another address. The clusters have different ids and refuse each other.
-- A member that catches up from the log files gets one append per disk read, and nothing slows the leader for it. If the shard writes
-  faster than that, a move waits, safely, until the load falls. Seed 25,184, the only failure among seeds 20,001 to 26,000 at commit
-  `de56a34`, shows it: appends of 86 bytes and reads of 2.6 ms gave a learner, and a lagging follower, less than the 500 entries/s of the
-  load. Production appends have 256 KiB. Reading ahead would lift the limit.
+- Nothing slows the leader for a member that catches up. If the shard writes faster than that member's link or disk, a move waits,
+  safely, until the load falls.
