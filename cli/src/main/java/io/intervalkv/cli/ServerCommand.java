@@ -57,7 +57,7 @@ final class ServerCommand implements Callable<Integer> {
       return ExitCode.SUCCESS;
     }
     if (options.warmupSeconds > 0) {
-      ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds));
+      ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds), listenAddress.port());
     }
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     try (MonitoringServer _ =

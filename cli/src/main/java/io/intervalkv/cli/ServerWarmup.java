@@ -5,11 +5,18 @@ import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
+import io.intervalkv.transport.netty.PortAllocator;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,10 +46,19 @@ final class ServerWarmup {
 
   private ServerWarmup() {}
 
-  /** Returns after about {@code loadDuration} plus 2 s. A failure is only logged. */
-  static void runWarmup(Duration loadDuration) {
+  /**
+   * Returns after about {@code loadDuration} plus 2 s. A failure is only logged.
+   *
+   * @param nodePort is not used, because a client would take the temporary cluster for the node
+   */
+  static void runWarmup(Duration loadDuration, int nodePort) {
     LOGGER.info("Warming up for {} s", loadDuration.toSeconds());
-    FutureTask<Boolean> task = new FutureTask<>(() -> runCluster(loadDuration), true);
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              runCluster(loadDuration, nodePort);
+              return true;
+            });
     Duration timeout = loadDuration.plus(EXTRA_TIMEOUT);
     // A signal would otherwise end the process before the temporary files are deleted.
     Thread shutdownHook =
@@ -76,8 +92,25 @@ final class ServerWarmup {
     }
   }
 
-  private static void runCluster(Duration loadDuration) {
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(NODE_COUNT, SHARD_COUNT);
+  /** Returns ephemeral ports, since any other one may belong to a stopped node on this machine. */
+  private static List<Integer> findPorts(int nodePort) throws IOException {
+    Set<Integer> ports = new LinkedHashSet<>();
+    while (ports.size() < NODE_COUNT) {
+      try (ServerSocket socket =
+          new ServerSocket(0, 1, InetAddress.ofLiteral(PortAllocator.HOST))) {
+        if (socket.getLocalPort() != nodePort) {
+          ports.add(socket.getLocalPort());
+        }
+      }
+    }
+    return List.copyOf(ports);
+  }
+
+  private static void runCluster(Duration loadDuration, int nodePort) throws IOException {
+    try (WarmupDirectory directory =
+            WarmupDirectory.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+        EmbeddedCluster cluster =
+            EmbeddedCluster.start(findPorts(nodePort), SHARD_COUNT, directory.getPath());
         Database database = cluster.connect();
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       long endNanos = System.nanoTime() + loadDuration.toNanos();

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +68,59 @@ class ServerCommandTest {
     runCommand("server", configFlag, "--shards=2")
         .assertError(ExitCode.FAILURE, "format version 99");
     assertThat(recordFile).hasBinaryContent(futureRecord);
+  }
+
+  @Test
+  void deletesWarmupFilesOfKilledProcessButNotOfRunningOne() throws Exception {
+    Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+    Process killed = startServer(temporaryDirectory, "--warmup-seconds=60");
+    try {
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      while (listWarmupDirectories(temporaryDirectory).isEmpty()) {
+        assertThat(System.nanoTime() - deadlineNanos).isNegative();
+        Thread.sleep(10);
+      }
+      WarmupDirectory.deleteAbandonedDirectories(temporaryDirectory);
+      assertThat(listWarmupDirectories(temporaryDirectory)).hasSize(1);
+    } finally {
+      killed.destroyForcibly().waitFor();
+    }
+
+    Process server = startServer(temporaryDirectory, "--warmup-seconds=1");
+    try {
+      Commands.runClient(address, "put", "a", "b", "--timeout=60").assertSuccess();
+      assertThat(listWarmupDirectories(temporaryDirectory)).isEmpty();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private Process startServer(Path temporaryDirectory, String warmupFlag) throws IOException {
+    ProcessBuilder builder =
+        Commands.createCommand(
+            "server",
+            warmupFlag,
+            "--data-directory=" + directory.resolve("data"),
+            "--listen=" + address,
+            "--memory-mib=1024",
+            "--shards=1",
+            "--loops=1");
+    builder.environment().put("INTERVALKV_JAVA_OPTIONS", "-Djava.io.tmpdir=" + temporaryDirectory);
+    return builder
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("log").toFile())
+        .start();
+  }
+
+  /** Omits a directory that has no cluster yet. */
+  private static List<Path> listWarmupDirectories(Path temporaryDirectory) throws IOException {
+    try (Stream<Path> paths = Files.list(temporaryDirectory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith("intervalkv-warmup-"))
+          .filter(
+              path -> Objects.requireNonNullElse(path.toFile().list(), new String[0]).length > 1)
+          .toList();
+    }
   }
 
   @Test

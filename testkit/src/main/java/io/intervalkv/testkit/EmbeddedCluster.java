@@ -43,11 +43,12 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final ClusterSettings settings;
   private final Map<Integer, NodeServer> serversByIndex = new TreeMap<>();
 
-  private EmbeddedCluster(List<NodeAddress> addresses, int shardCount) throws IOException {
+  private EmbeddedCluster(List<NodeAddress> addresses, int shardCount, Path parentDirectory)
+      throws IOException {
     this.addresses = addresses;
     this.settings =
         new ClusterSettings(addresses, shardCount, ClusterSettings.DEFAULT_REPLICATION_FACTOR);
-    this.directory = Files.createTempDirectory("intervalkv-embedded-");
+    this.directory = Files.createTempDirectory(parentDirectory, "intervalkv-embedded-");
   }
 
   /** Starts one node with 4 shards, and waits until they serve. */
@@ -62,11 +63,25 @@ public final class EmbeddedCluster implements AutoCloseable {
           "nodeCount=" + nodeCount + " is outside 1 to " + MAX_NODE_COUNT);
     }
     try {
-      List<NodeAddress> addresses = new ArrayList<>();
+      List<Integer> ports = new ArrayList<>();
       for (int index = 0; index < nodeCount; index++) {
-        addresses.add(new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1)));
+        ports.add(PortAllocator.allocateRange(1));
       }
-      return startNodes(new EmbeddedCluster(addresses, shardCount));
+      return start(ports, shardCount, Path.of(System.getProperty("java.io.tmpdir")));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Like {@link #start(int, int)}, with one node on each loopback port of {@code ports}, and its
+   * temporary directory in {@code parentDirectory}.
+   */
+  public static EmbeddedCluster start(List<Integer> ports, int shardCount, Path parentDirectory) {
+    List<NodeAddress> addresses =
+        ports.stream().map(port -> new NodeAddress(PortAllocator.HOST, port)).toList();
+    try {
+      return startNodes(new EmbeddedCluster(addresses, shardCount, parentDirectory));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
