@@ -38,6 +38,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final long latencyNanos;
   private final Map<NodeAddress, Listener> listeners = new HashMap<>();
+  private final Map<Integer, NodeAddress> addressesByNodeId = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<FrameRule> rules = new ArrayList<>();
   private final List<Consumer<Frame>> observers = new ArrayList<>();
@@ -64,6 +65,15 @@ public final class SimulatedNetwork {
       SimulatedProcess process,
       IntFunction<Acceptor> acceptorsByLoop) {
     listeners.put(address, new Listener(process, nodeId, acceptorsByLoop));
+    if (nodeId != 0) {
+      addressesByNodeId.put(nodeId, address);
+    }
+  }
+
+  /** An address gets another id if its node is removed and joins again, but an id never moves. */
+  private boolean isNodeAt(int nodeId, Listener listener, NodeAddress address) {
+    return (listener.nodeId == 0 || listener.nodeId == nodeId)
+        && addressesByNodeId.computeIfAbsent(nodeId, _ -> address).equals(address);
   }
 
   public Connector createConnector(SimulatedEventLoop loop) {
@@ -148,9 +158,7 @@ public final class SimulatedNetwork {
       return;
     }
     int endpoint = handshake.targetEndpoint();
-    if (listener.nodeId != 0
-        && endpoint != Endpoints.NONE
-        && Endpoints.getNodeId(endpoint) != listener.nodeId) {
+    if (endpoint != Endpoints.NONE && !isNodeAt(Endpoints.getNodeId(endpoint), listener, address)) {
       throw new SimulationFailure(
           "%s connected to %s for %s"
               .formatted(source, address, Endpoints.formatEndpoint(endpoint)));
