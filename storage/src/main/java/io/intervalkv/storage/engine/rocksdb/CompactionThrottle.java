@@ -32,8 +32,11 @@ final class CompactionThrottle implements AutoCloseable {
   private static final int DELETION_RATE_FACTOR = 2;
   private static final long DELETION_STEP_BYTES = 4 << 20;
 
-  /** Files are deleted at once while those that wait exceed this multiple of the live ones. */
-  private static final double MAX_TRASH_RATIO = 1.5;
+  /** Files are deleted at once while those that wait exceed both this size and this ratio. */
+  private static final long MAX_TRASH_BYTES = 1536L << 20;
+
+  /** RocksDB relates it to the size of all files, including those that wait. */
+  private static final double MAX_TRASH_RATIO = 0.1;
 
   private final SstFileManager fileManager;
   private final RateLimiter limiter =
@@ -69,6 +72,9 @@ final class CompactionThrottle implements AutoCloseable {
     long bytesPerSecond = computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
     limiter.setBytesPerSecond(bytesPerSecond);
     fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
+    fileManager.setMaxTrashDBRatio(
+        Math.max(
+            MAX_TRASH_RATIO, (double) MAX_TRASH_BYTES / Math.max(1, fileManager.getTotalSize())));
   }
 
   @Override

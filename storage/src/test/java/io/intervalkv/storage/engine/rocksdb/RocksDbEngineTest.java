@@ -16,10 +16,12 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,6 +151,31 @@ class RocksDbEngineTest {
     }
     assertThat(listBlobFiles().stream().mapToLong(file -> file.toFile().length()).sum())
         .isLessThan(41L * valueBytes);
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void deletesCompactedTablesWithoutFurtherWrites() throws Exception {
+    int rowBytes = 1 << 20;
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      // The eighth table starts the compaction.
+      for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
+        writeBatch(engine, 1, rowBytes);
+        engine.flush();
+      }
+      while (sumFileBytes() > 2L * rowBytes) {
+        // Releases the compacted tables, as the loop does after each write.
+        engine.refreshCachedCursor();
+        Thread.sleep(20);
+      }
+      assertThat(engine.get(KeySpace.ROWS, createKey(1, 0))).hasSize(rowBytes);
+    }
+  }
+
+  private long sumFileBytes() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   private List<Path> listBlobFiles() throws IOException {
