@@ -6,6 +6,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Experiment;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.netty.channel.SingleThreadEventLoop;
@@ -55,6 +56,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
   private boolean isClosing;
+  private long lastFlushNanos;
   private long finishedBusyNanos;
 
   /** When the present iteration began its work, or 0 between iterations. */
@@ -254,8 +256,27 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         runGuardedTask(task);
       }
       int writeCount = unflushedConnections.size();
-      for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
-        connection.flushFrames();
+      if (pacer != null && Experiment.staggerMicros > 0) {
+        long nowNanos = System.nanoTime();
+        long allowedCount =
+            Math.min(nowNanos - lastFlushNanos, 3_000_000) / 1000 / Experiment.writeMicros;
+        lastFlushNanos = nowNanos;
+        writeCount =
+            (int)
+                Math.min(
+                    writeCount,
+                    Math.max(allowedCount, Experiment.staggerMicros / Experiment.writeMicros));
+        for (int index = 0; index < writeCount; index++) {
+          unflushedConnections.remove().flushFrames();
+        }
+        if (!unflushedConnections.isEmpty()) {
+          execute(() -> {});
+        }
+        writeCount = (int) Math.min(writeCount, Experiment.staggerMicros / Experiment.writeMicros);
+      } else {
+        for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
+          connection.flushFrames();
+        }
       }
       afterRunningAllTasks();
       finishedBusyNanos = getBusyNanos();

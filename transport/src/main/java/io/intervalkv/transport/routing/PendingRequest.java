@@ -40,6 +40,8 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   long earliestSendNanos;
 
   long overloadBackoffNanos;
+  @Nullable RequestChannel entry;
+  @Nullable RequestChannel entryTarget;
 
   private @Nullable Copy firstCopy;
 

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.transport.Experiment;
 import io.intervalkv.transport.routing.PendingRequest.Copy;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class ShardRoute implements ShardCapacity {
   private static final int MIN_BACKLOG_COUNT = 128;
 
   private final int shardId;
+  private final boolean mayRelay;
   private final LatencyEstimator latency;
   private final IntrusiveList<PendingRequest> requests = new IntrusiveList<>();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
@@ -76,6 +78,7 @@ final class ShardRoute implements ShardCapacity {
     this.bypass = new LeaderBypass(mayRelay);
     this.shardId = shardId;
     this.mapReplicas = replicas;
+    this.mayRelay = mayRelay;
     this.replicas = replicas;
     this.mapEpoch = mapEpoch;
     this.latency = latency;
@@ -174,7 +177,22 @@ final class ShardRoute implements ShardCapacity {
   }
 
   private void transmitOneWay(Request request, long nowNanos) {
-    lastLeader.trySend(new RequestFrame(0, shardId, mapEpoch, request), nowNanos);
+    selectEntry(lastLeader).trySend(new RequestFrame(0, shardId, mapEpoch, request), nowNanos);
+  }
+
+  /** Returns the replica that relays this client's requests to {@code target}. */
+  private RequestChannel selectEntry(RequestChannel target) {
+    long rank = mayRelay ? Experiment.entryRank : -1;
+    for (int index = 0; rank >= 0 && index < replicas.size(); index++) {
+      int lowerCount = 0;
+      for (RequestChannel other : replicas) {
+        lowerCount += other.getEndpoint() < replicas.get(index).getEndpoint() ? 1 : 0;
+      }
+      if (lowerCount == rank) {
+        return replicas.get(index);
+      }
+    }
+    return target;
   }
 
   /** Removes {@code request}, which {@code source} answered with a final reply. */
@@ -408,13 +426,20 @@ final class ShardRoute implements ShardCapacity {
       return copy.resendNanos;
     }
     int closeCount = target.getCloseCount();
-    if (!target.trySend(
+    RequestChannel entry = target == leader ? selectEntry(target) : target;
+    if (entry != target) {
+      request.entry = entry;
+      request.entryTarget = target;
+    }
+    if (!entry.trySend(
         new RequestFrame(
             request.requestId,
             shardId,
             mapEpoch,
             request.request,
-            target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE),
+            entry != target
+                ? target.getEndpoint()
+                : target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE),
         nowNanos)) {
       return nowNanos;
     }

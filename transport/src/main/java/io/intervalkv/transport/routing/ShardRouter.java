@@ -381,6 +381,11 @@ public final class ShardRouter implements ShardRequester {
         }
         return;
       }
+      if (channel == request.entry
+          && request.entryTarget != null
+          && !(reply instanceof Reply.Failure && request.findCopy(channel) != null)) {
+        channel = request.entryTarget;
+      }
       if (reply instanceof Reply.Failure failure
           && retryRequest(request, channel, failure, frame.mapEpoch(), nowNanos)) {
         return;
