@@ -158,8 +158,9 @@ class RocksDbEngineTest {
   void deletesCompactedTablesWithoutFurtherWrites() throws Exception {
     int rowBytes = 1 << 20;
     try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
-      // The eighth table starts the compaction.
+      // The eighth table starts the compaction. Tables with one key would only change their level.
       for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
+        writeBatch(engine, 2, 1);
         writeBatch(engine, 1, rowBytes);
         engine.flush();
       }
