@@ -49,7 +49,7 @@ The run of 148,039/s cost 573 µs of server CPU and 121 µs of client CPU per co
 **Wrong guess: choosing machines helps.** The second cluster was the best 115 of 165 machines in an 8 s CPU test. Only two showed
 much steal in that test, and it did not predict the steal a few minutes later.
 
-## Designs that were considered and not built
+## Designs that were considered after these runs
 
 | Design | Expected effect | Obstacle |
 |---|---|---|
@@ -57,3 +57,60 @@ much steal in that test, and it did not predict the steal a few minutes later.
 | A client talks to one replica of each group, which forwards to the leader and replies once its own log has the entry | A third of the client connections with balanced leaders, and no extra hop | A new reply path to prove safe; 60% more bytes between servers; loses the faster of two followers |
 | Stagger a client's connections within its pass | About 2.5 ms less per phase | More wake-ups in the tunnel |
 | Fewer and larger client machines | Half of the servers' packets | One session's thread saturates near 8,000/s with 90 connections |
+
+## Trying those designs
+
+`c19bbad` reads its parameters from a file during a run, so one run compares several settings, for 12 s each. It is in the history
+only. The figures are medians of eight seconds, on a new set of 90 + 25 machines of 5 cores, at 150,000/s. Entry replicas use the
+existing relay, so replies return through the entry and not directly.
+
+| Setting | Commit p50 / p99 | End-to-end p99 | Verdict |
+|---|---|---|---|
+| Default, twice | 28 / 73, 30 / 67 | 187, 158 | |
+| Passes of 4.5 ms | 31 / 76 | 197 | No gain |
+| Passes of 8 ms (\*) | 31 / 137 | 725 | No gain in the median |
+| Staggered writes, 70 and 50 µs apart (\*) | 34 / 142, 34 / 98 | 1,028, 1,020 | A commit waits for the last of its connections' turns |
+| One entry replica per group, passes of 2.1 ms (\*) and 3.9 ms | 38 / 110, 33 / 79 | 911, 190 | The extra hop costs more than the packets save |
+| Longer and shorter proposal rounds | 27 / 72, 27 / 70 | 184, 172 | No difference |
+| Leaders leave a host at a mean delay of 4 ms instead of 12 (\*) | 29 / 136 | 1,024 | Not separable; 1.5 ms on 30 servers caused 255 and 542 elections in 8 s |
+
+(\*) These fell into the compaction periods described below, so only their medians mean anything.
+
+**Concentrated leaders were not built, but bounded.** 30 servers at 50,000/s with the same 25 clients have the connections and the load
+per loop of that design, without its costs: commit 19 to 21 / 38, end-to-end p99 80 to 84, with passes of 3.6 or 6 ms. That is
+within the limits, and it is the design to try next. Its leaders would carry three times these bytes, and its clients three times these requests.
+
+## Compaction, cold leaders and deletions
+
+Runs of 30 s had hidden it: about every two minutes, all nodes had 30 to 60 bad seconds together. Each loop rewrites its whole base
+level, 740 MB, after eight flushes, and the load had started all loops in step. Each row adds one change to the row above. Runs last
+180 s at 150,000/s, except the first (150 s, with the settings above).
+
+| Commit | Change | Commits/s | Commit p99 | End-to-end p99 | Failures | Leader changes |
+|---|---|---|---|---|---|---|
+| `c19bbad` | | 147,365 | 118 | 1,020 | 1.7% | 1,002 |
+| `3734c3a` | Compactions read 12 MiB/s and take 50 s | 147,081, 145,347 | 86, 94 | 1,024, 1,024 | 2.0%, 3.1% | 1,029, 1,234 |
+| `7c9d7d7` | Queued reads cause no transfer; 16 read threads instead of 2; four reads per task | 148,529, 145,725 | 73, 90 | 1,012, 1,020 | 1.0%, 2.8% | 514, 752 |
+| `b855e48` | Input files are deleted at 24 MiB/s; one task per iteration again | 149,946 | 60 | 162 | 0.035% | 69 |
+
+The last row ran once, and the hosts' other load varies, so its size is uncertain. Pacing deletions without pacing reads was not run.
+
+1. **Wrong guess: the write rate.** Pacing the compaction alone lowered the p99, and removed no failure.
+2. **Healthy leaders gave their shards away.** Per-second disk counters showed 200 to 600 reads/s, and often no steal, at each transfer "because
+   this node is slow". These machines evict idle pages from the page cache, so a new leader reads from the disk. Its reads queued, it
+   compared that delay with followers that read nothing, and passed all shards to a node with colder caches. Such transfers fell from 504
+   to 38 in the first run after a start. The thread count's own share was not isolated.
+3. **The end of a compaction was the trigger.** Averaged over 120 compactions, the slow log had about 0.1 `replication` lines per second before the
+   end, and 2.5 to 2.7 in the second and third second after it, when 900 MB of input files had been deleted. The file system is mounted with
+   `discard`. Elections, cold leaders and overloaded survivors followed.
+
+Four reads per task were undone. A disk read took only 0.2 ms, and `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint` failed
+with them: a mean of 2,800 timely commits in 8 seeds against 2,853, with a limit of 2,720. One of those seeds is below the limit without them too.
+
+The first ratio for pending deletions, 1.5, could never apply: RocksDB compares them with a total that includes them.
+
+## Other sizes, on `b855e48`
+
+9 servers at 30,000/s were refusing requests during the warm-up, and the run was not finished. 201 servers ran beside the 9, on other
+machines. Their clients made 26,000 socket writes a second each, because a pass is at most 6 ms. A longer pass was not tried.
+`docs/performance.md` has the figures of these runs and of the variants.
