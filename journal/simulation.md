@@ -100,3 +100,11 @@ so `ScriptedRaceTest.holdsKeyForReaderThatVotedBelowAbortedWriter` covers it.
 
 Seeds 1 to 3,000 took 45 s on 14 threads and 533 CPU-seconds, or 0.18 per seed, with the parallel collector and transparent huge
 pages. A seed has about 100,000 events and 600 transaction attempts. Nothing was tuned.
+
+## Two wrong clocks, one after the other
+
+Seeds 111091 and 111300 on `697bb7f` expired a pin minutes early. A loop still held the sample of a peer whose clock had been wrong,
+because that peer had died or its next ping had not arrived. A second wrong clock then made a median of three wrong, and the time was
+logged. Outcomes and idempotency keys would have expired early too. Dropping old samples would leave a cut-off loop with only its own
+clock, and would not help against a sample of 15 ms ago. So a forward step of over 2 s now needs a median of later samples, unless all of three or more clocks show it
+(`ClusterClockTest`).

@@ -5,18 +5,33 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's estimate of the cluster time: the lower median of the wall clocks of its node and of
  * its peers' nodes. Clocks are kept as offsets from the monotonic clock, so that a query costs one
  * clock read.
+ *
+ * <p>A logged time cannot be undone, and the last sample of a peer may be from a clock error that
+ * has ended. So a large forward step needs a confirmation by later samples, unless three or more
+ * clocks all show it.
  */
 public final class ClusterClock {
   /** While the wall clocks are behind a logged time, the cluster time loses 1/64 of real time. */
   private static final int SLOWDOWN_DIVISOR = 64;
 
+  private static final long MAX_UNCONFIRMED_STEP_MICROS = TimeUnit.SECONDS.toMicros(2);
+  private static final long CONFIRMATION_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
+  private record Sample(long offsetMicros, long receiveMicros) {}
+
   private final EventLoop loop;
-  private final Map<Integer, Long> offsetMicrosByNodeId = new TreeMap<>();
+  private final Map<Integer, Sample> samplesByNodeId = new TreeMap<>();
+
+  /** While a step is pending: the monotonic time from which samples can confirm it. */
+  private @Nullable Long confirmationStartMicros;
+
   private long medianOffsetMicros;
   private long loggedMicros;
   private long loggedAtMonotonicMicros;
@@ -28,30 +43,65 @@ public final class ClusterClock {
 
   /** Records the present wall clock of another node. It takes effect at {@link #updateMedian}. */
   void recordPeerSample(int nodeId, long wallClockMicros) {
-    if (offsetMicrosByNodeId.put(nodeId, wallClockMicros - getMonotonicMicros()) == null) {
+    long nowMicros = getMonotonicMicros();
+    if (samplesByNodeId.put(nodeId, new Sample(wallClockMicros - nowMicros, nowMicros)) == null) {
       updateMedian();
     }
   }
 
   /** Forgets the clocks of all other nodes. */
   void retainNodes(Collection<Integer> nodeIds) {
-    offsetMicrosByNodeId.keySet().retainAll(nodeIds);
+    samplesByNodeId.keySet().retainAll(nodeIds);
   }
 
   /** Samples the local wall clock, and recomputes the median. */
   void updateMedian() {
-    long[] offsets = new long[offsetMicrosByNodeId.size() + 1];
-    int count = 0;
-    offsets[count++] = loop.getWallClockMicros() - getMonotonicMicros();
-    for (long offset : offsetMicrosByNodeId.values()) {
-      offsets[count++] = offset;
+    long offsetMicros = computeMedianOffsetMicros(Long.MIN_VALUE);
+    if (hasPeerSample() && isLargeStep(offsetMicros) && !isStepUnanimous()) {
+      if (confirmationStartMicros == null) {
+        confirmationStartMicros = getMonotonicMicros() + CONFIRMATION_DELAY_MICROS;
+      }
+      long startMicros = confirmationStartMicros;
+      if (samplesByNodeId.values().stream()
+          .allMatch(sample -> sample.receiveMicros() < startMicros)) {
+        return;
+      }
+      offsetMicros = Math.min(offsetMicros, computeMedianOffsetMicros(startMicros));
     }
-    Arrays.sort(offsets);
-    medianOffsetMicros = offsets[(count - 1) / 2];
+    medianOffsetMicros = offsetMicros;
+    confirmationStartMicros = null;
+  }
+
+  private boolean isLargeStep(long offsetMicros) {
+    return offsetMicros - medianOffsetMicros > MAX_UNCONFIRMED_STEP_MICROS;
+  }
+
+  private boolean isStepUnanimous() {
+    return samplesByNodeId.size() > 1
+        && isLargeStep(getLocalOffsetMicros())
+        && samplesByNodeId.values().stream().allMatch(sample -> isLargeStep(sample.offsetMicros()));
+  }
+
+  private long getLocalOffsetMicros() {
+    return loop.getWallClockMicros() - getMonotonicMicros();
+  }
+
+  /** Considers the local clock and the samples that were received from {@code startMicros} on. */
+  private long computeMedianOffsetMicros(long startMicros) {
+    long[] offsets = new long[samplesByNodeId.size() + 1];
+    int count = 0;
+    offsets[count++] = getLocalOffsetMicros();
+    for (Sample sample : samplesByNodeId.values()) {
+      if (sample.receiveMicros() >= startMicros) {
+        offsets[count++] = sample.offsetMicros();
+      }
+    }
+    Arrays.sort(offsets, 0, count);
+    return offsets[(count - 1) / 2];
   }
 
   public boolean hasPeerSample() {
-    return !offsetMicrosByNodeId.isEmpty();
+    return !samplesByNodeId.isEmpty();
   }
 
   /** Returns a positive time that is at least each argument of {@link #observeLoggedTime}. */

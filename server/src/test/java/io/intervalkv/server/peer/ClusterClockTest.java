@@ -16,6 +16,7 @@ class ClusterClockTest {
 
   @Test
   void ignoresOneWrongClockOfThree() {
+    setLocalClock(NOW_MICROS);
     clock.recordPeerSample(2, NOW_MICROS);
     clock.recordPeerSample(3, NOW_MICROS + 10);
 
@@ -48,6 +49,35 @@ class ClusterClockTest {
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 32_500_000);
     loop.advanceTime(Duration.ofSeconds(68));
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 100_000_000);
+  }
+
+  @Test
+  void ignoresWrongClockThatOnlyOldSampleSupports() {
+    setLocalClock(NOW_MICROS);
+    clock.recordPeerSample(2, NOW_MICROS);
+    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS);
+
+    for (long elapsedMicros = 100_000; elapsedMicros < 5_000_000; elapsedMicros += 100_000) {
+      loop.advanceMillis(100);
+      clock.recordPeerSample(2, NOW_MICROS + elapsedMicros);
+      setLocalClock(NOW_MICROS + HOUR_MICROS + elapsedMicros);
+      assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + elapsedMicros);
+    }
+  }
+
+  @Test
+  void followsStepOfMostClocksOnceLaterSampleConfirmsIt() {
+    setLocalClock(NOW_MICROS);
+    clock.recordPeerSample(2, NOW_MICROS);
+    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS);
+    setLocalClock(NOW_MICROS + HOUR_MICROS);
+    loop.advanceMillis(1000);
+    clock.updateMedian();
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1_000_000);
+
+    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS + 1_000_000);
+    clock.updateMedian();
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + HOUR_MICROS + 1_000_000);
   }
 
   private void setLocalClock(long micros) {
