@@ -42,6 +42,12 @@ final class HealthReporter {
   }
 
   void tick(long nowNanos) {
+    // A peer that answers only between two checks must not appear to have been silent throughout.
+    if (!silentNanosByEndpoint.isEmpty()) {
+      silentNanosByEndpoint
+          .keySet()
+          .removeIf(endpoint -> environment.getPeerMonitor().getPeer(endpoint).isResponsive());
+    }
     if (nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
@@ -57,7 +63,8 @@ final class HealthReporter {
     for (Peer peer : environment.getPeerMonitor().getActivePeers()) {
       NodeInfo node = map.getNode(Endpoints.getNodeId(peer.getEndpoint()));
       if (!peer.isResponsive() && !node.isDown()) {
-        long silentNanos = previousSilences.getOrDefault(peer.getEndpoint(), 0L) + stepNanos;
+        Long previousNanos = previousSilences.get(peer.getEndpoint());
+        long silentNanos = previousNanos == null ? 0 : previousNanos + stepNanos;
         silentNanosByEndpoint.put(peer.getEndpoint(), silentNanos);
         if (silentNanos > rebuildDelayNanos && isLeaderOf(peer.getEndpoint())) {
           sendReport(node.nodeId(), true);
