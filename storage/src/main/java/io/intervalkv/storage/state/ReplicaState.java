@@ -54,6 +54,9 @@ public final class ReplicaState implements ShardState {
   /** Incremented when the data is discarded, to cancel callbacks. */
   private int generation;
 
+  /** The generation of the latest install whose deletion of the old data has been written. */
+  private int clearedGeneration;
+
   /** Those of the entry that is being applied. */
   private final List<Mutation> entryMutations = new ArrayList<>();
 
@@ -294,11 +297,15 @@ public final class ReplicaState implements ShardState {
    */
   public void beginInstall() {
     discardData(Phase.INSTALLING);
-    writeScheduler.submitTask(0, storage::beginInstall, () -> {});
+    int installGeneration = generation;
+    writeScheduler.submitTask(
+        0, storage::beginInstall, () -> clearedGeneration = installGeneration);
   }
 
   /**
-   * Writes the next {@link SnapshotChunk#data}, then runs {@code callback}.
+   * Writes the next {@link SnapshotChunk#data}, then runs {@code callback}. The chunk overtakes the
+   * batches of other replicas, or a busy writer would limit the transfer to one window of chunks
+   * per pass through its queue.
    *
    * @throws MalformedDataException if {@code chunk} is invalid or belongs to another shard; nothing
    *     is written then
@@ -306,8 +313,12 @@ public final class ReplicaState implements ShardState {
   public void writeSnapshotChunk(byte[] chunk, Runnable callback) {
     requirePhase(Phase.INSTALLING);
     EngineBatch batch = ChunkFormat.decodeChunk(chunk, keys);
-    writeScheduler.submitTask(
-        chunk.length, () -> store.getEngine().write(batch), bindToGeneration(callback));
+    int installGeneration = generation;
+    writeScheduler.submitPriorityTask(
+        chunk.length,
+        () -> store.getEngine().write(batch),
+        bindToGeneration(callback),
+        () -> clearedGeneration >= installGeneration);
   }
 
   /** Follows the last chunk. {@code callback} runs once the snapshot is durable and usable. */

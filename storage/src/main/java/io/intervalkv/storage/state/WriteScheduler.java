@@ -3,18 +3,28 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each replica of a loop writes its buffered mutations, and runs those writes and all
- * other writer tasks one at a time, in order. Replicas take turns, so that each batch covers a long
- * time, while the writer's work is spread evenly. Confined to the event loop.
+ * other writer tasks one at a time, in order, apart from {@link #submitPriorityTask}. Replicas take
+ * turns, so that each batch covers a long time, while the writer's work is spread evenly. Confined
+ * to the event loop.
  */
 final class WriteScheduler {
+  /**
+   * @param starter submits the task to the executor
+   * @param mayOvertake null for an ordinary task
+   */
+  private record QueuedTask(Runnable starter, @Nullable BooleanSupplier mayOvertake) {}
+
   private final EventLoop loop;
   private final BlockingExecutor executor;
   private final ReadScheduler readScheduler;
@@ -23,8 +33,8 @@ final class WriteScheduler {
   /** The replicas with unsealed entries, in the order of their first such entry. */
   private final SequencedSet<ReplicaState> dirtyReplicas = new LinkedHashSet<>();
 
-  /** The first element is running. Each one submits a task to the executor. */
-  private final ArrayDeque<Runnable> taskQueue = new ArrayDeque<>();
+  /** The first element is running. */
+  private final ArrayDeque<QueuedTask> taskQueue = new ArrayDeque<>();
 
   private boolean isTimerActive;
 
@@ -119,6 +129,34 @@ final class WriteScheduler {
 
   /** Runs {@code task} after all earlier ones. Until then, {@code sizeBytes} count as pending. */
   <T> void submitTask(long sizeBytes, Supplier<T> task, Consumer<T> callback) {
+    enqueueTask(sizeBytes, task, callback, null);
+  }
+
+  void submitTask(long sizeBytes, Runnable task, Runnable callback) {
+    enqueueTask(sizeBytes, createSupplier(task), _ -> callback.run(), null);
+  }
+
+  /**
+   * Is like {@link #submitTask}, but once {@code mayOvertake} holds, {@code task} waits for at most
+   * one ordinary task. Ordinary tasks still run between the groups of priority tasks.
+   */
+  void submitPriorityTask(
+      long sizeBytes, Runnable task, Runnable callback, BooleanSupplier mayOvertake) {
+    enqueueTask(sizeBytes, createSupplier(task), _ -> callback.run(), mayOvertake);
+  }
+
+  private static Supplier<Boolean> createSupplier(Runnable task) {
+    return () -> {
+      task.run();
+      return true;
+    };
+  }
+
+  private <T> void enqueueTask(
+      long sizeBytes,
+      Supplier<T> task,
+      Consumer<T> callback,
+      @Nullable BooleanSupplier mayOvertake) {
     queuedBytes += sizeBytes;
     Consumer<T> completion =
         result -> {
@@ -126,27 +164,43 @@ final class WriteScheduler {
           readScheduler.refreshCachedCursor();
           // The task stays queued during its callback, so that no task overtakes the next one.
           callback.accept(result);
-          taskQueue.removeFirst();
-          if (!taskQueue.isEmpty()) {
-            taskQueue.getFirst().run();
-          }
-          if (awaitedTaskCount > 0 && --awaitedTaskCount == 0 && isTimerDeferred) {
-            writeOldestReplica();
-          }
+          startNextTask();
         };
-    taskQueue.addLast(() -> executor.submit(task, completion));
+    taskQueue.addLast(new QueuedTask(() -> executor.submit(task, completion), mayOvertake));
     if (taskQueue.size() == 1) {
-      taskQueue.getFirst().run();
+      taskQueue.getFirst().starter.run();
     }
   }
 
-  void submitTask(long sizeBytes, Runnable task, Runnable callback) {
-    submitTask(
-        sizeBytes,
-        () -> {
-          task.run();
-          return true;
-        },
-        _ -> callback.run());
+  private void startNextTask() {
+    QueuedTask finishedTask = taskQueue.removeFirst();
+    boolean isTimerDue = awaitedTaskCount > 0 && --awaitedTaskCount == 0 && isTimerDeferred;
+    if (!taskQueue.isEmpty()) {
+      if (finishedTask.mayOvertake == null) {
+        movePriorityTasksToFront();
+      }
+      taskQueue.getFirst().starter.run();
+    }
+    if (isTimerDue) {
+      writeOldestReplica();
+    }
+  }
+
+  /** Keeps the order among the moved tasks, and among the others. */
+  private void movePriorityTasksToFront() {
+    List<QueuedTask> movedTasks = new ArrayList<>();
+    int awaitedEndIndex = awaitedTaskCount;
+    for (int index = 0, taskCount = taskQueue.size(); index < taskCount; index++) {
+      QueuedTask task = taskQueue.removeFirst();
+      if (task.mayOvertake == null || !task.mayOvertake.getAsBoolean()) {
+        taskQueue.addLast(task);
+      } else {
+        movedTasks.add(task);
+        if (awaitedEndIndex > 0 && index >= awaitedEndIndex) {
+          awaitedTaskCount++;
+        }
+      }
+    }
+    movedTasks.reversed().forEach(taskQueue::addFirst);
   }
 }

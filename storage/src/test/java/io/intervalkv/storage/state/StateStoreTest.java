@@ -331,6 +331,35 @@ class StateStoreTest {
   }
 
   @Test
+  void writesChunksAfterDeletionAndBeforeQueuedTasksOfOtherReplicas() {
+    state.putRow(KEY, 1, new byte[10], 0);
+    markApplied();
+    SnapshotReader reader = runtime.awaitResult(state::openSnapshot);
+    byte[] chunk =
+        runtime.<SnapshotChunk>awaitResult(callback -> reader.readChunk(1000, callback)).data();
+    runtime.runUntilIdle();
+    List<String> callbackNames = new ArrayList<>();
+    Consumer<String> submitTask =
+        name -> store.getWriteScheduler().submitTask(0, () -> {}, () -> callbackNames.add(name));
+
+    List.of("task1", "task2").forEach(submitTask);
+    state.beginInstall();
+    List.of("task3", "task4", "task5").forEach(submitTask);
+    state.writeSnapshotChunk(
+        chunk,
+        () -> {
+          callbackNames.add("chunk1");
+          state.writeSnapshotChunk(chunk, () -> callbackNames.add("chunk3"));
+        });
+    state.writeSnapshotChunk(chunk, () -> callbackNames.add("chunk2"));
+    runtime.runUntilIdle();
+
+    assertThat(callbackNames)
+        .containsExactly("task1", "task2", "chunk1", "chunk2", "task3", "chunk3", "task4", "task5");
+    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(1);
+  }
+
+  @Test
   void rejectsMalformedAndForeignChunks() {
     state.putRow(KEY, 1, new byte[10], 0);
     markApplied();
