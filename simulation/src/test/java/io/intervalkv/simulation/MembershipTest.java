@@ -20,12 +20,14 @@ import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,6 +182,21 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  /** Two outages exceed the rebuild delay, and the node may answer only between two checks. */
+  @Test
+  void reportsNoNodeAsDownThatAnswersBetweenOutages() {
+    SimulatedNode follower = followers.getFirst();
+    for (int outageCount = 0; outageCount < 6; outageCount++) {
+      follower.kill();
+      scheduler.advanceTime(REBUILD_DELAY.minusSeconds(3));
+      follower.start();
+      cluster.waitUntil("the restart check", follower::isRecovered);
+      scheduler.advanceTime(Duration.ofMillis(30));
+    }
+
+    assertThat(cluster.getServerEventCount("node_down_reports")).isZero();
+  }
+
   @Test
   void cancelsMoveToDeadTarget() {
     SimulatedNode target = addNode();
@@ -248,20 +265,113 @@ class MembershipTest {
     verifyAndChangeValue();
     target.cutPower();
     leader.replaceDisk(backup);
-    FrameRule gossip =
+    FrameRule maps = holdMapsTo(cluster.getNodes());
+
+    List.of(leader, source, lagging).forEach(SimulatedNode::start);
+    verifyShardHasNoLeader();
+    maps.remove();
+    target.start();
+    verifyAndChangeValue();
+  }
+
+  /**
+   * The former source has an empty disk and a new replica, so no reported log or position reveals
+   * the move. Only its generation does.
+   */
+  @Test
+  void ignoresRestartReportFromLaterGeneration() {
+    SimulatedNode source = followers.getFirst();
+    SimulatedNode lagging = followers.getLast();
+    SimulatedNode target = addNode();
+    lagging.cutPower();
+    SimulatedDisk backup = leader.getDisk().copyFiles();
+    setNodeState(source, NodeState.DRAINING);
+    cluster.waitUntil("the move", () -> getMap().listHostedShards(findNodeId(source)).isEmpty());
+    verifyAndChangeValue();
+
+    FrameRule sourceFrames = holdPeerFramesTo(List.of(source));
+    source.wipeDisk();
+    source.start();
+    setNodeState(source, NodeState.ACTIVE);
+    setNodeState(target, NodeState.DRAINING);
+    cluster.waitUntil("the new replicas", () -> source.getReplicas().size() == 2);
+    target.cutPower();
+    leader.replaceDisk(backup);
+    sourceFrames.remove();
+    FrameRule maps = holdMapsTo(List.of(leader, lagging));
+
+    List.of(leader, lagging).forEach(SimulatedNode::start);
+    verifyShardHasNoLeader();
+    maps.remove();
+    target.start();
+    verifyAndChangeValue();
+  }
+
+  /**
+   * The old members have the move in their logs, but not in their maps. The leader's disk is slow
+   * during the move, so that they witness no position beyond the backup.
+   */
+  @Test
+  void waitsForMemberThatOnlyReportedLogLists() {
+    // A former member is the target, since the first contact with a peer needs a log write.
+    SimulatedNode target = followers.getFirst();
+    List<SimulatedNode> reporters = List.of(followers.getLast(), addNode());
+    setNodeState(target, NodeState.DRAINING);
+    PlacementConvergence.waitForConvergence(cluster);
+    setNodeState(target, NodeState.ACTIVE);
+    PlacementConvergence.waitForConvergence(cluster);
+    assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).contains(leader);
+    InMemoryDirectory oldRecord = leader.getDisk().nodeDirectory().copyDirectory();
+    FrameRule maps = holdMapsTo(reporters);
+    long oldCommitIndex =
+        leader.getReplicas().stream()
+            .filter(replica -> replica.shardId() == ClusterMap.METADATA_SHARD_ID)
+            .findFirst()
+            .orElseThrow()
+            .commitIndex();
+    // The reporters store the next map in their logs, but never apply it.
+    FrameRule metadataCommits =
         cluster
             .getNetwork()
             .holdFrames(
                 frame ->
-                    frame.purpose() == Handshake.Purpose.GOSSIP
-                        || frame.isRequest(Request.GetClusterMap.class));
-
-    List.of(leader, source, lagging).forEach(SimulatedNode::start);
-    for (int step = 0; step < 50; step++) {
-      scheduler.advanceTime(Duration.ofMillis(100));
-      assertThat(cluster.findLeader(1)).isEmpty();
-    }
-    gossip.remove();
+                    frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                        && raftFrame.shardId() == ClusterMap.METADATA_SHARD_ID
+                        && switch (raftFrame.message()) {
+                          case RaftMessage.AppendRequest append ->
+                              append.commitIndex() > oldCommitIndex;
+                          case RaftMessage.Heartbeat heartbeat ->
+                              heartbeat.commitIndex() > oldCommitIndex;
+                          case RaftMessage.VoteRequest _ -> true;
+                          default -> false;
+                        });
+    setNodeState(reporters.getFirst(), NodeState.DRAINING);
+    cluster.waitUntil("the map", () -> leader.listMaps().getFirst().getShard(1).move() != null);
+    FrameRule transfers =
+        holdFramesTo(
+            cluster.getNodes(),
+            frame ->
+                frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.message() instanceof RaftMessage.TimeoutNow);
+    leader.getMachine().setDiskLatencyNanos(Duration.ofSeconds(10).toNanos());
+    // A write that has started ends at the normal latency.
+    scheduler.advanceTime(Duration.ofMillis(20));
+    SimulatedDisk backup = leader.getDisk().copyFiles();
+    cluster.waitUntil("the move", () -> cluster.getServerEventCount("move_joint_exits") == 3);
+    scheduler.advanceTime(Duration.ofMillis(10));
+    FrameRule reporterFrames = holdPeerFramesTo(reporters);
+    leader.getMachine().setDiskLatencyNanos(CONFIGURATION.diskLatency().toNanos());
+    scheduler.advanceTime(Duration.ofSeconds(25));
+    verifyAndChangeValue();
+    target.cutPower();
+    leader.replaceDisk(new SimulatedDisk(oldRecord, backup.logDirectories(), backup.engines()));
+    reporterFrames.remove();
+    transfers.remove();
+    FrameRule leaderMaps = holdMapsTo(List.of(leader));
+    leader.start();
+    verifyShardHasNoLeader();
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+    Stream.of(maps, leaderMaps, metadataCommits).forEach(FrameRule::remove);
     target.start();
     verifyAndChangeValue();
   }
@@ -313,6 +423,35 @@ class MembershipTest {
 
     assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).isEmpty();
     assertThat(stale.listMaps()).singleElement().matches(map -> map.hasNode(5));
+  }
+
+  private FrameRule holdMapsTo(List<SimulatedNode> receivers) {
+    return holdFramesTo(
+        receivers,
+        frame ->
+            frame.purpose() == Handshake.Purpose.GOSSIP || frame.reply() instanceof Reply.MapReply);
+  }
+
+  private FrameRule holdPeerFramesTo(List<SimulatedNode> receivers) {
+    return holdFramesTo(receivers, frame -> frame.message() instanceof PeerFrame);
+  }
+
+  private FrameRule holdFramesTo(List<SimulatedNode> receivers, Predicate<Frame> selector) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                selector.test(frame)
+                    && receivers.stream()
+                        .anyMatch(node -> node.getMachine().equals(frame.target())));
+  }
+
+  /** For 5 s. The callers have stopped the only holder of the last commit. */
+  private void verifyShardHasNoLeader() {
+    for (int step = 0; step < 50; step++) {
+      scheduler.advanceTime(Duration.ofMillis(100));
+      assertThat(cluster.findLeader(1)).isEmpty();
+    }
   }
 
   /** One data shard needs no balancing, so the new node stays empty. */

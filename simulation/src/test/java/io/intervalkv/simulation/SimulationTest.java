@@ -32,7 +32,7 @@ class SimulationTest {
   @ValueSource(
       longs = {
         920, 1008, 1165, 2475, 2594, 2992, 3169, 4051, 4527, 4840, 5430, 6543, 8474, 10961, 13389,
-        13741, 16612, 16657, 16766, 25184, 41516, 55438, 60269, 78707
+        13741, 16612, 16657, 16766, 25184, 30232, 38570, 41037, 41516, 55438, 60269, 78707
       })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
