@@ -197,6 +197,10 @@ public final class RestartCheck {
         finishCheck(replica);
       }
     }
+    return areReportsRequired();
+  }
+
+  private boolean areReportsRequired() {
     return uncheckedReplicas.stream().anyMatch(replica -> replica.suspicion != DiskSuspicion.OLD);
   }
 
@@ -283,8 +287,10 @@ public final class RestartCheck {
   private void saveState() {
     CheckState state = CheckState.createEmpty();
     replicas.forEach(replica -> state.suspicions().put(replica.shardId, replica.suspicion));
+    // After a restart, a position that no replica awaits now would discredit the checked ones.
+    boolean arePositionsRequired = areReportsRequired();
     for (Witness witness : witnesses) {
-      if (witness.uncheckedPosition != null && !uncheckedReplicas.isEmpty()) {
+      if (witness.uncheckedPosition != null && arePositionsRequired) {
         state.uncheckedPositions().put(witness.peer.getEndpoint(), witness.uncheckedPosition);
       }
     }
