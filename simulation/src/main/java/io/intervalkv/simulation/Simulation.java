@@ -57,6 +57,14 @@ public final class Simulation {
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
   }
 
+  /** With the restart quorum "all", a shard can depend on a member that stopped as removed. */
+  private static void restartMembersPeriodically(SimulatedCluster cluster) {
+    cluster.findLatestMap().ifPresent(map -> PlacementConvergence.restartMembers(cluster, map));
+    cluster
+        .getScheduler()
+        .schedule(MAP_CHECK_INTERVAL_NANOS, () -> restartMembersPeriodically(cluster));
+  }
+
   private static void runPhases(SimulatedCluster cluster, RandomGenerator random) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -76,6 +84,7 @@ public final class Simulation {
     scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
 
     faults.stop();
+    restartMembersPeriodically(cluster);
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);
     cluster.waitUntilHealthy();

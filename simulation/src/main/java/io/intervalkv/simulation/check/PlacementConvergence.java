@@ -39,7 +39,7 @@ public final class PlacementConvergence {
       if (isFinal) {
         convergence.replaceStuckNodes(map);
       }
-      convergence.restartMembers(map);
+      restartMembers(cluster, map);
       if (isFinal && cluster.getNodes().stream().allMatch(node -> hasConverged(node, map))) {
         return map;
       }
@@ -74,7 +74,7 @@ public final class PlacementConvergence {
   }
 
   /** A machine that was removed and added again may have started with its earlier node id. */
-  private void restartMembers(ClusterMap map) {
+  public static void restartMembers(SimulatedCluster cluster, ClusterMap map) {
     for (SimulatedNode node : cluster.getNodes()) {
       NodeInfo member = map.findNode(node.getConfig().advertisedAddress()).orElse(null);
       if (node.isRemoved()
