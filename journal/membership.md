@@ -40,6 +40,15 @@ has another voter as a holder.
 log showed a finished recovery, but `node.meta` still listed the shard as lost, so it restarted without a vote, and the joint membership had no
 quorum. The record now counts only for a new log, and the end of a recovery is logged at once instead of at the next tick.
 
+**Found by seed 152,965.** A wiped node had recovered while one former peer never answered. A move then gave it a new replica, and the
+check logged its startup position again, the empty one. After a restart, that peer's answer marked all replicas as old, also the current
+ones, and with two other damaged nodes the shards never had a leader again. The position is now logged only while a replica awaits reports.
+
+**Seed 105,793 was an error of the simulator.** An old disk made a member stop as a removed node, and the simulated operator restarted such
+a machine only after all clients had committed. With the restart quorum `all`, a dead member and a restart stop a shard by design. The
+operator now acts as soon as the faults end. Not waiting for a learner would also have passed, but weakens path 2 while a voter installs a
+snapshot.
+
 Two more rules came from reasoning. The log lists the replicas that it holds, so that an old `node.meta` cannot revive a deleted replica
 as an empty voter. And the high bits of an incarnation hold the map's epoch, so that a former peer's memory of a replaced disk is not
 taken for evidence of a rollback.
@@ -60,6 +69,17 @@ For these figures, a follower of the Raft simulator stalled for 500 ms under 1,0
 Its lag was taken another 500 ms later, and was 603 entries with one append per read. The gain on real disks was not measured.
 `ReplicationTest.catchesUpFromStoreWhileProposalsContinue` covers the case.
 
+## Snapshots behind a busy writer
+
+**Found by seed 41,037.** The targets' state writers were saturated, and each snapshot chunk waited for the whole queue: up to 130 ms for a
+window of one chunk, with a disk latency of 5 ms. Two transfers of 20 s in a row, and the catch-up, missed the limit of 60 s.
+
+| Option | Result |
+|---|---|
+| Larger batches while the queue is long | The default queue holds at most 6 full batches, so it would help only the simulator. Not built |
+| Chunks always go first | A fast sender would starve the other replicas. Not built |
+| **The queued chunks run after each ordinary task** | Chosen. They stay behind the deletion that starts their install. The gain on real disks was not measured |
+
 ## Detecting dead nodes and spreading the map
 
 | Option | Result |
@@ -68,6 +88,10 @@ Its lag was taken another 500 ms later, and was 603 entries with one append per 
 | **Shard leaders report a silent peer; a node reports its own return** | Chosen. No traffic in a healthy cluster. A dead node without replicas is noticed only as a target |
 | Epochs in the peers' pings | The peer graph is a set of separate triples, and an empty node has no peer. Not built |
 | **Gossip along a de Bruijn graph, plus one random exchange every 5 s** | Chosen. Three exchanges per node and epoch reach everybody |
+
+**Found by seeds 30,232, 38,570 and 148,015.** Silence was sampled every 250 ms. An empty target was declared down, lost its moves and
+its connections, reported back, and was being connected again at the next sample. It so looked silent forever, through more than 900
+epochs. An answer at any tick now resets the count.
 
 A removal first moves the replicas and only then drops the node. Fencing at once would let two commands on two briefly unreachable
 nodes destroy a shard's majority.
@@ -104,9 +128,9 @@ membership entries.
 | The source deletes its replica when the move starts | 5 | 65 |
 | Promote the learner at once | 1 | 34 |
 | A new replica starts outside recovery mode | 0. A case was added for this rule | 0 |
-| The restart check ignores later generations and reported memberships | 0 | 0 |
+| The restart check ignores later generations and reported memberships | 0. Two cases were added | 0 |
 
-The last rule therefore rests on the argument alone. With the final planner, seeds 3,001 to 9,000 passed, with 33,272 finished joint
+[rule-removal.md](rule-removal.md#changed-memberships) has the cases for the last rule. With the final planner, seeds 3,001 to 9,000 passed, with 33,272 finished joint
 memberships, 1,783 cancellations, 1,130 lost machines and 848 removed nodes that returned on an old disk. With faults aimed at membership
 entries, seeds 1 to 2,000 passed, with 3,734 such faults.
 

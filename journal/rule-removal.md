@@ -55,6 +55,17 @@ The numbers are those of the project's initial design notes.
 | A pin holds collection back | 83 | a pin expired early | The same |
 | An idempotency row lasts its whole retention (halved here) | 99 | `NOT_SERIALIZABLE` | `ShardScanTest.deletesIdempotencyRowsAfterTheirRetention` |
 
+## Changed memberships
+
+These two halves of one rule of the restart check were removed later, against the cases of `MembershipTest`. Removed together, they
+had failed none of seeds 1 to 300. Each test restores a disk from before a move, while the only other holder of a commit is down and no
+peer remembers the lost writes.
+
+| Removed rule | Violation | Scripted tests |
+|---|---|---|
+| A report from a later generation does not count | A leader without the commit | `MembershipTest.ignoresRestartReportFromLaterGeneration` |
+| The members of the latest reported log must answer too | The same | `MembershipTest.waitsForMemberThatOnlyReportedLogLists` |
+
 ## What the random seeds miss
 
 Ten of the 36 removals fail none of the 200 seeds. B2 and B15 need a request that arrives after its record was deleted, and

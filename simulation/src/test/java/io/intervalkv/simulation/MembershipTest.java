@@ -197,6 +197,35 @@ class MembershipTest {
     assertThat(cluster.getServerEventCount("node_down_reports")).isZero();
   }
 
+  /** The silent peer remembers the wiped disk, on which the recovered replica does not depend. */
+  @Test
+  void keepsRecoveredReplicaCurrentAfterRestartBesideRecoveringOne() {
+    SimulatedNode victim = followers.getFirst();
+    verifyAndChangeValue();
+    scheduler.advanceTime(Duration.ofMillis(200));
+    victim.wipeDisk();
+    FrameRule reports =
+        holdFramesTo(
+            List.of(victim),
+            frame ->
+                frame.source().equals(followers.getLast().getMachine())
+                    && frame.message() instanceof PeerFrame.DiskReport);
+    holdFramesTo(
+        List.of(victim),
+        frame -> frame.message() instanceof PeerFrame.ShardFrame data && data.shardId() == 1);
+    victim.start();
+    scheduler.advanceTime(Duration.ofSeconds(2));
+    assertThat(listVotingShardIds(victim)).containsExactly(ClusterMap.METADATA_SHARD_ID);
+
+    victim.kill();
+    leader.cutPower();
+    reports.remove();
+    victim.start();
+    scheduler.advanceTime(Duration.ofSeconds(3));
+
+    assertThat(listVotingShardIds(victim)).containsExactly(ClusterMap.METADATA_SHARD_ID);
+  }
+
   @Test
   void cancelsMoveToDeadTarget() {
     SimulatedNode target = addNode();
@@ -423,6 +452,13 @@ class MembershipTest {
 
     assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).isEmpty();
     assertThat(stale.listMaps()).singleElement().matches(map -> map.hasNode(5));
+  }
+
+  private static List<Integer> listVotingShardIds(SimulatedNode node) {
+    return node.getReplicas().stream()
+        .filter(replica -> replica.role() != ReplicaStatus.Role.RECOVERING)
+        .map(ReplicaStatus::shardId)
+        .toList();
   }
 
   private FrameRule holdMapsTo(List<SimulatedNode> receivers) {
