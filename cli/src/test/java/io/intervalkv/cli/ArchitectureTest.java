@@ -88,7 +88,7 @@ class ArchitectureTest {
             Map.entry("testkit", List.of("protocol", "transport", "client", "server")),
             Map.entry(
                 "bench", List.of("protocol", "transport", "client", "certificates", "gateway")),
-            Map.entry("verification", List.of("protocol", "client", "bench")),
+            Map.entry("verification", List.of("protocol", "client", "bench", "gateway")),
             Map.entry("backup", List.of("protocol", "client")),
             Map.entry("storage", List.of("protocol", "raft")),
             Map.entry("server", List.of("protocol", "raft", "transport", "storage")),
