@@ -3,6 +3,7 @@ package io.intervalkv.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -108,6 +109,15 @@ class ArchitectureTest {
       }
     }
     assertThat(PRODUCTION_CLASSES).map(ArchitectureTest::getModule).contains("protocol", "raft");
+  }
+
+  @Test
+  void keepsServerPackagesFreeOfCycles() {
+    slices()
+        .matching("io.intervalkv.server.(*)..")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCTION_CLASSES);
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ProposalScheduler;
 import io.intervalkv.server.shard.RowCache;
+import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardStateMachine;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
@@ -35,7 +36,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running event loop: its replicas, and the services that they share. */
-final class LoopRuntime implements ReplicaEnvironment, RestartCheck.Host, RequestDispatcher.Host {
+final class LoopRuntime
+    implements ReplicaEnvironment, ShardContext, RestartCheck.Host, RequestDispatcher.Host {
   private final Node node;
   private final NodeTuning tuning;
 

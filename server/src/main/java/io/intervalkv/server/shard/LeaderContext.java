@@ -3,7 +3,6 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.storage.state.ShardState;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The components of one {@link ShardLeader}, and the state that they share. */
 final class LeaderContext {
-  final LoopContext loop;
+  final ShardContext loop;
   final EventLoop eventLoop;
   final ShardSettings settings;
   final ShardInfo shard;
@@ -54,7 +53,7 @@ final class LeaderContext {
   private boolean isStopped;
 
   LeaderContext(
-      LoopContext loop,
+      ShardContext loop,
       ShardSettings settings,
       ShardInfo shard,
       ShardState state,

@@ -12,7 +12,6 @@ import io.intervalkv.server.shard.ShardCommand.Reject;
 import io.intervalkv.server.shard.ShardCommand.SetBounds;
 import io.intervalkv.server.shard.ShardCommand.StoredFragments;
 import io.intervalkv.server.statemachine.LeaderService;
-import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.OutcomeClass;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * disk: the {@link ShardLeader} has done both before it logged the command.
  */
 public final class ShardStateMachine implements StateMachine {
-  private final LoopContext context;
+  private final ShardContext context;
   private final ShardSettings settings;
   private final ShardInfo shard;
   private final ShardState state;
@@ -41,7 +40,7 @@ public final class ShardStateMachine implements StateMachine {
   private @Nullable ShardLeader leader;
 
   public ShardStateMachine(
-      LoopContext context,
+      ShardContext context,
       ShardSettings settings,
       ShardInfo shard,
       ShardState state,

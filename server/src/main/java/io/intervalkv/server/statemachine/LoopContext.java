@@ -3,8 +3,6 @@ package io.intervalkv.server.statemachine;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.metrics.LoopDiagnostics;
-import io.intervalkv.server.shard.ProposalScheduler;
-import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.transport.routing.ShardRequester;
 
 /** What an event loop provides to the state machines of its replicas. */
@@ -30,10 +28,6 @@ public interface LoopContext {
 
   /** Returns the smoothed network round trip to a typical responsive peer. */
   long getRoundTripNanos();
-
-  RowCache getRowCache();
-
-  ProposalScheduler getProposalScheduler();
 
   LoopDiagnostics getDiagnostics();
 

@@ -30,7 +30,6 @@ import io.intervalkv.raft.Membership;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.statemachine.LeaderService;
-import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.state.RecoveredReplica;
@@ -59,7 +58,7 @@ import java.util.function.Supplier;
  * Shard 1 of two, on the production state store. The test commits the log, changes the leader and
  * plays shard 2 and the metadata shard.
  */
-final class ShardHarness implements LoopContext, ShardRequester, BlockingExecutor {
+final class ShardHarness implements ShardContext, ShardRequester, BlockingExecutor {
   static final int OTHER_SHARD_ID = 2;
   private static final int ENDPOINT = Endpoints.createEndpoint(1, 0);
   private static final long MIDDLE = HashRange.SPACE_SIZE / 2;

@@ -1,0 +1,10 @@
+package io.intervalkv.server.shard;
+
+import io.intervalkv.server.statemachine.LoopContext;
+
+/** What an event loop provides to its data shards, in addition to a {@link LoopContext}. */
+public interface ShardContext extends LoopContext {
+  RowCache getRowCache();
+
+  ProposalScheduler getProposalScheduler();
+}
