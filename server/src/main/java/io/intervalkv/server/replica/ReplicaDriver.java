@@ -22,18 +22,17 @@ import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.raft.RecoveredLog;
 import io.intervalkv.raft.StartupState;
 import io.intervalkv.server.peer.FailureDetectionSettings;
-import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
+import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.ShardState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -68,21 +67,22 @@ public final class ReplicaDriver implements RequestTarget {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final ReplicaMover mover;
-  private final Duration leaderReturnDelay;
-  private final SlowLeaderTransfer slowLeaderTransfer;
+  private final LeadershipTransfers leadershipTransfers;
+  private final ChecksumService checksums;
 
   private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final LagDetector lagDetector = new LagDetector();
   private final long startupTimeoutNanos;
   private ShardInfo shard;
-  private List<PreferredLeaderTransfer> preferredLeaderTransfers = List.of();
+
+  /** Spreads the shards with equal replica lists over different successors of their leader. */
   private int successionOffset;
+
   private boolean isClosed;
   private StateMachine stateMachine;
   private Membership appliedMembership;
   private boolean hasKnownLeader;
   private boolean isServicePending;
-  private boolean isComputingChecksum;
   private long quantumBytes;
 
   /**
@@ -126,10 +126,11 @@ public final class ReplicaDriver implements RequestTarget {
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
     startupTimeoutNanos = settings.failureDetection().startupElectionTimeout().toNanos();
-    slowLeaderTransfer =
-        new SlowLeaderTransfer(raft, peers, environment.getPeerMonitor().getHealth());
+    leadershipTransfers =
+        new LeadershipTransfers(
+            environment, raft, peers, gate, settings.failureDetection().leaderReturnDelay());
     mover = new ReplicaMover(environment, raft, peers);
-    leaderReturnDelay = settings.failureDetection().leaderReturnDelay();
+    checksums = new ChecksumService(raft, state);
     applyMap();
   }
 
@@ -145,16 +146,7 @@ public final class ReplicaDriver implements RequestTarget {
                         other.shardId() < shard.shardId()
                             && other.replicas().equals(shard.replicas()))
                 .count();
-    List<Integer> preferredIds =
-        PreferredLeaderTransfer.findPreferredIds(map, shard, raft.getMemberId());
-    if (!preferredIds.equals(
-        preferredLeaderTransfers.stream().map(PreferredLeaderTransfer::getPreferredId).toList())) {
-      LoopHealth health = environment.getPeerMonitor().getHealth();
-      preferredLeaderTransfers =
-          preferredIds.stream()
-              .map(id -> new PreferredLeaderTransfer(raft, peers, health, id, leaderReturnDelay))
-              .toList();
-    }
+    leadershipTransfers.applyMap(map, shard);
   }
 
   /** Stops a replica whose data is about to be deleted. */
@@ -177,30 +169,14 @@ public final class ReplicaDriver implements RequestTarget {
     raft.tick(nowNanos);
     recordProgress(nowNanos);
     startServiceIfReady();
-    int successorId =
-        raft.getRole() == RaftRole.LEADER
-            ? slowLeaderTransfer.startTransferIfSlow(successionOffset, nowNanos)
-            : Endpoints.NONE;
-    if (successorId != Endpoints.NONE) {
-      environment.countEvent("slow_leader_transfers");
-      LOGGER.info(
-          "Shard {} moves its leadership to {}, because this node is slow or stopping",
-          shard.shardId(),
-          peers.getPeer(successorId));
-      gate.stopService(successorId);
-    }
+    leadershipTransfers.transferFromSlowLeader(shard.shardId(), successionOffset, nowNanos);
     if (gate.isServing()) {
-      successorId = mover.advanceMove(shard, nowNanos);
+      int successorId = mover.advanceMove(shard, nowNanos);
       if (successorId != Endpoints.NONE) {
         gate.stopService(successorId);
       }
     }
-    for (PreferredLeaderTransfer transfer : preferredLeaderTransfers) {
-      if (gate.isServing() && transfer.startTransferIfDue(nowNanos)) {
-        environment.countEvent("leadership_transfers");
-        gate.stopService(transfer.getPreferredId());
-      }
-    }
+    leadershipTransfers.transferToPreferredLeader(nowNanos);
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
     snapshotSender.expireCatchUps(nowNanos);
@@ -218,7 +194,9 @@ public final class ReplicaDriver implements RequestTarget {
   /** Returns whether nothing depends on the next ticks, apart from requests. */
   private boolean isSteady() {
     int leaderId = raft.getLeaderId();
-    if (leaderId == 0 || shard.move() != null || raft.getAppliedIndex() < raft.getCommitIndex()) {
+    if (leaderId == Endpoints.NONE
+        || shard.move() != null
+        || raft.getAppliedIndex() < raft.getCommitIndex()) {
       return false;
     }
     return leaderId == raft.getMemberId() ? gate.isServing() : raft.isStateMachineUsable();
@@ -252,27 +230,10 @@ public final class ReplicaDriver implements RequestTarget {
       request.sendReply(
           new Reply.Failure(ErrorCode.WRONG_SHARD, "shard " + shard.shardId() + " has moved"));
     } else if (request.getFrame().request() instanceof Request.GetChecksum) {
-      sendChecksum(request);
+      checksums.handleRequest(request);
     } else {
       gate.handleRequest(request);
     }
-  }
-
-  /** Serves one request at a time, because each reads the whole replica. */
-  private void sendChecksum(InboundRequest request) {
-    if (isComputingChecksum || !hasAppliedState()) {
-      request.sendReply(
-          new Reply.Failure(
-              ErrorCode.OVERLOADED, "the replica has no state yet, or computes another checksum"));
-      return;
-    }
-    computeChecksum(
-        (_, result) ->
-            request.sendReply(new Reply.ChecksumReply(result.appliedIndex(), result.checksum())));
-  }
-
-  private boolean hasAppliedState() {
-    return raft.isStateMachineUsable() && raft.getAppliedIndex() > 0;
   }
 
   @Override
@@ -295,7 +256,7 @@ public final class ReplicaDriver implements RequestTarget {
       role = ReplicaStatus.Role.LEADER;
     } else if (raft.isRecovering() || !raft.isStateMachineUsable()) {
       role = ReplicaStatus.Role.RECOVERING;
-    } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != 0) {
+    } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != Endpoints.NONE) {
       long nowNanos = loop.getMonotonicNanos();
       recordProgress(nowNanos);
       role =
@@ -317,25 +278,18 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   /**
-   * Calls {@code callback} with the shard id, unless the replica has no applied state or is
-   * computing a checksum already. Unbounded computations would delay the store's writes.
+   * Calls {@code callback} with the shard id, unless {@link ChecksumService} refuses the
+   * computation.
    */
   public void computeChecksum(BiConsumer<Integer, ReplicaChecksum> callback) {
-    if (hasAppliedState() && !isComputingChecksum) {
-      isComputingChecksum = true;
-      state.computeChecksum(
-          checksum -> {
-            isComputingChecksum = false;
-            callback.accept(shard.shardId(), checksum);
-          });
-    }
+    checksums.tryComputeChecksum(checksum -> callback.accept(shard.shardId(), checksum));
   }
 
   /** A leader logs its cluster time, which never decreases again, so it first checks its clock. */
   private void startServiceIfReady() {
     if (isServicePending && environment.getPeerMonitor().isClockVerified()) {
       isServicePending = false;
-      preferredLeaderTransfers.forEach(PreferredLeaderTransfer::restartObservation);
+      leadershipTransfers.restartObservation();
       mover.restartObservation();
       gate.startService(stateMachine);
     }
@@ -431,7 +385,7 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public void onRoleChanged(RaftRole role, long term, int leaderId) {
-      hasKnownLeader |= leaderId != 0;
+      hasKnownLeader |= leaderId != Endpoints.NONE;
       if (role == RaftRole.LEADER) {
         environment.countEvent(CounterNames.ELECTIONS_WON);
         LOGGER.info("Shard {} is led by this node in term {}", shard.shardId(), term);

@@ -134,13 +134,13 @@ final class RequestGate {
     if (!isLeadershipPending()) {
       redirectRequests(heldRequests);
     }
-    if (raft.getLeaderId() != 0 || raft.getRole() != RaftRole.FOLLOWER) {
+    if (raft.getLeaderId() != Endpoints.NONE || raft.getRole() != RaftRole.FOLLOWER) {
       successorId = Endpoints.NONE;
     }
   }
 
   void expireHeldRequests(long nowNanos) {
-    if (heldRequests.getSize() > 0 && (nowNanos >= holdDeadlineNanos || !isLeadershipPending())) {
+    if (!heldRequests.isEmpty() && (nowNanos >= holdDeadlineNanos || !isLeadershipPending())) {
       redirectRequests(heldRequests);
     }
   }
@@ -150,11 +150,13 @@ final class RequestGate {
       return true;
     }
     int leaderId = raft.getLeaderId();
-    return leaderId == 0 ? successorId == Endpoints.NONE : peers.getPeer(leaderId).isLate();
+    return leaderId == Endpoints.NONE
+        ? successorId == Endpoints.NONE
+        : peers.getPeer(leaderId).isLate();
   }
 
   private void holdRequest(InboundRequest request) {
-    if (heldRequests.getSize() == 0) {
+    if (heldRequests.isEmpty()) {
       holdDeadlineNanos = context.getEventLoop().getMonotonicNanos() + MAX_HOLD_NANOS;
     }
     heldRequests.addLast(request);
@@ -176,7 +178,7 @@ final class RequestGate {
   private boolean isRelayRequired(InboundRequest request) {
     int leaderId = raft.getLeaderId();
     return request.hasReply()
-        && leaderId != 0
+        && leaderId != Endpoints.NONE
         && leaderId != raft.getMemberId()
         && leaderId == request.getFrame().unreachableEndpoint();
   }
@@ -211,7 +213,8 @@ final class RequestGate {
 
   private void redirectRequest(InboundRequest request) {
     int leaderId = raft.getLeaderId();
-    int leaderHint = leaderId == 0 || leaderId == raft.getMemberId() ? successorId : leaderId;
+    int leaderHint =
+        leaderId == Endpoints.NONE || leaderId == raft.getMemberId() ? successorId : leaderId;
     if (request.hasReply()) {
       request.sendReply(
           new Reply.Failure(
