@@ -5,7 +5,6 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.storage.state.ShardState;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The components of one {@link ShardLeader}, and the state that they share. */
@@ -28,6 +27,7 @@ final class LeaderContext {
   final AttemptTable attempts;
   final RangeTable ranges;
   final IntentTable intents;
+  final PinTable pins;
   final VoteLedger ledger;
   final RecoveryService recovery;
   final ContentionTracker contention;
@@ -36,9 +36,6 @@ final class LeaderContext {
 
   /** A read version for all keys, which enumerations raise. */
   long shardReadVersion;
-
-  /** The pins as of the end of the log. */
-  List<SnapshotPin> proposedPins;
 
   /** The bounds as of the end of the log, which later commands must respect. */
   RetentionBounds proposedBounds;
@@ -69,13 +66,13 @@ final class LeaderContext {
         new CommandLog(loop.getProposalScheduler(), proposer, state, applied.getLastCommandIndex());
     this.inheritedBatch = log.getLastBatch();
     this.proposedBounds = applied.getBounds();
-    this.proposedPins = applied.getPins();
     this.voteFloorVersion = proposedBounds.gcVersion();
     this.proposedMaxVersion = applied.getMaxVersion();
     this.keys = new KeyTable(this);
     this.attempts = new AttemptTable(this);
     this.ranges = new RangeTable(this, attempts);
     this.intents = new IntentTable(this);
+    this.pins = new PinTable(this);
     this.ledger = new VoteLedger(this);
     this.recovery = new RecoveryService(this);
     this.contention = new ContentionTracker(eventLoop);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 
 /** Reports a leader's attempts to metrics, the slow log and operators. It changes no attempt. */
@@ -17,11 +18,13 @@ final class LeaderDiagnostics {
   private final LeaderContext context;
   private final TransactionMetrics metrics;
   private final SlowLog slowLog;
+  private final TwoWindows<LongSummaryStatistics> undecidedMicros;
 
   LeaderDiagnostics(LeaderContext context) {
     this.context = context;
     this.metrics = context.loop.getDiagnostics().metrics();
     this.slowLog = context.loop.getDiagnostics().slowLog();
+    this.undecidedMicros = new TwoWindows<>(context.eventLoop, LongSummaryStatistics::new);
   }
 
   void recordRejection(Attempt attempt, Aborted rejection) {
@@ -33,6 +36,7 @@ final class LeaderDiagnostics {
 
   /** Must be called while {@code attempt} is still voted. */
   void recordDecision(Attempt attempt, boolean isCommitted, long voteAgeMicros) {
+    undecidedMicros.getCurrent().accept(voteAgeMicros);
     metrics.decisions.recordMicros(Math.max(0, voteAgeMicros));
     if (context.isHome(attempt.id)) {
       metrics.countOutcome(isCommitted);
@@ -51,6 +55,20 @@ final class LeaderDiagnostics {
               attempt.tag,
               null));
     }
+  }
+
+  long getMaxUndecidedMillis() {
+    long maxMicros =
+        Math.max(
+            0,
+            Math.max(
+                undecidedMicros.getCurrent().getMax(), undecidedMicros.getPrevious().getMax()));
+    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
+      if (attempt.isVoted()) {
+        maxMicros = Math.max(maxMicros, context.ledger.getVoteAgeMicros(attempt));
+      }
+    }
+    return TimeUnit.MICROSECONDS.toMillis(maxMicros);
   }
 
   Reply.UndecidedReply listUndecidedVotes(long minAgeMillis) {

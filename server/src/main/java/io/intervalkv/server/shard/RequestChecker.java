@@ -68,8 +68,7 @@ final class RequestChecker {
       return createInvalid(
           "durationMicros=" + request.durationMicros() + " exceeds " + Limits.MAX_PIN_MICROS);
     }
-    if (context.proposedPins.size() >= Limits.MAX_PIN_COUNT
-        && context.proposedPins.stream().noneMatch(pin -> pin.pinId() == request.pinId())) {
+    if (!context.pins.hasCapacity(request.pinId())) {
       return createInvalid("the shard has the maximum of " + Limits.MAX_PIN_COUNT + " pins");
     }
     long gcVersion = context.proposedBounds.gcVersion();

@@ -6,11 +6,9 @@ import io.intervalkv.server.metadata.WatermarkTree;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Logs pins and, periodically, new {@link RetentionBounds}; exchanges the resolved watermark. */
+/** Periodically logs new {@link RetentionBounds}, and exchanges the resolved watermark. */
 final class RetentionService implements ShardRequester.ReplyHandler {
   private final LeaderContext context;
   private final long intervalNanos;
@@ -33,15 +31,8 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     context.voteFloorVersion =
         Math.max(
             context.voteFloorVersion, subtractDuration(nowMicros, settings.versionRetention()));
-    long gcVersion = context.voteFloorVersion;
-    List<SnapshotPin> livePins =
-        context.proposedPins.stream().filter(pin -> pin.expiryMicros() > nowMicros).toList();
-    if (livePins.size() < context.proposedPins.size()) {
-      logPins(livePins);
-    }
-    for (SnapshotPin pin : livePins) {
-      gcVersion = Math.min(gcVersion, pin.version());
-    }
+    context.pins.removeExpiredPins(nowMicros);
+    long gcVersion = Math.min(context.voteFloorVersion, context.pins.getMinVersion());
     for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
       if (attempt.isVoted()) {
         gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
@@ -72,52 +63,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
                   intervalNanos - context.eventLoop.getMonotonicNanos() % intervalNanos,
                   this::logBounds);
             });
-  }
-
-  void logPin(Request.Pin request, Responder responder) {
-    long version =
-        request.version() == Request.Read.LATEST ? computePinVersion(request) : request.version();
-    long pinnedVersion = version;
-    List<SnapshotPin> pins = new ArrayList<>();
-    for (SnapshotPin pin : context.proposedPins) {
-      if (pin.pinId() != request.pinId()) {
-        pins.add(pin);
-      } else {
-        // The client may use the reply to an earlier copy of this request.
-        pinnedVersion = Math.min(pinnedVersion, pin.version());
-      }
-    }
-    if (request.durationMicros() > 0) {
-      pins.add(
-          new SnapshotPin(
-              request.pinId(),
-              pinnedVersion,
-              context.loop.getClusterMicros() + request.durationMicros()));
-    }
-    logPins(pins).runAfterApplied(() -> responder.sendReply(new Reply.PinReply(version)));
-  }
-
-  /**
-   * An acknowledged commit may be undecided here. Its version is the {@code lower} of one
-   * participant, or at most every preferred version, so the maximum of this result over all shards
-   * covers it.
-   */
-  private long computePinVersion(Request.Pin request) {
-    long version = context.computeFreshVersion(request.sessionVersion());
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted()) {
-        version =
-            Math.max(
-                version,
-                Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
-      }
-    }
-    return version;
-  }
-
-  private CommandLog.Batch logPins(List<SnapshotPin> pins) {
-    context.proposedPins = pins;
-    return context.log.appendCommand(new ShardCommand.SetPins(pins));
   }
 
   void handleReport(Request.ReportResolved report, Responder responder) {

@@ -89,7 +89,7 @@ final class ShardLeader implements LeaderService {
       }
       case Request.Pin pin -> {
         if (isAdmitted(checker.checkPin(pin), responder)) {
-          retention.logPin(pin, responder);
+          context.pins.logPin(pin, responder);
         }
       }
       case Request.UpdateIntents update ->
@@ -165,7 +165,7 @@ final class ShardLeader implements LeaderService {
 
   @Override
   public long getMaxUndecidedMillis() {
-    return context.ledger.getMaxUndecidedMillis();
+    return context.diagnostics.getMaxUndecidedMillis();
   }
 
   @Override

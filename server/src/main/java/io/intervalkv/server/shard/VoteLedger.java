@@ -15,19 +15,15 @@ import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the transitions of attempts, and keeps the holds on their keys in step with them. */
 final class VoteLedger {
   private final LeaderContext context;
-  private final TwoWindows<LongSummaryStatistics> undecidedMicros;
 
   VoteLedger(LeaderContext context) {
     this.context = context;
-    this.undecidedMicros = new TwoWindows<>(context.eventLoop, LongSummaryStatistics::new);
   }
 
   /**
@@ -101,7 +97,6 @@ final class VoteLedger {
     CommandLog.Batch batch =
         context.log.appendCommand(new ShardCommand.Finish(attempt.id, version, isFromResolver));
     long voteAgeMicros = getVoteAgeMicros(attempt);
-    undecidedMicros.getCurrent().accept(voteAgeMicros);
     context.roundTrip.recordUndecidedMicros(voteAgeMicros);
     context.diagnostics.recordDecision(attempt, version != ShardState.ABORTED, voteAgeMicros);
     context.attempts.markDecided(attempt, decision, batch);
@@ -114,20 +109,6 @@ final class VoteLedger {
       attempt.waits = null;
       waits.forEach(wait -> wait.waiter().handleDecision(decision));
     }
-  }
-
-  long getMaxUndecidedMillis() {
-    long maxMicros =
-        Math.max(
-            0,
-            Math.max(
-                undecidedMicros.getCurrent().getMax(), undecidedMicros.getPrevious().getMax()));
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted()) {
-        maxMicros = Math.max(maxMicros, getVoteAgeMicros(attempt));
-      }
-    }
-    return TimeUnit.MICROSECONDS.toMillis(maxMicros);
   }
 
   /** The preferred version is the time of the vote, also for a vote of an earlier leader. */
