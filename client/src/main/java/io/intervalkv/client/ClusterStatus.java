@@ -1,7 +1,6 @@
 package io.intervalkv.client;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -112,7 +111,7 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
             .orElse(OptionalInt.empty());
     List<ReplicaHealth> replicas = new ArrayList<>();
     for (int endpoint : shard.replicas()) {
-      NodeInfo node = map.getNode(Endpoints.getNodeId(endpoint));
+      NodeInfo node = map.getHost(endpoint);
       ReplicaStatus status = statusesByNodeId.get(node.nodeId());
       replicas.add(new ReplicaHealth(node, status == null ? null : status.role()));
     }

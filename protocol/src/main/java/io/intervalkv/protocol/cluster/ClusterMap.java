@@ -82,7 +82,7 @@ public final class ClusterMap implements Encodable {
       throw new IllegalArgumentException(shard + " has a duplicate id or no replica");
     }
     for (int endpoint : shard.listMembers()) {
-      if (Endpoints.getLoopIndex(endpoint) >= getNode(Endpoints.getNodeId(endpoint)).loopCount()) {
+      if (Endpoints.getLoopIndex(endpoint) >= getHost(endpoint).loopCount()) {
         throw new IllegalArgumentException(Endpoints.formatEndpoint(endpoint) + " does not exist");
       }
     }
@@ -140,6 +140,11 @@ public final class ClusterMap implements Encodable {
       throw new IllegalArgumentException("unknown nodeId=" + nodeId);
     }
     return node;
+  }
+
+  /** Returns the node of {@code endpoint}. */
+  public NodeInfo getHost(int endpoint) {
+    return getNode(Endpoints.getNodeId(endpoint));
   }
 
   public boolean hasShard(int shardId) {

@@ -78,7 +78,7 @@ public record ShardInfo(
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(shardId);
     range.encode(writer);
-    writer.writeIntArray(replicas.stream().mapToInt(Integer::intValue).toArray());
+    writer.writeIntList(replicas);
     writer.writeNullable(move);
     writer.writeVarLong(generation);
   }

@@ -111,6 +111,14 @@ public final class BinaryWriter {
     }
   }
 
+  /** Writes the encoding of {@link #writeIntArray}. */
+  public void writeIntList(List<Integer> values) {
+    writeVarLong(values.size());
+    for (int value : values) {
+      writeVarLong(value);
+    }
+  }
+
   /** Overwrites 4 bytes that were written earlier, such as a length prefix. */
   public void setInt(int offset, int value) {
     Objects.checkFromIndexSize(offset, Integer.BYTES, size);

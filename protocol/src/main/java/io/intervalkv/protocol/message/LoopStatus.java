@@ -33,7 +33,7 @@ public record LoopStatus(
     writer.writeVarLong(storageDelayMicros);
     writer.writeVarLong(threadDelayMicros);
     writer.writeLong(clockOffsetMicros);
-    writer.writeIntArray(unresponsiveNodeIds.stream().mapToInt(Integer::intValue).toArray());
+    writer.writeIntList(unresponsiveNodeIds);
   }
 
   public static LoopStatus decode(BinaryReader reader) {

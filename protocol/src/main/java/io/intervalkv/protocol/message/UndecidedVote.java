@@ -33,7 +33,7 @@ public record UndecidedVote(
     id.encode(writer);
     tag.encode(writer);
     writer.writeVarLong(ageMillis);
-    writer.writeIntArray(participants.stream().mapToInt(Integer::intValue).toArray());
+    writer.writeIntList(participants);
     writer.writeList(keys);
     writer.writeVarLong(waiterCount);
     writer.writeBoolean(isResolving);

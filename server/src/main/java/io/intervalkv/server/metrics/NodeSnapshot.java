@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ public record NodeSnapshot(
   public Map<Integer, ReplicaStatus.Role> getMemberRoles() {
     Map<Integer, ReplicaStatus.Role> roles = new TreeMap<>();
     if (map != null) {
-      Stream.concat(Stream.of(map.getMetadataShard()), map.getDataShards().stream())
+      map.listAllShards().stream()
           .filter(
               shard ->
                   shard.replicas().stream()

@@ -54,14 +54,14 @@ final class HealthReporter {
     long stepNanos = Math.min(nowNanos - lastCheckNanos, MAX_STEP_NANOS);
     lastCheckNanos = nowNanos;
     ClusterMap map = environment.getClusterMap();
-    NodeInfo localNode = map.getNode(Endpoints.getNodeId(environment.getEndpoint()));
+    NodeInfo localNode = map.getHost(environment.getEndpoint());
     if (localNode.isDown() && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
       sendReport(localNode.nodeId(), false);
     }
     Map<Integer, Long> previousSilences = silentNanosByEndpoint;
     silentNanosByEndpoint = new HashMap<>();
     for (Peer peer : environment.getPeerMonitor().getActivePeers()) {
-      NodeInfo node = map.getNode(Endpoints.getNodeId(peer.getEndpoint()));
+      NodeInfo node = map.getHost(peer.getEndpoint());
       if (!peer.isResponsive() && !node.isDown()) {
         Long previousNanos = previousSilences.get(peer.getEndpoint());
         long silentNanos = previousNanos == null ? 0 : previousNanos + stepNanos;

@@ -79,7 +79,7 @@ public final class Node {
   /** Listens, and starts to form or rejoin the cluster. May be called on any thread, once. */
   public void start() {
     environment.listen(List.copyOf(loops));
-    loops.getFirst().getEventLoop().execute(formation::start);
+    executeOnFirstLoop(formation::start);
   }
 
   /**
@@ -159,10 +159,7 @@ public final class Node {
 
   /** Reports a committed map, which may be an old one. Called on any loop. */
   void offerMap(ClusterMap map) {
-    loops
-        .getFirst()
-        .getEventLoop()
-        .execute(() -> Objects.requireNonNull(recordKeeper).offerMap(map));
+    executeOnFirstLoop(() -> Objects.requireNonNull(recordKeeper).offerMap(map));
   }
 
   /** Called on loop 0, once the node has joined its cluster. */
@@ -180,10 +177,12 @@ public final class Node {
    * loop 0.
    */
   void completeRecovery(int shardId, Runnable onDurable) {
-    loops
-        .getFirst()
-        .getEventLoop()
-        .execute(() -> Objects.requireNonNull(recordKeeper).completeRecovery(shardId, onDurable));
+    executeOnFirstLoop(
+        () -> Objects.requireNonNull(recordKeeper).completeRecovery(shardId, onDurable));
+  }
+
+  private void executeOnFirstLoop(Runnable task) {
+    loops.getFirst().getEventLoop().execute(task);
   }
 
   RestartQuorum getRestartQuorum() {
@@ -191,7 +190,7 @@ public final class Node {
   }
 
   long getRowCacheBytesPerLoop() {
-    return config.getRowCacheBytes() / loops.size();
+    return config.rowCacheBytes() / loops.size();
   }
 
   long getWriteBufferBytesPerLoop() {

@@ -119,12 +119,8 @@ public record NodeConfig(
         avoidsLeadership);
   }
 
-  public long getRowCacheBytes() {
-    return rowCacheBytes;
-  }
-
   public long getEngineCacheBytes() {
-    return memoryBudgetBytes - getRowCacheBytes();
+    return memoryBudgetBytes - rowCacheBytes;
   }
 
   /** Sizes the caches and the buffers for {@code limit} and {@code actualLoopCount} loops. */

@@ -234,9 +234,7 @@ public final class PeerMonitor {
 
     Handshake handshake = new Handshake(purpose, map.getClusterId(), localEndpoint, endpoint);
     // Only active peers dial, and the map lists their nodes.
-    return listener ->
-        connector.connect(
-            map.getNode(Endpoints.getNodeId(endpoint)).address(), handshake, listener);
+    return listener -> connector.connect(map.getHost(endpoint).address(), handshake, listener);
   }
 
   void deliverFrame(Peer sender, PeerFrame frame) {

@@ -1,7 +1,6 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
@@ -49,8 +48,7 @@ final class PreferredLeaderTransfer {
    * avoids leadership, every member whose node does not.
    */
   static List<Integer> findPreferredIds(ClusterMap map, ShardInfo shard, int memberId) {
-    Predicate<Integer> avoidsLeadership =
-        endpoint -> map.getNode(Endpoints.getNodeId(endpoint)).avoidsLeadership();
+    Predicate<Integer> avoidsLeadership = endpoint -> map.getHost(endpoint).avoidsLeadership();
     int firstId = shard.replicas().getFirst();
     if (!shard.replicas().contains(memberId)) {
       // The target of a move would yield to the source, which is about to leave.

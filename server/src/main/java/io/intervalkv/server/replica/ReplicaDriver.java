@@ -354,10 +354,7 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public boolean avoidsLeadership() {
-      return environment
-          .getClusterMap()
-          .getNode(Endpoints.getNodeId(raft.getMemberId()))
-          .avoidsLeadership();
+      return environment.getClusterMap().getHost(raft.getMemberId()).avoidsLeadership();
     }
 
     @Override

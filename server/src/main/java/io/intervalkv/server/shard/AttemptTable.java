@@ -73,6 +73,11 @@ final class AttemptTable {
     return undecidedAttempts.values();
   }
 
+  /** Returns a copy of the attempts that have a vote and no decision. */
+  List<Attempt> listVotedAttempts() {
+    return undecidedAttempts.values().stream().filter(Attempt::isVoted).toList();
+  }
+
   @Nullable Attempt getUndecidedAttempt(AttemptId id) {
     return undecidedAttempts.get(id);
   }

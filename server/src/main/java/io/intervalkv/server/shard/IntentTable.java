@@ -264,10 +264,7 @@ final class IntentTable {
     owner.isReleased = true;
     releaseKeys(owner, 0);
     for (ScanRange range : owner.ranges) {
-      RangeTable.Partition partition = context.ranges.findPartition(range.partition());
-      if (partition != null && partition.intents.removeRanges(owner, range.partition())) {
-        context.ranges.handleChange(range.partition());
-      }
+      context.ranges.releaseIntents(owner, range);
     }
   }
 

@@ -63,18 +63,16 @@ final class LeaderDiagnostics {
             0,
             Math.max(
                 undecidedMicros.getCurrent().getMax(), undecidedMicros.getPrevious().getMax()));
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted()) {
-        maxMicros = Math.max(maxMicros, context.ledger.getVoteAgeMicros(attempt));
-      }
+    for (Attempt attempt : context.attempts.listVotedAttempts()) {
+      maxMicros = Math.max(maxMicros, context.ledger.getVoteAgeMicros(attempt));
     }
     return TimeUnit.MICROSECONDS.toMillis(maxMicros);
   }
 
   Reply.UndecidedReply listUndecidedVotes(long minAgeMillis) {
     List<Attempt> attempts = new ArrayList<>();
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted() && getAgeMillis(attempt) >= minAgeMillis) {
+    for (Attempt attempt : context.attempts.listVotedAttempts()) {
+      if (getAgeMillis(attempt) >= minAgeMillis) {
         attempts.add(attempt);
       }
     }

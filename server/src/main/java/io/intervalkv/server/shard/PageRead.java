@@ -86,10 +86,9 @@ abstract class PageRead extends ReadOperation {
     @Override
     void promiseVersion() {
       context.shardReadVersion = Math.max(context.shardReadVersion, getVersion());
-      for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-        if (attempt.isVoted()
-            && (request.isAllNamespaces()
-                || attempt.getAccept().modifiesNamespace(request.position().getNamespace()))) {
+      for (Attempt attempt : context.attempts.listVotedAttempts()) {
+        if (request.isAllNamespaces()
+            || attempt.getAccept().modifiesNamespace(request.position().getNamespace())) {
           waitForWriter(attempt);
         }
       }

@@ -66,13 +66,10 @@ final class PinTable {
    */
   private long computePinVersion(Request.Pin request) {
     long version = context.computeFreshVersion(request.sessionVersion());
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted()) {
-        version =
-            Math.max(
-                version,
-                Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
-      }
+    for (Attempt attempt : context.attempts.listVotedAttempts()) {
+      version =
+          Math.max(
+              version, Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
     }
     return version;
   }

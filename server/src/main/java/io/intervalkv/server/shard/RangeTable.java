@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,24 @@ final class RangeTable {
   Partition getOrCreatePartition(ScanRange range) {
     return partitions.computeIfAbsent(
         range.partition().getHashPosition(), _ -> new Partition(context.eventLoop));
+  }
+
+  /** Removes all holds of {@code attempt} in the partition of {@code range}. */
+  void releaseHolds(Attempt attempt, ScanRange range) {
+    removeRanges(partition -> partition.holds, attempt, range.partition());
+  }
+
+  /** Removes all intents of {@code owner} in the partition of {@code range}. */
+  void releaseIntents(IntentOwner owner, ScanRange range) {
+    removeRanges(partition -> partition.intents, owner, range.partition());
+  }
+
+  private <T> void removeRanges(
+      Function<Partition, RangeIndex<T>> indexSelector, T owner, Key partitionKey) {
+    Partition partition = findPartition(partitionKey);
+    if (partition != null && indexSelector.apply(partition).removeRanges(owner, partitionKey)) {
+      handleChange(partitionKey);
+    }
   }
 
   /**

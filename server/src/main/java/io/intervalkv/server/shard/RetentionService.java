@@ -33,10 +33,8 @@ final class RetentionService implements ShardRequester.ReplyHandler {
             context.voteFloorVersion, subtractDuration(nowMicros, settings.versionRetention()));
     context.pins.removeExpiredPins(nowMicros);
     long gcVersion = Math.min(context.voteFloorVersion, context.pins.getMinVersion());
-    for (Attempt attempt : context.attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted()) {
-        gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
-      }
+    for (Attempt attempt : context.attempts.listVotedAttempts()) {
+      gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
     }
     long outcomeHorizonMicros =
         Math.min(watermarkMicros, subtractDuration(nowMicros, settings.outcomeRetention()));

@@ -184,10 +184,7 @@ final class VoteLedger {
       context.keys.unpinState(state);
     }
     for (ScanRange range : accept.heldRanges()) {
-      RangeTable.Partition partition = context.ranges.findPartition(range.partition());
-      if (partition != null && partition.holds.removeRanges(attempt, range.partition())) {
-        context.ranges.handleChange(range.partition());
-      }
+      context.ranges.releaseHolds(attempt, range);
     }
   }
 

@@ -113,7 +113,7 @@ final class PlannedCluster {
   }
 
   NodeInfo getHost(int endpoint) {
-    return map.getNode(Endpoints.getNodeId(endpoint));
+    return map.getHost(endpoint);
   }
 
   List<Long> countPerZone(List<Integer> endpoints) {
