@@ -154,9 +154,17 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Returns why the disk cannot take {@code requiredBytes}, or null after a synced test write. */
+  /**
+   * Returns why the disk cannot take {@code requiredBytes}, or null after a synced test write. On a
+   * full disk it first deletes the trash files of the engines, which must be closed.
+   */
   @Nullable String findWriteObstacle(long requiredBytes) {
     try {
+      if (getFreeBytes() < requiredBytes) {
+        for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {
+          RocksDbEngine.deleteTrashFiles(getStatePath(loopIndex));
+        }
+      }
       long freeBytes = getFreeBytes();
       if (freeBytes < requiredBytes) {
         return "the disk of %s is full: %d MiB are free, and the node needs %d MiB"

@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.ColumnFamilyHandle;
@@ -72,14 +73,24 @@ final class BlobCollector implements AutoCloseable {
     try {
       collectGarbage(++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
-      // A failed compaction also fails the next write, which stops the node.
+      // The error also fails the next write, which stops the node. After a full disk, only a failed
+      // flush does that.
       if (!executor.isShutdown()) {
         LOGGER.warn("Cannot collect the blob files of {}: {}", engine, exception.toString());
       }
     }
   }
 
-  synchronized void collectGarbage(boolean mayCompactKeys) throws RocksDBException {
+  /** Runs a complete collection without waiting for the next check. For tests. */
+  Future<?> submitCollection() {
+    return executor.submit(
+        () -> {
+          collectGarbage(true);
+          return null;
+        });
+  }
+
+  private void collectGarbage(boolean mayCompactKeys) throws RocksDBException {
     if (mayCompactKeys && hasNewDeletions && getProperty("num-blob-files") > 0) {
       hasNewDeletions = false;
       compactKeys();
@@ -122,11 +133,13 @@ final class BlobCollector implements AutoCloseable {
     return database.getLongProperty(columnFamily, "rocksdb." + name);
   }
 
-  /** Cancels a running compaction, and waits for the thread. */
+  /** Ends all flushes and compactions of the database, and waits for the collector's thread. */
   @Override
   public void close() {
     executor.shutdown();
     compactionOptions.setCanceled(true);
+    // That flag is not checked while the call waits behind a paced compaction, for up to a minute.
+    database.cancelAllBackgroundWork(/* wait= */ false);
     executor.close();
     compactionOptions.close();
   }

@@ -11,9 +11,9 @@ import org.rocksdb.SstFileManager;
  * Lets the compactions of one database run only as fast as their backlog requires. At full speed
  * they delay log syncs, on all replicas of a shard at once. See journal/full-scale.md.
  *
- * <p>It limits reads, because RocksDB would charge a limit on writes to flushes too. Lookups and
- * scans are not charged. It also spreads the deletion of their input files, which stalls a disk
- * that discards freed blocks.
+ * <p>It limits their reads of tables, because RocksDB would charge a limit on writes to flushes
+ * too. Lookups, scans and reads of blob files are not charged. It also spreads the deletion of
+ * input files, which stalls a disk that discards freed blocks.
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 12L << 20;
@@ -21,7 +21,9 @@ final class CompactionThrottle implements AutoCloseable {
   private static final int FAIRNESS = 10;
   private static final long BACKLOG_SECONDS = 60;
 
-  /** Relocation reads several times the garbage that it frees. */
+  /**
+   * Relocation rewrites the tables of keys, and deletes several times the garbage that it frees.
+   */
   private static final long BLOB_GARBAGE_SECONDS = 10;
 
   /** With this many tables above the trigger, the rate begins to double with each further one. */

@@ -7,8 +7,10 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ public final class RocksDbEngine implements StorageEngine {
   private static final int MAX_CACHED_SKIP_COUNT = 64;
 
   private final Path directory;
+  private final RocksDbResources resources;
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
@@ -54,6 +57,7 @@ public final class RocksDbEngine implements StorageEngine {
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
     this.directory = directory;
+    this.resources = resources;
     try {
       throttle = new CompactionThrottle();
     } catch (RocksDBException exception) {
@@ -87,8 +91,27 @@ public final class RocksDbEngine implements StorageEngine {
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
   public static RocksDbEngine open(Path directory, RocksDbResources resources) {
     RocksDbEngine engine = new RocksDbEngine(directory, resources);
+    resources.registerDatabase();
     engine.blobCollector.start();
     return engine;
+  }
+
+  /**
+   * Deletes the compacted files that the closed database in {@code directory} had not deleted yet.
+   * RocksDB resumes their deletion only after a successful open, which needs free space.
+   */
+  public static void deleteTrashFiles(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.trash")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    } catch (IOException exception) {
+      throw new StorageIoException(
+          "cannot delete the trash files of " + directory + ": " + exception, exception);
+    }
   }
 
   @Override
@@ -176,6 +199,7 @@ public final class RocksDbEngine implements StorageEngine {
       throw translateException("close", exception);
     } finally {
       closeOptions();
+      resources.unregisterDatabase();
     }
   }
 

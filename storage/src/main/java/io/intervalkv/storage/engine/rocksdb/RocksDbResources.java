@@ -2,14 +2,17 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -54,6 +57,7 @@ public final class RocksDbResources implements AutoCloseable {
   private final WriteBufferManager writeBufferManager;
   private final Filter bloomFilter;
   private final long memtableBytes;
+  private final AtomicInteger databaseCount = new AtomicInteger();
 
   /**
    * Loads the native library and allocates nothing up front.
@@ -80,6 +84,18 @@ public final class RocksDbResources implements AutoCloseable {
         new WriteBufferManager(memoryBudgetBytes / 2, blockCache, /* allowStall= */ false);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_PREFIX);
     memtableBytes = Math.min(MAX_MEMTABLE_BYTES, memoryBudgetBytes / 8);
+  }
+
+  /**
+   * Keeps at least one compaction thread per database. A paced compaction occupies its thread while
+   * it sleeps, and the backlog of another database does not raise its rate.
+   */
+  void registerDatabase() {
+    Env.getDefault().incBackgroundThreadsIfNeeded(databaseCount.incrementAndGet(), Priority.LOW);
+  }
+
+  void unregisterDatabase() {
+    databaseCount.decrementAndGet();
   }
 
   DBOptions createDatabaseOptions() {

@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 
 class RocksDbEngineTest {
   private static final byte[] END_KEY = {-1};
@@ -131,9 +135,9 @@ class RocksDbEngineTest {
         engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, key, new byte[valueBytes]));
       }
       engine.flush();
-      List<Path> originalFiles = listBlobFiles();
-      engine.blobCollector.collectGarbage(true);
-      assertThat(listBlobFiles()).as("without garbage").hasSameElementsAs(originalFiles);
+      List<Path> originalFiles = listFiles(".blob");
+      engine.blobCollector.submitCollection().get();
+      assertThat(listFiles(".blob")).as("without garbage").hasSameElementsAs(originalFiles);
 
       engine.write(
           batch -> {
@@ -142,14 +146,14 @@ class RocksDbEngineTest {
                 .filter(index -> index % 4 != 0)
                 .forEach(index -> batch.delete(KeySpace.LARGE_ROWS, createKey(index, 0)));
           });
-      engine.blobCollector.collectGarbage(true);
+      engine.blobCollector.submitCollection().get();
     }
     // Opening deletes the obsolete files that the background purge has not reached.
     try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
       assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isEqualTo(40);
       assertThat(countEntries(engine, KeySpace.METADATA)).as("flushed with the deletions").isOne();
     }
-    assertThat(listBlobFiles().stream().mapToLong(file -> file.toFile().length()).sum())
+    assertThat(listFiles(".blob").stream().mapToLong(file -> file.toFile().length()).sum())
         .isLessThan(41L * valueBytes);
   }
 
@@ -173,15 +177,76 @@ class RocksDbEngineTest {
     }
   }
 
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void deletesTrashFilesOfClosedDatabase() throws Exception {
+    int valueBytes = 48 << 20;
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      writeBatch(engine, 1, 1000);
+      engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, createKey(2, 0), new byte[valueBytes]));
+      engine.flush();
+      engine.write(batch -> batch.delete(KeySpace.LARGE_ROWS, createKey(2, 0)));
+      engine.blobCollector.submitCollection().get();
+    }
+    // Created here, because the paced deletion may have finished before the close.
+    Files.write(directory.resolve("000001.blob.trash"), new byte[1]);
+
+    RocksDbEngine.deleteTrashFiles(directory);
+
+    assertThat(sumFileBytes()).isLessThan(1 << 20);
+    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+      assertThat(engine.get(KeySpace.ROWS, createKey(1, 0))).hasSize(1000);
+      assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isOne();
+    }
+  }
+
+  /** The compaction of these tables needs 12 s at the minimum rate. */
+  @Test
+  void closesWithoutFinishingTheCompactionThatACollectionWaitsFor() throws Exception {
+    List<Path> inputTables;
+    try (RocksDbResources largeResources = new RocksDbResources(1L << 30);
+        RocksDbEngine engine = RocksDbEngine.open(directory, largeResources)) {
+      for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
+        EngineBatch batch = new EngineBatch();
+        for (int keyIndex = 0; keyIndex < 2000; keyIndex++) {
+          byte[] key = Arrays.copyOf(createKey(keyIndex, 0), StorageEngine.MAX_KEY_BYTES);
+          batch.put(KeySpace.LARGE_ROWS, key, new byte[1]);
+        }
+        engine.write(batch);
+        engine.flush();
+      }
+      // The lowest numbers exclude the output of the compaction.
+      inputTables = listFiles(".sst").stream().sorted().limit(8).toList();
+      var _ = engine.blobCollector.submitCollection();
+      Thread.sleep(200);
+    }
+    assertThat(inputTables).hasSize(8).allMatch(Files::exists);
+  }
+
+  @Test
+  void keepsOneCompactionThreadPerDatabase() {
+    int databaseCount = 7;
+    List<RocksDbEngine> engines = new ArrayList<>();
+    try {
+      for (int index = 0; index < databaseCount; index++) {
+        engines.add(RocksDbEngine.open(directory.resolve("state-" + index), resources));
+      }
+      assertThat(Env.getDefault().getBackgroundThreads(Priority.LOW))
+          .isGreaterThanOrEqualTo(databaseCount);
+    } finally {
+      engines.forEach(RocksDbEngine::close);
+    }
+  }
+
   private long sumFileBytes() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.mapToLong(file -> file.toFile().length()).sum();
     }
   }
 
-  private List<Path> listBlobFiles() throws IOException {
+  private List<Path> listFiles(String suffix) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.toString().endsWith(".blob")).toList();
+      return files.filter(file -> file.toString().endsWith(suffix)).toList();
     }
   }
 
@@ -191,12 +256,10 @@ class RocksDbEngineTest {
       writeBatch(engine, 1, 1000);
       engine.flush();
     }
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
-        byte[] content = Files.readAllBytes(table);
-        content[10] ^= 1;
-        Files.write(table, content);
-      }
+    for (Path table : listFiles(".sst")) {
+      byte[] content = Files.readAllBytes(table);
+      content[10] ^= 1;
+      Files.write(table, content);
     }
     try (RocksDbEngine engine = RocksDbEngine.open(directory, resources);
         EngineCursor cursor = engine.openRowLookupCursor()) {
