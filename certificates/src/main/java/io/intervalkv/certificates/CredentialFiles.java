@@ -8,10 +8,12 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Objects;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.util.io.pem.PemObject;
 
@@ -28,11 +30,21 @@ final class CredentialFiles {
       }
     }
     if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory.toAbsolutePath().getParent());
-      Files.createDirectory(
-          directory,
+      createDirectory(
+          directory.toAbsolutePath(),
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
+  }
+
+  /** Creates missing parents too, without {@code attributes}, and syncs each new entry. */
+  private static void createDirectory(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    Path parent = Objects.requireNonNull(directory.getParent());
+    if (!Files.isDirectory(parent)) {
+      createDirectory(parent);
+    }
+    Files.createDirectories(directory, attributes);
+    syncDirectory(parent);
   }
 
   /** Fails if {@code file} exists, also if another process has just created it. */
@@ -45,15 +57,19 @@ final class CredentialFiles {
   /** Replaces {@code file} atomically, because running processes reload it. */
   static void replaceCertificateFile(Path file, List<X509Certificate> certificates)
       throws IOException {
-    Path directory = file.toAbsolutePath().getParent();
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path partialFile = Files.createTempFile(directory, ".certificate", ".partial");
     try {
-      writePem(partialFile, certificates);
       Files.setPosixFilePermissions(partialFile, PosixFilePermissions.fromString("rw-r--r--"));
+      writePem(partialFile, certificates);
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
     }
+    syncDirectory(directory);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }

@@ -12,8 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,21 @@ class CertificateAuthorityTest {
     assertThat(getMode(directory)).isEqualTo("rwx------");
     assertThat(getMode(directory.resolve("tls.key"))).isEqualTo("rw-------");
     assertThat(getMode(root.resolve("authority/ca.key"))).isEqualTo("rw-------");
+  }
+
+  @Test
+  void syncsEachNewDirectoryEntry() throws Exception {
+    Path recordingFile = root.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      authority.issueCertificate(directory.resolve("client"), CLIENT);
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .map(event -> event.getString("path"))
+        .contains(root.toString(), directory.toString(), directory.resolve("client").toString());
   }
 
   @Test

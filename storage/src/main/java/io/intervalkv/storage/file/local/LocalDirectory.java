@@ -29,15 +29,23 @@ public final class LocalDirectory implements StorageDirectory {
 
   /** Opens {@code path}, durably creating it and any missing parent directories. */
   public static LocalDirectory openDirectory(Path path) {
-    createDurably(path.toAbsolutePath(), parent -> new LocalDirectory(parent).syncDirectory());
-    return new LocalDirectory(path.toAbsolutePath());
+    return openDirectory(path, syncedPath -> new LocalDirectory(syncedPath).syncDirectory());
+  }
+
+  static LocalDirectory openDirectory(Path path, Consumer<Path> syncAction) {
+    Path absolutePath = path.toAbsolutePath();
+    createDurably(absolutePath, syncAction);
+    // A process may have crashed between a rename and its sync. The caller would then act on a file
+    // that a power loss can still revert.
+    syncAction.accept(absolutePath);
+    return new LocalDirectory(absolutePath);
   }
 
   /**
    * Also syncs the entry of the deepest existing directory, because a process may have crashed
    * between its creation and the sync. The entries above it were synced before that creation.
    */
-  static void createDurably(Path absolutePath, Consumer<Path> syncAction) {
+  private static void createDurably(Path absolutePath, Consumer<Path> syncAction) {
     Path parent = absolutePath.getParent();
     if (parent == null) {
       return;

@@ -12,16 +12,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LocalDirectoryTest {
   @Test
-  void syncsTheEntryOfADirectoryThatACrashedProcessCreated(@TempDir Path root) throws IOException {
+  void syncsTheEntriesThatACrashedProcessCreated(@TempDir Path root) throws IOException {
     Path unsynced = Files.createDirectory(root.resolve("unsynced"));
     List<Path> syncedPaths = new ArrayList<>();
 
-    LocalDirectory.createDurably(unsynced, syncedPaths::add);
-    assertThat(syncedPaths).containsExactly(root);
+    LocalDirectory.openDirectory(unsynced, syncedPaths::add);
+    assertThat(syncedPaths).containsExactly(root, unsynced);
 
     syncedPaths.clear();
-    LocalDirectory.createDurably(unsynced.resolve("loop/log"), syncedPaths::add);
-    assertThat(syncedPaths).containsExactly(root, unsynced, unsynced.resolve("loop"));
+    LocalDirectory.openDirectory(unsynced.resolve("loop/log"), syncedPaths::add);
+    assertThat(syncedPaths)
+        .containsExactly(root, unsynced, unsynced.resolve("loop"), unsynced.resolve("loop/log"));
     assertThat(unsynced.resolve("loop/log")).isDirectory();
   }
 }
