@@ -150,11 +150,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     byte[] bytes = output.getBuffer();
-    for (int offset = 0; offset < size; offset += MAX_CHUNK_BYTES) {
-      int length = Math.min(MAX_CHUNK_BYTES, size - offset);
-      channel.write(
-          channel.alloc().directBuffer(length).writeBytes(bytes, offset, length),
-          channel.voidPromise());
+    try {
+      for (int offset = 0; offset < size; offset += MAX_CHUNK_BYTES) {
+        int length = Math.min(MAX_CHUNK_BYTES, size - offset);
+        channel.write(
+            channel.alloc().directBuffer(length).writeBytes(bytes, offset, length),
+            channel.voidPromise());
+      }
+    } catch (OutOfMemoryError error) {
+      // The limit on direct memory does not end the JVM, and Netty would end only this loop's
+      // thread.
+      failWithInternalError(error);
+      return;
     }
     output.clear();
     limitBuffers();
@@ -177,8 +184,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       flushFrames();
       notifyAndTerminate(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
     } catch (Throwable error) {
-      fail("internal error: " + error);
-      loop.reportFatalError(error);
+      failWithInternalError(error);
     } finally {
       input.release();
     }
@@ -346,6 +352,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void fail(String reason) {
     notifyAndTerminate(reason, false, Unpooled.EMPTY_BUFFER);
+  }
+
+  private void failWithInternalError(Throwable error) {
+    fail("internal error: " + error);
+    loop.reportFatalError(error);
   }
 
   void failWithError(Throwable error) {

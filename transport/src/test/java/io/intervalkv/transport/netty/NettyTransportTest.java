@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -14,10 +15,13 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -82,6 +86,40 @@ class NettyTransportTest {
     assertThat(clientLoop.getSocketWriteCount()).isEqualTo(1);
     assertThat(clientLoop.getSentBytes()).isEqualTo(100 * 4 + 99 * 100 / 2);
     assertThat(serverLoops.get(0).getSentBytes()).isZero();
+  }
+
+  @Test
+  void reportsExhaustedDirectMemoryAndKeepsTheLoopRunning() throws Exception {
+    OutOfMemoryError error = new OutOfMemoryError("cannot reserve direct memory");
+    ByteBufAllocator exhaustedAllocator =
+        (ByteBufAllocator)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ByteBufAllocator.class},
+                (proxy, method, arguments) -> {
+                  throw error;
+                });
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      SocketChannel channel = Sockets.createChannel();
+      clientLoop.getIoLoop().register(channel).sync();
+      channel.connect(peer.getLocalSocketAddress()).sync();
+      Handshake handshake = new Handshake(Handshake.Purpose.REQUESTS, CLUSTER_ID, 0, 0);
+      clientLoop.execute(
+          () -> {
+            NettyConnection connection = new NettyConnection(clientLoop, "peer", AccessRole.NODE);
+            connection.acceptChannel(
+                channel,
+                new WireFormat.Negotiation(handshake, WireFormat.MAX_VERSION),
+                (request, accepted) -> createListener(clientFrames::add, clientCloses));
+            channel.config().setAllocator(exhaustedAllocator);
+            connection.send(writer -> writer.writeInt(1));
+          });
+
+      assertThat(fatalErrors.take()).isSameAs(error);
+      assertThat(clientCloses.take()).contains("cannot reserve direct memory");
+    }
+    sendFrames(getAddress(), CLUSTER_ID, 0, new byte[] {1});
+    assertThat(clientFrames.take()).containsExactly(1);
   }
 
   @Test
