@@ -19,7 +19,7 @@ import picocli.CommandLine.ParameterException;
  * Turns the exception of any command into one line on stderr and an exit code. A command reports a
  * usage error with an {@link IllegalArgumentException} or a {@link ParameterException}.
  */
-final class ErrorReporter {
+public final class ErrorReporter {
   private ErrorReporter() {}
 
   static int reportUsageError(ParameterException exception) {
@@ -52,7 +52,7 @@ final class ErrorReporter {
   }
 
   /** A node's failure that its operator did not cause is a defect, so its stack trace is logged. */
-  static int reportNodeFailure(Throwable failure) {
+  public static int reportNodeFailure(Throwable failure) {
     if (!(failure instanceof NodeStartupException
         || failure instanceof UnknownFormatVersionException
         || failure instanceof CorruptStorageException)) {
@@ -63,7 +63,7 @@ final class ErrorReporter {
   }
 
   /** Control characters are replaced, so that a quoted argument cannot start a second line. */
-  static void printError(String message) {
+  public static void printError(String message) {
     System.err.println("intervalkv: " + message.replaceAll("\\p{Cc}+", " "));
   }
 

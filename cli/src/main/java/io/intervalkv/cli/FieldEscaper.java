@@ -7,17 +7,17 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** Converts bytes to text that cannot end a field or a line, or control a terminal. */
-final class FieldEscaper {
+public final class FieldEscaper {
   private static final HexFormat BYTE_ESCAPE = HexFormat.of().withPrefix("\\x");
 
   private FieldEscaper() {}
 
-  static String escapeText(String text) {
+  public static String escapeText(String text) {
     return escapeBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Keeps printable UTF-8. Bash's {@code printf %b} reverses the escapes. */
-  static String escapeBytes(byte[] bytes) {
+  public static String escapeBytes(byte[] bytes) {
     StringBuilder text = new StringBuilder(bytes.length);
     CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
     ByteBuffer input = ByteBuffer.wrap(bytes);

@@ -1,6 +1,7 @@
 package io.intervalkv.cli;
 
 import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -12,6 +13,11 @@ public final class TlsOptions {
       paramLabel = "D",
       description = "Use mutual TLS with ca.crt, tls.crt and tls.key of this directory.")
   @Nullable Path directory;
+
+  /** Returns null without the flag. */
+  public @Nullable TlsDirectory openDirectory() {
+    return TlsDirectory.openIfPresent(directory);
+  }
 
   /** Returns {@code connectString} with this flag's directory, which overrides its own. */
   public String applyToConnectString(String connectString) {

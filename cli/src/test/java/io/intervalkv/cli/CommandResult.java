@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 
 /** What a finished process returned. */
-record CommandResult(int exitCode, byte[] stdoutBytes, String stderr) {
-  String getStdout() {
+public record CommandResult(int exitCode, byte[] stdoutBytes, String stderr) {
+  public String getStdout() {
     return new String(stdoutBytes, StandardCharsets.UTF_8);
   }
 
   /** Asserts the exit code 0 and an empty stderr, and returns stdout. */
-  String assertSuccess() {
+  public String assertSuccess() {
     assertThat(stderr).isEmpty();
     assertThat(exitCode).isEqualTo(ExitCode.SUCCESS);
     return getStdout();
   }
 
   /** Asserts an empty stdout and exactly one line on stderr. */
-  void assertError(int expectedExitCode, String... expectedTexts) {
+  public void assertError(int expectedExitCode, String... expectedTexts) {
     assertThat(stderr).startsWith("intervalkv: ").hasLineCount(1).contains(expectedTexts);
     assertThat(getStdout()).isEmpty();
     assertThat(exitCode).as(stderr).isEqualTo(expectedExitCode);

@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code bin/intervalkv} as a user does, but with the classes of this build. */
-final class Commands {
-  static final Path PROJECT_ROOT = Path.of("..").toAbsolutePath().normalize();
+public final class Commands {
+  public static final Path PROJECT_ROOT = Path.of("..").toAbsolutePath().normalize();
 
   private static final long TIMEOUT_SECONDS = 180;
 
   private Commands() {}
 
-  static ProcessBuilder createCommand(String... arguments) {
+  public static ProcessBuilder createCommand(String... arguments) {
     ProcessBuilder builder = new ProcessBuilder(PROJECT_ROOT.resolve("bin/intervalkv").toString());
     builder.command().addAll(List.of(arguments));
     builder.environment().put("INTERVALKV_CLASS_PATH", System.getProperty("java.class.path"));
@@ -30,17 +30,17 @@ final class Commands {
     return builder;
   }
 
-  static CommandResult runCommand(String... arguments) {
+  public static CommandResult runCommand(String... arguments) {
     return runProcess(createCommand(arguments));
   }
 
-  static CommandResult runClient(String connectString, String... arguments) {
+  public static CommandResult runClient(String connectString, String... arguments) {
     ProcessBuilder builder = createCommand(arguments);
     builder.command().add("--connect=" + connectString);
     return runProcess(builder);
   }
 
-  static CommandResult runProcess(ProcessBuilder builder) {
+  public static CommandResult runProcess(ProcessBuilder builder) {
     // The JVM reports these variables on stderr.
     builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"));
     try {

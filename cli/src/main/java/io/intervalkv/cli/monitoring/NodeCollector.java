@@ -1,5 +1,6 @@
 package io.intervalkv.cli.monitoring;
 
+import io.intervalkv.cli.EnumNames;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.PrintableText;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -99,7 +99,7 @@ final class NodeCollector implements MultiCollector {
                   "zone",
                   node.zone(),
                   "state",
-                  formatName(node.state())),
+                  EnumNames.formatName(node.state())),
               1));
     }
     metrics.addGauge("map_epoch", "Epoch of the node's cluster map.", (double) map.getEpoch());
@@ -214,7 +214,7 @@ final class NodeCollector implements MultiCollector {
     Map<Labels, Long> rejectionCounts = new HashMap<>();
     for (AbortReason reason : AbortReason.values()) {
       rejectionCounts.put(
-          Labels.of("reason", formatName(reason)), source.getRejectionCount(reason));
+          Labels.of("reason", EnumNames.formatName(reason)), source.getRejectionCount(reason));
     }
     metrics.addCounters(
         "rejections", "Attempts that a shard ended without a vote.", rejectionCounts);
@@ -246,9 +246,5 @@ final class NodeCollector implements MultiCollector {
 
   private static Labels createShardLabels(int shardId) {
     return Labels.of("shard", String.valueOf(shardId));
-  }
-
-  private static String formatName(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,0 +1,141 @@
+package io.intervalkv.cli.node;
+
+import com.google.gson.JsonObject;
+import io.intervalkv.cli.ClientOptions;
+import io.intervalkv.cli.EnumNames;
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The flags and the steps that {@code node drain} and {@code node remove} share. */
+final class NodeChange {
+  @Parameters(paramLabel = "NODE", description = "The node's id, or its advertised host:port.")
+  String nodeName = "";
+
+  @Mixin ClientOptions clientOptions;
+  @Mixin WaitOptions waitOptions;
+
+  @Option(names = "--no-wait", description = "Return once the cluster has accepted the change.")
+  boolean isWaitSkipped;
+
+  int changeState(NodeState state) throws InterruptedException {
+    waitOptions.checkFlags();
+    try (Database database = clientOptions.connect()) {
+      ClusterStatus status = database.getClusterStatus();
+      NodeInfo node = findNode(status.map());
+      if (state != NodeState.ACTIVE) {
+        findObstacle(status, node.nodeId())
+            .ifPresent(
+                obstacle -> {
+                  throw new DatabaseException(
+                      "the replicas of node %d cannot move, and nothing was changed: %s"
+                          .formatted(node.nodeId(), obstacle));
+                });
+      }
+      ClusterMap map = database.setNodeState(node.nodeId(), state);
+      if (state != NodeState.ACTIVE && !isWaitSkipped) {
+        map =
+            waitOptions
+                .waitUntilDone(database, sample -> findPendingWork(sample, node.nodeId(), state))
+                .map();
+      }
+      printResult(node, map);
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  private NodeInfo findNode(ClusterMap map) {
+    Optional<NodeInfo> node =
+        nodeName.matches("[0-9]{1,9}")
+            ? Optional.of(Integer.parseInt(nodeName)).filter(map::hasNode).map(map::getNode)
+            : map.findNode(NodeAddress.parse(nodeName));
+    return node.orElseThrow(
+        () ->
+            new IllegalArgumentException(
+                "the cluster has no node " + nodeName + "; see 'intervalkv node list'"));
+  }
+
+  /** The metadata shard checks the map alone, in which a node is down only after a delay. */
+  private static Optional<String> findObstacle(ClusterStatus status, int nodeId) {
+    List<ShardInfo> shards = status.map().listHostedShards(nodeId);
+    List<Integer> leaderlessIds =
+        status.getLeaderlessShardIds().stream()
+            .filter(
+                shardId ->
+                    shardId == ClusterMap.METADATA_SHARD_ID
+                        || shards.stream().anyMatch(shard -> shard.shardId() == shardId))
+            .toList();
+    if (!leaderlessIds.isEmpty()) {
+      return Optional.of(
+          "%d shards, such as shard %d, have no leader, and a move needs a majority; restart their nodes first"
+              .formatted(leaderlessIds.size(), leaderlessIds.getFirst()));
+    }
+    long targetCount =
+        status.nodes().stream()
+            .filter(report -> report.status() != null && report.node().nodeId() != nodeId)
+            .filter(report -> report.node().state() == NodeState.ACTIVE)
+            .count();
+    int replicaCount = shards.stream().mapToInt(shard -> shard.replicas().size()).max().orElse(0);
+    return targetCount >= replicaCount
+        ? Optional.empty()
+        : Optional.of(
+            "a shard has %d replicas, but only %d other nodes are active and reachable; add or restart a node first"
+                .formatted(replicaCount, targetCount));
+  }
+
+  private static Optional<String> findPendingWork(
+      ClusterStatus status, int nodeId, NodeState state) {
+    ClusterMap map = status.map();
+    if (!map.hasNode(nodeId)) {
+      return Optional.empty();
+    }
+    NodeState currentState = map.getNode(nodeId).state();
+    if (currentState.compareTo(state) < 0) {
+      throw new DatabaseException(
+          "another command has set the state of node %d to %s"
+              .formatted(nodeId, EnumNames.formatName(currentState)));
+    }
+    List<ShardInfo> shards = map.listHostedShards(nodeId);
+    if (shards.isEmpty() && state == NodeState.DRAINING) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "replicas on node %d: %d, of which %d are moving%s",
+            nodeId,
+            shards.size(),
+            shards.stream().filter(shard -> shard.move() != null).count(),
+            findObstacle(status, nodeId).map(obstacle -> "; blocked: " + obstacle).orElse("")));
+  }
+
+  private void printResult(NodeInfo node, ClusterMap map) {
+    int nodeId = node.nodeId();
+    String state =
+        map.hasNode(nodeId) ? NodeListing.describeState(map, map.getNode(nodeId)) : "removed";
+    int replicaCount = map.listHostedShards(nodeId).size();
+    if (clientOptions.isJson) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("node_id", nodeId);
+      fields.addProperty("address", node.address().toString());
+      fields.addProperty("state", state);
+      fields.addProperty("replica_count", replicaCount);
+      ClientOptions.printJson(fields);
+    } else {
+      System.out.printf(
+          "node %d (%s) is %s, and has %d replicas%n", nodeId, node.address(), state, replicaCount);
+    }
+  }
+}

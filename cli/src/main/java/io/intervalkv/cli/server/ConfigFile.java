@@ -1,0 +1,67 @@
+package io.intervalkv.cli.server;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** A properties file whose keys are the names of a command's flags, without the dashes. */
+final class ConfigFile {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** The properties format makes quotes and a trailing comment part of the value. */
+  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"']|(^|\\s)#");
+
+  private ConfigFile() {}
+
+  /** Returns the entries of {@code file} as flags. Refuses a key that {@code command} lacks. */
+  static List<String> readFlags(Path file, CommandSpec command) {
+    Properties properties = readProperties(file);
+    List<String> flags = new ArrayList<>();
+    for (String key : new TreeSet<>(properties.stringPropertyNames())) {
+      if (!command.optionsMap().containsKey("--" + key)) {
+        throw new IllegalArgumentException("unknown key \"" + key + "\" in " + file);
+      }
+      String value = properties.getProperty(key).strip();
+      if (QUOTE_OR_COMMENT.matcher(value).find()) {
+        throw new IllegalArgumentException(
+            "%s: %s is %s; remove the quotes, or move the comment to its own line"
+                .formatted(file, key, value));
+      }
+      flags.add("--" + key + "=" + value);
+    }
+    return flags;
+  }
+
+  private static Properties readProperties(Path file) {
+    Properties properties =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            if (containsKey(key)) {
+              throw new IllegalArgumentException("the key \"" + key + "\" appears twice");
+            }
+            return super.put(key, value);
+          }
+        };
+    try {
+      String text = Files.readString(file);
+      properties.load(
+          new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(file + " is not encoded in UTF-8", exception);
+    } catch (IOException | IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "cannot read --config " + file + ": " + exception, exception);
+    }
+    return properties;
+  }
+}

@@ -1,0 +1,69 @@
+package io.intervalkv.cli.server;
+
+import io.intervalkv.cli.ConnectOptions;
+import io.intervalkv.gateway.GatewayServer;
+import io.intervalkv.gateway.GatewaySettings;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "gateway",
+    sortOptions = false,
+    description = "Serve the gRPC interface in the foreground. Prints its address when it listens.")
+public final class GatewayCommand implements Callable<Integer> {
+  @Mixin ConnectOptions connectOptions;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+  String listenAddress = "127.0.0.1:7300";
+
+  @Option(
+      names = "--plaintext-listener",
+      description = "Use TLS only toward the cluster, and accept callers without a certificate.")
+  boolean isListenerPlaintext;
+
+  @Option(
+      names = "--insecure",
+      description = "Allow listening beyond loopback without TLS, and so without authentication.")
+  boolean isInsecure;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loop count. Default: one per 2 cores, and at most 8.")
+  int loopCount = GatewaySettings.getDefaultLoopCount();
+
+  @Option(
+      names = "--max-calls",
+      paramLabel = "N",
+      description = "Limit of calls in progress. Default: ${DEFAULT-VALUE}.")
+  int maxCallCount = GatewaySettings.DEFAULT_MAX_CALL_COUNT;
+
+  @Option(names = "--parent-pid", paramLabel = "PID", description = "Stop when this process exits.")
+  @Nullable Long parentPid;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeAddress address = NodeAddress.parse(listenAddress);
+    GatewayServer server =
+        GatewayServer.start(
+            new GatewaySettings(
+                address,
+                ConnectString.parse(connectOptions.getConnectString()),
+                isListenerPlaintext,
+                isInsecure,
+                loopCount,
+                maxCallCount,
+                GatewaySettings.getDefaultMaxBufferedBytes()));
+    return ForegroundService.runService(
+        server::close, server::awaitTermination, parentPid, () -> System.out.println(address));
+  }
+}

@@ -1,0 +1,105 @@
+package io.intervalkv.cli.server;
+
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.cli.monitoring.MonitoringServer;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.tls.TlsDirectory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "server", sortOptions = false, description = "Run one node in the foreground.")
+public final class ServerCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Properties file whose keys are flag names without '--'. Flags override it.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--check",
+      description = "Validate the settings and print them, without opening a port or a directory.")
+  boolean isCheckOnly;
+
+  @Mixin ServerOptions flagOptions;
+
+  @Option(
+      names = "--parent-pid",
+      paramLabel = "PID",
+      description = "Stop when this process exits. Temporary clusters use it.")
+  @Nullable Long parentPid;
+
+  @Override
+  public Integer call() {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "info");
+    ServerOptions options = configFile == null ? flagOptions : mergeOptions(configFile);
+    NodeAddress listenAddress = NodeAddress.parse(options.listenAddress);
+    NodeConfig config = options.createNodeConfig();
+    Path dataDirectory = options.getDataDirectory();
+    TlsDirectory tls = options.openTlsDirectory();
+    if (isCheckOnly) {
+      printSettings(options);
+      return ExitCode.SUCCESS;
+    }
+    if (options.warmupSeconds > 0) {
+      ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds), listenAddress.port());
+    }
+    NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
+    try (MonitoringServer _ =
+        options.monitoringOptions.startServer(listenAddress, server, dataDirectory, tls)) {
+      return ForegroundService.runService(
+          server::close,
+          server::awaitTermination,
+          parentPid,
+          () ->
+              LoggerFactory.getLogger(ServerCommand.class).info("Listening on {}", listenAddress));
+    }
+  }
+
+  private static void printSettings(ServerOptions options) {
+    for (OptionSpec option : CommandSpec.forAnnotatedObject(options).options()) {
+      Object value = option.getValue();
+      if (value != null) {
+        System.out.println(option.longestName().substring("--".length()) + "=" + value);
+      }
+    }
+  }
+
+  private ServerOptions mergeOptions(Path file) {
+    ServerOptions options = new ServerOptions();
+    CommandLine parser = new CommandLine(options).setOverwrittenOptionsAllowed(true);
+    List<String> flags = new ArrayList<>(ConfigFile.readFlags(file, parser.getCommandSpec()));
+    for (OptionSpec flag : command.commandLine().getParseResult().matchedOptions()) {
+      if (parser.getCommandSpec().optionsMap().containsKey(flag.longestName())) {
+        flags.add(
+            flag.longestName()
+                + "="
+                + (flag.originalStringValues().isEmpty()
+                    ? "true"
+                    : flag.originalStringValues().getFirst()));
+      }
+    }
+    try {
+      parser.parseArgs(flags.toArray(String[]::new));
+    } catch (ParameterException exception) {
+      throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+    }
+    return options;
+  }
+}

@@ -1,0 +1,222 @@
+package io.intervalkv.cli.server;
+
+import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.cli.ConnectOptions;
+import io.intervalkv.cli.TlsOptions;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.metadata.MembershipSettings;
+import io.intervalkv.server.node.MemoryLimit;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.restart.RestartQuorum;
+import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.tls.ListenerPolicy;
+import io.intervalkv.transport.tls.TlsDirectory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The settings of one node. Each flag is also a key of the configuration file. */
+final class ServerOptions {
+
+  private static final int MAX_WARMUP_SECONDS = 60;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "D",
+      description = "Directory of this node's data; created if absent. Required.")
+  @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+  String listenAddress = ConnectOptions.DEFAULT_ADDRESS;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Address at which clients and nodes reach this node. Default: --listen.")
+  @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Failure zone of this node. Default: ${DEFAULT-VALUE}.")
+  String zone = "default";
+
+  @Option(
+      names = "--avoid-leadership",
+      description =
+          "Prefer other nodes as shard leaders, for a remote or weak zone. Fixed at the first start.")
+  boolean avoidsLeadership;
+
+  @Option(
+      names = "--initial-nodes",
+      paramLabel = "ADDRESSES",
+      description =
+          "Advertised addresses of the nodes that form the cluster, separated by commas. Default: this node.")
+  @Nullable String initialNodes;
+
+  @Option(
+      names = "--join",
+      paramLabel = "ADDRESSES",
+      description =
+          "Join the running cluster of these nodes, instead of forming one with --initial-nodes. --shards and --replicas are then ignored.")
+  @Nullable String joinAddresses;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shard count. Default: ${DEFAULT-VALUE}.")
+  int shardCount = LocalClusterSettings.DEFAULT_SHARD_COUNT;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas per shard, capped at the node count. Default: ${DEFAULT-VALUE}.")
+  int replicationFactor = ClusterSettings.DEFAULT_REPLICATION_FACTOR;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Event loop count. Default: as stored, or one per 4 cores and at most 8.")
+  int loopCount = NodeConfig.AUTOMATIC_LOOP_COUNT;
+
+  @Option(
+      names = "--memory-mib",
+      paramLabel = "MIB",
+      description =
+          "Bound on the resident memory of the process, at least 1024. Default: half of the machine or the container, at most 4096 per core.")
+  @Nullable Integer memoryMebibytes;
+
+  @Option(
+      names = "--restart-quorum",
+      paramLabel = "majority|all",
+      description =
+          "Replicas that must answer before a restarted one votes. 'all' also detects volume rollbacks that no reachable node witnessed, but one dead node and one restart then stop a shard. Default: ${DEFAULT-VALUE}.")
+  String restartQuorum = "majority";
+
+  @Option(
+      names = "--rebuild-delay",
+      paramLabel = "SECONDS",
+      description =
+          "How long another node must be unreachable before its replicas are rebuilt elsewhere. The lowest value of any node applies. Default: ${DEFAULT-VALUE}.")
+  int rebuildDelaySeconds = (int) MembershipSettings.DEFAULT.rebuildDelay().toSeconds();
+
+  @Option(
+      names = "--snapshot-mib-per-second",
+      paramLabel = "MIB",
+      description =
+          "Rate of each replica copy that this node sends, for a move or a rebuild. Default: ${DEFAULT-VALUE}.")
+  int snapshotMebibytesPerSecond =
+      (int) (MembershipSettings.DEFAULT.snapshotBytesPerSecond() >> 20);
+
+  @Mixin MonitoringOptions monitoringOptions = new MonitoringOptions();
+
+  @Mixin TlsOptions tlsOptions = new TlsOptions();
+
+  @Option(
+      names = "--insecure",
+      description = "Allow listening beyond loopback without TLS, and so without authentication.")
+  boolean isInsecure;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description =
+          "Seconds of load on a temporary in-process cluster before the node starts, so that its first leaderships run compiled code. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = LocalClusterSettings.DEFAULT_SERVER_WARMUP_SECONDS;
+
+  /** Returns null for plaintext connections, if {@code --listen} allows them. */
+  @Nullable TlsDirectory openTlsDirectory() {
+    TlsDirectory tls = tlsOptions.openDirectory();
+    if (tls != null) {
+      tls.requireRole(AccessRole.NODE, "a server");
+    }
+    ListenerPolicy.checkAddress(
+        "--listen", NodeAddress.parse(listenAddress), tls != null, isInsecure);
+    monitoringOptions.checkAddress(tls != null, isInsecure);
+    return tls;
+  }
+
+  Path getDataDirectory() {
+    if (dataDirectory == null || dataDirectory.toString().isEmpty()) {
+      throw new IllegalArgumentException("server needs --data-directory");
+    }
+    return dataDirectory;
+  }
+
+  private MembershipSettings createMembershipSettings() {
+    if (rebuildDelaySeconds < 1 || snapshotMebibytesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "--rebuild-delay is %d and --snapshot-mib-per-second is %d, but each must be at least 1"
+              .formatted(rebuildDelaySeconds, snapshotMebibytesPerSecond));
+    }
+    return MembershipSettings.DEFAULT
+        .withRebuildDelay(Duration.ofSeconds(rebuildDelaySeconds))
+        .withSnapshotRate((long) snapshotMebibytesPerSecond << 20);
+  }
+
+  private ClusterSource createClusterSource(NodeAddress address) {
+    if (joinAddresses == null) {
+      List<NodeAddress> nodes =
+          initialNodes == null ? List.of(address) : NodeAddress.parseList(initialNodes);
+      return new ClusterSettings(nodes, shardCount, replicationFactor);
+    }
+    if (initialNodes != null) {
+      throw new IllegalArgumentException("--join and --initial-nodes exclude each other");
+    }
+    return new ClusterSource.Join(NodeAddress.parseList(joinAddresses));
+  }
+
+  NodeConfig createNodeConfig() {
+    if (warmupSeconds < 0 || warmupSeconds > MAX_WARMUP_SECONDS) {
+      throw new IllegalArgumentException(
+          "--warmup-seconds is %d, but must be from 0 to %d"
+              .formatted(warmupSeconds, MAX_WARMUP_SECONDS));
+    }
+    NodeAddress address =
+        NodeAddress.parse(Objects.requireNonNullElse(advertisedAddress, listenAddress));
+    if (address.host().matches("[0.:]+")) {
+      throw new IllegalArgumentException(
+          "other machines cannot connect to the wildcard address " + address + "; set --advertise");
+    }
+
+    NodeConfig config =
+        new NodeConfig(
+            address,
+            zone,
+            createClusterSource(address),
+            loopCount,
+            NodeConfig.MIN_MEMORY_BUDGET_BYTES,
+            NodeTuning.DEFAULT
+                .withMembership(createMembershipSettings())
+                .withSlowThreshold(monitoringOptions.getSlowThreshold()));
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return config
+        .withMemoryLimit(
+            memoryMebibytes == null
+                ? MemoryLimit.createForHeap(heapBytes)
+                : new MemoryLimit(memoryMebibytes.longValue() << 20, heapBytes),
+            loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
+                ? NodeServer.getDefaultLoopCount()
+                : loopCount)
+        .withAvoidsLeadership(avoidsLeadership)
+        .withRestartQuorum(
+            switch (restartQuorum) {
+              case "majority" -> RestartQuorum.MAJORITY;
+              case "all" -> RestartQuorum.ALL;
+              default ->
+                  throw new IllegalArgumentException(
+                      "--restart-quorum is '" + restartQuorum + "'; expected 'majority' or 'all'");
+            });
+  }
+}

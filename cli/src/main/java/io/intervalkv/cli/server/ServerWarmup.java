@@ -1,0 +1,153 @@
+package io.intervalkv.cli.server;
+
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.testkit.EmbeddedCluster;
+import io.intervalkv.transport.netty.PortAllocator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs transactions and leadership transfers on a temporary cluster inside this JVM, before the
+ * node starts. Otherwise the node's first term as a leader would block its event loop while the JVM
+ * loads, links and interprets that code. See journal/rolling-restart.md.
+ */
+final class ServerWarmup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerWarmup.class);
+  private static final int NODE_COUNT = 3;
+  private static final int SHARD_COUNT = 6;
+  private static final int THREAD_COUNT = 16;
+  private static final int KEY_COUNT = 5000;
+  private static final int KEYS_PER_TRANSACTION = 8;
+  private static final int VALUE_BYTES = 256;
+
+  /** Covers the start and the stop of the cluster. A full disk must not delay the node longer. */
+  private static final Duration EXTRA_TIMEOUT = Duration.ofSeconds(15);
+
+  private ServerWarmup() {}
+
+  /**
+   * Returns after about {@code loadDuration} plus 2 s. A failure is only logged.
+   *
+   * @param nodePort is not used, because a client would take the temporary cluster for the node
+   */
+  static void runWarmup(Duration loadDuration, int nodePort) {
+    LOGGER.info("Warming up for {} s", loadDuration.toSeconds());
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              runCluster(loadDuration, nodePort);
+              return true;
+            });
+    Duration timeout = loadDuration.plus(EXTRA_TIMEOUT);
+    // A signal would otherwise end the process before the temporary files are deleted.
+    Thread shutdownHook =
+        new Thread(
+            () -> {
+              var _ = waitForTask(task, timeout);
+              Runtime.getRuntime().halt(ExitCode.SUCCESS);
+            });
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    // An operator would take the log of the temporary nodes for that of this node.
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    Thread.ofPlatform().daemon().name("warmup").start(task);
+    Optional<Exception> failure = waitForTask(task, timeout);
+    System.setErr(standardError);
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException ignored) {
+      Runtime.getRuntime().halt(ExitCode.SUCCESS);
+    }
+    failure.ifPresent(
+        exception -> LOGGER.warn("The warm-up is incomplete: {}", exception.toString()));
+  }
+
+  private static Optional<Exception> waitForTask(FutureTask<Boolean> task, Duration timeout) {
+    try {
+      task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return Optional.empty();
+    } catch (ExecutionException | TimeoutException | InterruptedException exception) {
+      return Optional.of(exception);
+    }
+  }
+
+  /** Returns ephemeral ports, since any other one may belong to a stopped node on this machine. */
+  private static List<Integer> findPorts(int nodePort) throws IOException {
+    Set<Integer> ports = new LinkedHashSet<>();
+    while (ports.size() < NODE_COUNT) {
+      try (ServerSocket socket =
+          new ServerSocket(0, 1, InetAddress.ofLiteral(PortAllocator.HOST))) {
+        if (socket.getLocalPort() != nodePort) {
+          ports.add(socket.getLocalPort());
+        }
+      }
+    }
+    return List.copyOf(ports);
+  }
+
+  private static void runCluster(Duration loadDuration, int nodePort) throws IOException {
+    try (WarmupDirectory directory =
+            WarmupDirectory.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+        EmbeddedCluster cluster =
+            EmbeddedCluster.start(findPorts(nodePort), SHARD_COUNT, directory.getPath());
+        Database database = cluster.connect();
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      long endNanos = System.nanoTime() + loadDuration.toNanos();
+      for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
+        executor.execute(() -> runTransactions(database, endNanos));
+      }
+      // The compiler omits branches that never ran, and the first real transfer would discard
+      // such code.
+      runTransactions(database, endNanos - loadDuration.toNanos() * 2 / 3);
+      cluster.stopNode(0);
+      runTransactions(database, endNanos - loadDuration.toNanos() / 2);
+      cluster.startNode(0);
+    }
+  }
+
+  private static void runTransactions(Database database, long endNanos) {
+    while (System.nanoTime() - endNanos < 0) {
+      try {
+        Transaction transaction = database.beginTransaction();
+        updateRandomKeys(transaction);
+        var _ = transaction.commit();
+      } catch (DatabaseException ignored) {
+        // Conflicts and refusals are among the paths to warm up.
+      }
+    }
+  }
+
+  private static void updateRandomKeys(Transaction transaction) {
+    List<Key> keys =
+        ThreadLocalRandom.current()
+            .ints(KEYS_PER_TRANSACTION, 0, KEY_COUNT)
+            .mapToObj(index -> Key.of("key" + index))
+            .toList();
+    List<Key> writtenKeys = keys.subList(0, KEYS_PER_TRANSACTION / 2);
+    var _ = transaction.getAllForUpdate(writtenKeys, keys.subList(writtenKeys.size(), keys.size()));
+    writtenKeys.forEach(key -> transaction.put(key, new byte[VALUE_BYTES]));
+    transaction.delete(writtenKeys.getFirst());
+  }
+}

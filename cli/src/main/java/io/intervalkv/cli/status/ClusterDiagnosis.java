@@ -1,0 +1,236 @@
+package io.intervalkv.cli.status;
+
+import io.intervalkv.cli.EnumNames;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.ClusterStatus.NodeReport;
+import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.LoopStatus;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a {@link ClusterStatus}. The messages contain unescaped text from the nodes. */
+final class ClusterDiagnosis {
+  /** The mean delay at which a node starts to hand over its leaderships. */
+  private static final long SLOW_DELAY_MICROS = 12_000;
+
+  private static final long MAX_CLOCK_OFFSET_MICROS = 1_000_000;
+  private static final long MAX_UNDECIDED_MILLIS = 5_000;
+
+  /** The kinds in the order of their output. A cluster is healthy if it has no problem. */
+  enum Kind {
+    NODE_UNREACHABLE(true),
+    REPLICAS_UNHEALTHY(true),
+    SHARDS_LEADERLESS(true),
+    SHARDS_DEGRADED(true),
+    EMPTY_NODE_UNREACHABLE(false),
+    NODE_STOPPING(false),
+    NODE_DRAINING(false),
+    LINK_DOWN(false),
+    STORAGE_SLOW(false),
+    LOOP_SLOW(false),
+    CLOCK_OFFSET(false),
+    UNDECIDED_TRANSACTIONS(false),
+    REPLICAS_MOVING(false);
+
+    final boolean isProblem;
+
+    Kind(boolean isProblem) {
+      this.isProblem = isProblem;
+    }
+  }
+
+  /**
+   * @param nodeId null for a finding about shards
+   */
+  record Finding(Kind kind, @Nullable Integer nodeId, String message) {}
+
+  private final ClusterStatus status;
+  private final List<ShardHealth> shards;
+  private final Set<Integer> reachableNodeIds = new HashSet<>();
+  private final List<Finding> findings = new ArrayList<>();
+
+  private ClusterDiagnosis(ClusterStatus status) {
+    this.status = status;
+    this.shards = status.getShardHealth();
+    status.nodes().stream()
+        .filter(report -> report.status() != null)
+        .forEach(report -> reachableNodeIds.add(report.node().nodeId()));
+  }
+
+  /** Returns the findings in the order of their kinds. */
+  static List<Finding> listFindings(ClusterStatus status) {
+    ClusterDiagnosis diagnosis = new ClusterDiagnosis(status);
+    status.nodes().forEach(diagnosis::checkNode);
+    diagnosis.checkShards();
+    return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::kind)).toList();
+  }
+
+  private void checkNode(NodeReport report) {
+    NodeInfo node = report.node();
+    // The key is empty for a replica that the node did not report.
+    Map<Optional<ReplicaStatus.Role>, List<Integer>> shardIdsByRole = new LinkedHashMap<>();
+    for (ShardHealth shard : shards) {
+      shard.replicas().stream()
+          .filter(replica -> replica.node().nodeId() == node.nodeId() && !replica.isHealthy())
+          .forEach(
+              replica ->
+                  shardIdsByRole
+                      .computeIfAbsent(Optional.ofNullable(replica.role()), _ -> new ArrayList<>())
+                      .add(shard.shardId()));
+    }
+    if (node.state() != NodeState.ACTIVE) {
+      addFinding(
+          Kind.NODE_DRAINING,
+          node,
+          "is %s, and has %d replicas left"
+              .formatted(
+                  EnumNames.formatName(node.state()),
+                  status.map().listHostedShards(node.nodeId()).size()));
+    }
+    NodeStatus nodeStatus = report.status();
+    if (nodeStatus != null) {
+      shardIdsByRole.forEach(
+          (role, shardIds) ->
+              addFinding(
+                  Kind.REPLICAS_UNHEALTHY,
+                  node,
+                  role.map(ClusterDiagnosis::describeRole).orElse("has not started its replicas of")
+                      + " shards "
+                      + IdList.abbreviateIds(shardIds)));
+      checkLoops(node, nodeStatus.loops());
+    } else if (shardIdsByRole.isEmpty()) {
+      addFinding(
+          Kind.EMPTY_NODE_UNREACHABLE,
+          node,
+          "has no replica, and is unreachable: " + report.error());
+    } else {
+      addFinding(
+          Kind.NODE_UNREACHABLE,
+          node,
+          (node.isDown() ? "is down beyond the rebuild delay: " : "is unreachable: ")
+              + report.error());
+    }
+  }
+
+  private static String describeRole(ReplicaStatus.Role role) {
+    return switch (role) {
+      case CANDIDATE -> "knows no leader of";
+      case RECOVERING -> "does not vote yet in";
+      case LAGGING -> "lags behind the leaders of";
+      case LEADER, FOLLOWER -> throw new IllegalArgumentException("role=" + role + " is healthy");
+    };
+  }
+
+  private void checkLoops(NodeInfo node, List<LoopStatus> loops) {
+    if (loops.stream().anyMatch(LoopStatus::isStopping)) {
+      addFinding(Kind.NODE_STOPPING, node, "is handing over its leaderships");
+    }
+    List<Integer> peerIds =
+        loops.stream()
+            .flatMap(loop -> loop.unresponsiveNodeIds().stream())
+            .filter(reachableNodeIds::contains)
+            .toList();
+    if (!peerIds.isEmpty()) {
+      addFinding(
+          Kind.LINK_DOWN,
+          node,
+          "gets no answer from the running nodes " + IdList.abbreviateIds(peerIds));
+    }
+    checkLimit(
+        Kind.STORAGE_SLOW,
+        node,
+        loops.stream().mapToLong(LoopStatus::storageDelayMicros),
+        SLOW_DELAY_MICROS,
+        "waits %d ms for its disk on average");
+    checkLimit(
+        Kind.LOOP_SLOW,
+        node,
+        loops.stream().mapToLong(LoopStatus::threadDelayMicros),
+        SLOW_DELAY_MICROS,
+        "has an event loop that runs %d ms late on average");
+    checkLimit(
+        Kind.CLOCK_OFFSET,
+        node,
+        loops.stream().mapToLong(loop -> Math.abs(loop.clockOffsetMicros())),
+        MAX_CLOCK_OFFSET_MICROS,
+        "has a clock that differs from the cluster time by %d ms");
+  }
+
+  private void checkLimit(
+      Kind kind, NodeInfo node, LongStream micros, long limitMicros, String format) {
+    long maxMicros = micros.max().orElse(0);
+    if (maxMicros > limitMicros) {
+      addFinding(kind, node, format.formatted(maxMicros / 1000));
+    }
+  }
+
+  private void checkShards() {
+    addFinding(Kind.SHARDS_LEADERLESS, "no leader", status.getLeaderlessShardIds());
+    Map<String, List<Integer>> shardIdsByState = new TreeMap<>();
+    for (ShardHealth shard : shards) {
+      if (shard.leaderNodeId().isPresent() && !shard.isHealthy()) {
+        shardIdsByState
+            .computeIfAbsent(
+                shard.healthyReplicaCount() + " of " + shard.replicaCount() + " replicas healthy",
+                _ -> new ArrayList<>())
+            .add(shard.shardId());
+      }
+    }
+    shardIdsByState.forEach((state, shardIds) -> addFinding(Kind.SHARDS_DEGRADED, state, shardIds));
+    addFinding(
+        Kind.UNDECIDED_TRANSACTIONS,
+        "transactions undecided for over 5 s (see 'intervalkv undecided')",
+        status.nodes().stream()
+            .flatMap(report -> Stream.ofNullable(report.status()))
+            .flatMap(node -> node.replicas().stream())
+            .filter(
+                replica ->
+                    replica.undecidedCount() > 0
+                        && replica.maxUndecidedMillis() > MAX_UNDECIDED_MILLIS)
+            .map(ReplicaStatus::shardId)
+            .toList());
+    addFinding(
+        Kind.REPLICAS_MOVING,
+        "a replica is moving",
+        status.map().listAllShards().stream()
+            .filter(shard -> shard.move() != null)
+            .map(ShardInfo::shardId)
+            .toList());
+  }
+
+  private void addFinding(Kind kind, NodeInfo node, String predicate) {
+    findings.add(
+        new Finding(
+            kind,
+            node.nodeId(),
+            "node %d (%s, zone %s) %s"
+                .formatted(node.nodeId(), node.address(), node.zone(), predicate)));
+  }
+
+  private void addFinding(Kind kind, String state, List<Integer> shardIds) {
+    if (!shardIds.isEmpty()) {
+      findings.add(
+          new Finding(
+              kind,
+              null,
+              "%s in %d of %d shards: %s"
+                  .formatted(
+                      state, shardIds.size(), shards.size(), IdList.abbreviateIds(shardIds))));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.intervalkv.cli.status;
+
+import io.intervalkv.cli.EnumNames;
+import io.intervalkv.cli.status.ClusterDiagnosis.Finding;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.ClusterStatus.NodeReport;
+import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The text form of {@code status}. Unless it is verbose, it fits a screen for any cluster. */
+final class StatusText {
+  private static final int MAX_LISTED_NODE_COUNT = 12;
+  private static final int MAX_FINDINGS_PER_KIND = 3;
+
+  private StatusText() {}
+
+  /** Returns lines that the caller must escape. */
+  static List<String> formatStatus(ClusterStatus status, boolean isVerbose) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "cluster %016x: %s, %d nodes, %d data shards"
+            .formatted(
+                status.map().getClusterId(),
+                status.isHealthy() ? "healthy" : status.isServing() ? "degraded" : "not serving",
+                status.nodes().size(),
+                status.map().getDataShards().size()));
+    lines.add(
+        "tolerated failure count %d, tolerated zone failure count %d"
+            .formatted(status.getToleratedFailureCount(), status.getToleratedZoneFailureCount()));
+    ClusterDiagnosis.listFindings(status).stream()
+        .collect(Collectors.groupingBy(Finding::kind, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (kind, findings) ->
+                addFindings(
+                    lines, kind.isProblem ? "problem: " : "warning: ", findings, isVerbose));
+    if (isVerbose || status.nodes().size() <= MAX_LISTED_NODE_COUNT) {
+      status.nodes().forEach(report -> lines.add(describeNode(report)));
+    } else {
+      addZones(lines, status);
+    }
+    if (isVerbose) {
+      status.getShardHealth().stream()
+          .filter(shard -> !shard.isHealthy())
+          .forEach(shard -> lines.add(describeShard(shard)));
+    }
+    return lines;
+  }
+
+  private static void addFindings(
+      List<String> lines, String prefix, List<Finding> findings, boolean isVerbose) {
+    int shownCount =
+        isVerbose || findings.getFirst().nodeId() == null
+            ? findings.size()
+            : Math.min(findings.size(), MAX_FINDINGS_PER_KIND);
+    findings.subList(0, shownCount).forEach(finding -> lines.add(prefix + finding.message()));
+    List<Integer> otherNodeIds =
+        findings.stream()
+            .skip(shownCount)
+            .map(finding -> Objects.requireNonNull(finding.nodeId()))
+            .toList();
+    if (!otherNodeIds.isEmpty()) {
+      lines.add(
+          prefix + "likewise nodes " + IdList.abbreviateIds(otherNodeIds) + " (see --verbose)");
+    }
+  }
+
+  private static void addZones(List<String> lines, ClusterStatus status) {
+    Map<String, List<NodeReport>> reportsByZone =
+        status.nodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.node().zone(), TreeMap::new, Collectors.toList()));
+    if (reportsByZone.size() <= MAX_LISTED_NODE_COUNT) {
+      reportsByZone.forEach(
+          (zone, reports) -> {
+            List<NodeStatus> statuses =
+                reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
+            lines.add(
+                "zone %s  %d of %d nodes reachable, %s"
+                    .formatted(zone, statuses.size(), reports.size(), describeReplicas(statuses)));
+          });
+    }
+  }
+
+  private static String describeNode(NodeReport report) {
+    NodeInfo node = report.node();
+    NodeStatus status = report.status();
+    return "node %d  %s  %s  %s%s"
+        .formatted(
+            node.nodeId(),
+            node.address(),
+            node.zone(),
+            status == null ? "unreachable" : describeReplicas(List.of(status)),
+            node.state() == NodeState.ACTIVE ? "" : ", " + EnumNames.formatName(node.state()));
+  }
+
+  private static String describeReplicas(List<NodeStatus> statuses) {
+    return "%d replicas, %d leaders"
+        .formatted(
+            statuses.stream().mapToInt(status -> status.replicas().size()).sum(),
+            statuses.stream().mapToLong(NodeStatus::countLeaders).sum());
+  }
+
+  static String describeShard(ShardHealth shard) {
+    return "shard %d  %s  %d of %d replicas healthy"
+        .formatted(
+            shard.shardId(),
+            shard.leaderNodeId().isEmpty()
+                ? "no leader"
+                : "leader on node " + shard.leaderNodeId().getAsInt(),
+            shard.healthyReplicaCount(),
+            shard.replicaCount());
+  }
+}

@@ -1,0 +1,46 @@
+package io.intervalkv.cli.transfer;
+
+import io.intervalkv.backup.TransferResult;
+import io.intervalkv.backup.TransferSettings;
+import io.intervalkv.client.Database;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that copies a pinned snapshot into files. */
+abstract class CopyCommand implements Callable<Integer> {
+  @Mixin TransferOptions options;
+
+  @Option(
+      names = "--pin-seconds",
+      paramLabel = "N",
+      description = "How long an interrupted run stays resumable. Default: ${DEFAULT-VALUE}.")
+  int pinSeconds = 900;
+
+  abstract TransferResult copyRows(
+      Database database, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException;
+
+  abstract void abandonCopy(Supplier<Database> connector, Consumer<String> log) throws IOException;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    TransferSettings settings = options.createSettings(/* isVerificationOnly= */ false);
+    if (pinSeconds < 10 || pinSeconds > 86_400) {
+      throw new IllegalArgumentException(
+          "--pin-seconds is " + pinSeconds + ", but must be from 10 to 86400");
+    }
+    if (options.isAbandoned) {
+      abandonCopy(options.clientOptions::connect, settings.log());
+      return options.printAbandoned();
+    }
+    try (Database database = options.clientOptions.connect()) {
+      return options.printResult(
+          "COMPLETE", copyRows(database, Duration.ofSeconds(pinSeconds), settings));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.intervalkv.cli.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class ConfigFileTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFFzone=rack#1\r\nshards=2\r\n",
+        "\uFEFF# A comment.\nzone=rack#1\nshards=2",
+        " zone = rack#1 \n\nshards: 2\t\n"
+      })
+  void ignoresByteOrderMarkAndWhitespace(String text) throws IOException {
+    assertThat(readFlags(text, StandardCharsets.UTF_8))
+        .containsExactly("--shards=2", "--zone=rack#1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"/data\"", "'/data'", "/data # SSD", "# Unset."})
+  void refusesQuotedValueAndTrailingComment(String value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("data-directory=" + value, StandardCharsets.UTF_8))
+        .withMessageContaining("node.properties: data-directory is " + value);
+  }
+
+  @Test
+  void namesFileWithOtherEncodingOrMalformedEscape() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("zone=a", StandardCharsets.UTF_16))
+        .withMessageContaining("node.properties is not encoded in UTF-8");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("zone=a\\users", StandardCharsets.UTF_8))
+        .withMessageContainingAll("node.properties", "Malformed");
+  }
+
+  @Test
+  void refusesARepeatedKey() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("shards=12\nzone=a\nshards=300", StandardCharsets.UTF_8))
+        .withMessageContaining("\"shards\" appears twice");
+  }
+
+  private List<String> readFlags(String text, Charset charset) throws IOException {
+    Path file = Files.writeString(directory.resolve("node.properties"), text, charset);
+    return ConfigFile.readFlags(file, new CommandLine(new ServerOptions()).getCommandSpec());
+  }
+}

@@ -1,0 +1,185 @@
+package io.intervalkv.cli.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ReplicaMove;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.LoopStatus;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The status of 90 nodes in 3 zones, with 300 shards. */
+class StatusTextTest {
+  private static final int NODE_COUNT = 90;
+  private static final int SHARD_COUNT = 300;
+  private static final LoopStatus HEALTHY_LOOP = new LoopStatus(1, false, 0, 0, 0, 0, List.of());
+
+  private final List<NodeInfo> nodes =
+      new ArrayList<>(
+          IntStream.rangeClosed(1, NODE_COUNT)
+              .mapToObj(
+                  nodeId ->
+                      new NodeInfo(
+                          nodeId, new NodeAddress("db" + nodeId, 7400), "zone" + nodeId % 3, 1))
+              .toList());
+  private final List<ShardInfo> shards =
+      new ArrayList<>(
+          IntStream.rangeClosed(0, SHARD_COUNT).mapToObj(StatusTextTest::createShard).toList());
+  private final Set<Integer> stoppedNodeIds = new HashSet<>();
+  private final Map<Integer, ReplicaStatus.Role> rolesByNodeId = new HashMap<>();
+  private final Map<Integer, LoopStatus> loopsByNodeId = new HashMap<>();
+
+  @Test
+  void summarizesAHealthyClusterByZone() {
+    assertThat(formatLines())
+        .containsExactly(
+            "cluster 0000000000000001: healthy, 90 nodes, 300 data shards",
+            "tolerated failure count 1, tolerated zone failure count 1",
+            "zone zone0  30 of 30 nodes reachable, 301 replicas, 0 leaders",
+            "zone zone1  30 of 30 nodes reachable, 301 replicas, 301 leaders",
+            "zone zone2  30 of 30 nodes reachable, 301 replicas, 0 leaders");
+  }
+
+  @Test
+  void fitsAScreenAfterTheLossOfAZoneAndOneMoreNode() {
+    IntStream.rangeClosed(1, 30).forEach(index -> stoppedNodeIds.add(3 * index));
+    stoppedNodeIds.add(1);
+    assertThat(formatLines())
+        .hasSizeLessThan(15)
+        .allMatch(line -> line.length() <= 140)
+        .contains(
+            "problem: node 1 (db1:7400, zone zone1) is unreachable: refused",
+            "problem: no leader in 11 of 301 shards: 0, 30, 60, 90, 120, 150, 180, 210, and 3 more")
+        .anyMatch(line -> line.startsWith("problem: likewise nodes 9, 12, "))
+        .anyMatch(
+            line ->
+                line.startsWith(
+                    "problem: 2 of 3 replicas healthy in 290 of 301 shards: 1-29, 31-59"));
+    assertThat(StatusJson.createJson(createStatus(), List.of()).getAsJsonArray("problems"))
+        .hasSize(33);
+  }
+
+  @Test
+  void countsNoLaggingReplicaAndNoSharedZone() {
+    nodes.set(1, new NodeInfo(2, new NodeAddress("db2", 7400), "zone1", 1));
+    assertThat(formatLines()).contains("tolerated failure count 1, tolerated zone failure count 0");
+    rolesByNodeId.put(5, ReplicaStatus.Role.LAGGING);
+    assertThat(formatLines())
+        .contains("tolerated failure count 0, tolerated zone failure count 0")
+        .anyMatch(
+            line ->
+                line.contains(
+                    "node 5 (db5:7400, zone zone2) lags behind the leaders of shards 1, 31"));
+  }
+
+  @Test
+  void staysHealthyWithWarnings() {
+    nodes.set(2, nodes.get(2).withState(NodeState.DRAINING));
+    shards.set(
+        30,
+        shards
+            .get(30)
+            .withMove(
+                new ReplicaMove(
+                    Endpoints.createEndpoint(3, 0), Endpoints.createEndpoint(6, 0), false)));
+    nodes.add(new NodeInfo(200, new NodeAddress("old", 7400), "zone1", 1).withIsDown(true));
+    stoppedNodeIds.add(200);
+    loopsByNodeId.put(7, new LoopStatus(1, false, 0, 40_000, 30_000, -3_000_000, List.of(8, 200)));
+
+    assertThat(createStatus().isHealthy()).isTrue();
+    assertThat(ClusterDiagnosis.listFindings(createStatus()))
+        .extracting(finding -> finding.message().replaceFirst(" \\(.*?\\)", ""))
+        .containsExactly(
+            "node 200 has no replica, and is unreachable: refused",
+            "node 3 is draining, and has 11 replicas left",
+            "node 7 gets no answer from the running nodes 8",
+            "node 7 waits 40 ms for its disk on average",
+            "node 7 has an event loop that runs 30 ms late on average",
+            "node 7 has a clock that differs from the cluster time by 3000 ms",
+            "a replica is moving in 1 of 301 shards: 30");
+  }
+
+  @Test
+  void samplesAgainDuringATransferButReportsAnOutage() throws InterruptedException {
+    ClusterStatus healthy = createStatus();
+    rolesByNodeId.put(1, ReplicaStatus.Role.CANDIDATE);
+    ClusterStatus leaderless = createStatus();
+    assertThat(StatusSampler.sampleStatus(List.of(leaderless, healthy).iterator()::next))
+        .isSameAs(healthy);
+    assertThat(
+            StatusSampler.sampleStatus(List.of(leaderless, leaderless, healthy).iterator()::next))
+        .isSameAs(leaderless);
+  }
+
+  private List<String> formatLines() {
+    return StatusText.formatStatus(createStatus(), false);
+  }
+
+  private ClusterStatus createStatus() {
+    ClusterMap map =
+        new ClusterMap(1, 1, nodes, shards.getFirst(), shards.subList(1, shards.size()));
+    return new ClusterStatus(map, nodes.stream().map(this::createReport).toList());
+  }
+
+  private ClusterStatus.NodeReport createReport(NodeInfo node) {
+    int nodeId = node.nodeId();
+    if (stoppedNodeIds.contains(nodeId)) {
+      return new ClusterStatus.NodeReport(node, null, "refused");
+    }
+    List<ReplicaStatus> replicas = new ArrayList<>();
+    for (ShardInfo shard : shards) {
+      int index = shard.listMembers().indexOf(Endpoints.createEndpoint(nodeId, 0));
+      ReplicaStatus.Role role =
+          index == 0
+              ? ReplicaStatus.Role.LEADER
+              : index < 3 ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.RECOVERING;
+      if (index >= 0) {
+        replicas.add(
+            new ReplicaStatus(
+                shard.shardId(),
+                rolesByNodeId.getOrDefault(nodeId, role),
+                1,
+                1,
+                1,
+                0,
+                0,
+                List.of()));
+      }
+    }
+    return new ClusterStatus.NodeReport(
+        node,
+        new NodeStatus(
+            nodeId, List.of(loopsByNodeId.getOrDefault(nodeId, HEALTHY_LOOP)), replicas, Map.of()),
+        null);
+  }
+
+  private static ShardInfo createShard(int shardId) {
+    HashRange range =
+        shardId == 0
+            ? HashRange.EMPTY
+            : new HashRange(
+                HashRange.SPACE_SIZE * (shardId - 1) / SHARD_COUNT,
+                HashRange.SPACE_SIZE * shardId / SHARD_COUNT);
+    return new ShardInfo(
+        shardId,
+        range,
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(index -> Endpoints.createEndpoint(3 * shardId % NODE_COUNT + index, 0))
+            .toList());
+  }
+}
