@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.ArgumentChecks;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +22,10 @@ public record TransferSettings(
     boolean isResumeAllowed,
     Duration retryTimeout,
     Consumer<String> log) {
-  public static final int MAX_PARALLELISM = 64;
+  private static final int MAX_PARALLELISM = 64;
 
   public TransferSettings {
-    if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
-      throw new IllegalArgumentException(
-          "--parallelism is " + parallelism + ", but must be from 1 to " + MAX_PARALLELISM);
-    }
+    ArgumentChecks.checkRange("--parallelism", parallelism, 1, MAX_PARALLELISM);
     checkRate("--max-rows-per-second", maxRowsPerSecond);
     checkRate("--max-mib-per-second", maxMibPerSecond);
     if (retryTimeout.isNegative()) {

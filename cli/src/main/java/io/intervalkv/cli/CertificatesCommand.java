@@ -2,6 +2,7 @@ package io.intervalkv.cli;
 
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsCredentials;
@@ -175,11 +176,7 @@ final class CertificatesCommand {
 
   /** Returns the time that is {@code dayCount} days from now. */
   private static Instant addDays(int dayCount, int minDayCount) {
-    if (dayCount < minDayCount || dayCount > MAX_DAY_COUNT) {
-      throw new IllegalArgumentException(
-          "--days is %d, but must be from %d to %d"
-              .formatted(dayCount, minDayCount, MAX_DAY_COUNT));
-    }
+    ArgumentChecks.checkRange("--days", dayCount, minDayCount, MAX_DAY_COUNT);
     return Instant.now().plus(Duration.ofDays(dayCount));
   }
 

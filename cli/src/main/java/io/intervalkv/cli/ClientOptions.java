@@ -4,6 +4,7 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.ArgumentChecks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -29,10 +30,7 @@ public final class ClientOptions {
   }
 
   public Database connect() {
-    if (!(timeoutSeconds >= 0.001 && timeoutSeconds <= 86_400)) {
-      throw new IllegalArgumentException(
-          "--timeout is " + timeoutSeconds + ", but must be from 0.001 to 86400 seconds");
-    }
+    ArgumentChecks.checkRange("--timeout", timeoutSeconds, 0.001, 86_400);
     Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
     Duration statusTimeout =
         Collections.min(List.of(timeout, DatabaseOptions.DEFAULT.statusTimeout()));

@@ -1,6 +1,7 @@
 package io.intervalkv.cli;
 
 import com.google.gson.Gson;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.verification.Verification;
 import io.intervalkv.verification.check.Report;
 import java.io.IOException;
@@ -96,10 +97,10 @@ final class VerifyCommand implements Callable<Integer> {
         "--seed",
         "--record",
         "--backups");
-    requireAtLeast("--nodes", nodeCount, 3);
-    requireAtLeast("--shards", shardCount, 1);
-    requireAtLeast("--seconds", durationSeconds, 1);
-    requireAtLeast("--rate", requestsPerSecond, 1);
+    ArgumentChecks.checkMinimum("--nodes", nodeCount, 3);
+    ArgumentChecks.checkMinimum("--shards", shardCount, 1);
+    ArgumentChecks.checkMinimum("--seconds", durationSeconds, 1);
+    ArgumentChecks.checkMinimum("--rate", requestsPerSecond, 1);
     long requestCount = (long) durationSeconds * requestsPerSecond;
     if (requestCount > MAX_REQUEST_COUNT) {
       throw new ParameterException(
@@ -118,13 +119,6 @@ final class VerifyCommand implements Callable<Integer> {
         throw new ParameterException(
             spec.commandLine(), option + " cannot be combined with " + otherOption);
       }
-    }
-  }
-
-  private void requireAtLeast(String option, int value, int minValue) {
-    if (value < minValue) {
-      throw new ParameterException(
-          spec.commandLine(), option + " is " + value + ", but must be at least " + minValue);
     }
   }
 

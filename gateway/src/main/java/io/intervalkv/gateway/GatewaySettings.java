@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -31,13 +32,8 @@ public record GatewaySettings(
   private static final int MAX_LOOP_COUNT = 256;
 
   public GatewaySettings {
-    if (loopCount < 1 || loopCount > MAX_LOOP_COUNT) {
-      throw new IllegalArgumentException(
-          "the loop count " + loopCount + " is outside 1 to " + MAX_LOOP_COUNT);
-    }
-    if (maxCallCount < 1) {
-      throw new IllegalArgumentException("the call limit " + maxCallCount + " is not positive");
-    }
+    ArgumentChecks.checkRange("--loops", loopCount, 1, MAX_LOOP_COUNT);
+    ArgumentChecks.checkMinimum("--max-calls", maxCallCount, 1);
     if (maxBufferedBytes < MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "the buffer limit of %d bytes is below the message limit of %d bytes"

@@ -2,6 +2,7 @@ package io.intervalkv.testkit;
 
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
@@ -58,10 +59,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Starts the nodes, with up to 3 replicas per shard, and waits until all replicas vote. */
   public static EmbeddedCluster start(int nodeCount, int shardCount) {
-    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
-      throw new IllegalArgumentException(
-          "nodeCount=" + nodeCount + " is outside 1 to " + MAX_NODE_COUNT);
-    }
+    ArgumentChecks.checkRange("nodeCount", nodeCount, 1, MAX_NODE_COUNT);
     try {
       List<Integer> ports = new ArrayList<>();
       for (int index = 0; index < nodeCount; index++) {
@@ -150,10 +148,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       while (true) {
         List<ClusterStatus.ShardHealth> unhealthyShards =
             database.getClusterStatus().getShardHealth().stream()
-                .filter(
-                    shard ->
-                        shard.leaderNodeId().isEmpty()
-                            || shard.healthyReplicaCount() < shard.replicaCount())
+                .filter(shard -> !shard.isHealthy())
                 .toList();
         if (unhealthyShards.isEmpty()) {
           return;

@@ -61,10 +61,7 @@ public final class ConvergenceCheck {
     ClusterMap map = status.map();
     List<Integer> unhealthyShardIds =
         status.getShardHealth().stream()
-            .filter(
-                shard ->
-                    shard.leaderNodeId().isEmpty()
-                        || shard.healthyReplicaCount() < shard.replicaCount())
+            .filter(shard -> !shard.isHealthy())
             .map(ShardHealth::shardId)
             .toList();
     if (!unhealthyShardIds.isEmpty()) {

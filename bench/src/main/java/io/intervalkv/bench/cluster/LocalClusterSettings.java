@@ -1,5 +1,7 @@
 package io.intervalkv.bench.cluster;
 
+import static io.intervalkv.protocol.ArgumentChecks.checkRange;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -46,16 +48,16 @@ public record LocalClusterSettings(
   private static final int ZONE_COUNT = 3;
 
   public LocalClusterSettings {
-    checkRange("node count", nodeCount, MAX_NODE_COUNT);
-    checkRange("initial node count", initialNodeCount, nodeCount);
-    checkRange("shard count", shardCount, MAX_SHARD_COUNT);
-    checkRange("base port", basePort, 65_536 - nodeCount);
-    checkRange("loop count", loopCount, Endpoints.MAX_LOOP_COUNT);
+    checkRange("node count", nodeCount, 1, MAX_NODE_COUNT);
+    checkRange("initial node count", initialNodeCount, 1, nodeCount);
+    checkRange("shard count", shardCount, 1, MAX_SHARD_COUNT);
+    checkRange("base port", basePort, 1, 65_536 - nodeCount);
+    checkRange("loop count", loopCount, 1, Endpoints.MAX_LOOP_COUNT);
   }
 
   /** Returns settings whose event loops use about half of this machine's cores. */
   public static LocalClusterSettings create(int nodeCount, int shardCount, int basePort) {
-    checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    checkRange("node count", nodeCount, 1, MAX_NODE_COUNT);
     int loopCount = Runtime.getRuntime().availableProcessors() / (2 * nodeCount);
     return new LocalClusterSettings(
         nodeCount,
@@ -69,7 +71,7 @@ public record LocalClusterSettings(
 
   /** Returns default settings with ports that are free now. */
   public static LocalClusterSettings createWithFreePorts(int nodeCount, int shardCount) {
-    checkRange("node count", nodeCount, MAX_NODE_COUNT);
+    checkRange("node count", nodeCount, 1, MAX_NODE_COUNT);
     return create(nodeCount, shardCount, LoopbackPorts.findFreeRange(nodeCount));
   }
 
@@ -186,12 +188,5 @@ public record LocalClusterSettings(
     long totalMebibytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return Math.clamp(totalMebibytes / (3L * nodeCount), 512, 8192);
-  }
-
-  private static void checkRange(String name, int value, int maxValue) {
-    if (value < 1 || value > maxValue) {
-      throw new IllegalArgumentException(
-          name + " is " + value + ", but must be from 1 to " + maxValue);
-    }
   }
 }

@@ -63,9 +63,7 @@ final class ReadinessProbe implements AutoCloseable {
   }
 
   private boolean isRedundantOrTimedOut(ClusterStatus status) {
-    if (status.nodes().stream().allMatch(report -> report.status() != null)
-        && status.getShardHealth().stream()
-            .allMatch(shard -> shard.healthyReplicaCount() == shard.replicaCount())) {
+    if (status.nodes().stream().allMatch(report -> report.status() != null) && status.isHealthy()) {
       return true;
     }
     if (System.nanoTime() - lastLeaderlessNanos < REDUNDANCY_TIMEOUT.toNanos()) {

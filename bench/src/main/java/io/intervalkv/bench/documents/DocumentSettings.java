@@ -1,6 +1,6 @@
 package io.intervalkv.bench.documents;
 
-import static io.intervalkv.bench.run.BenchmarkSettings.checkRange;
+import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
 import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ClusterSelection;

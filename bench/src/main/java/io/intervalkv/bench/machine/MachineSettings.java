@@ -1,5 +1,6 @@
 package io.intervalkv.bench.machine;
 
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +18,8 @@ public record MachineSettings(
   private static final int MAX_MACHINE_COUNT = 200;
 
   public MachineSettings {
-    if (machineCount < 1 || machineCount > MAX_MACHINE_COUNT) {
-      throw new IllegalArgumentException(
-          "--machine-count is %d, but must be from 1 to %d"
-              .formatted(machineCount, MAX_MACHINE_COUNT));
-    }
-    if (machineIndex < 0 || machineIndex >= machineCount) {
-      throw new IllegalArgumentException(
-          "--machine-index is %d, but must be from 0 to %d"
-              .formatted(machineIndex, machineCount - 1));
-    }
+    ArgumentChecks.checkRange("--machine-count", machineCount, 1, MAX_MACHINE_COUNT);
+    ArgumentChecks.checkRange("--machine-index", machineIndex, 0, machineCount - 1);
     if (machineCount > 1 && coordinator == null) {
       throw new IllegalArgumentException(
           "--machine-count " + machineCount + " needs --coordinator");

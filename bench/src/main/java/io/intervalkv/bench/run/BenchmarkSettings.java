@@ -1,5 +1,7 @@
 package io.intervalkv.bench.run;
 
+import static io.intervalkv.protocol.ArgumentChecks.checkRange;
+
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -61,10 +63,7 @@ public record BenchmarkSettings(
           BookingGenerator.MIN_RESOURCE_COUNT + 1,
           BookingGenerator.MAX_RESOURCE_COUNT + 1);
     }
-    if (!(skew >= 0 && skew <= MAX_SKEW)) {
-      throw new IllegalArgumentException(
-          "--skew is %s, but must be from 0 to %d".formatted(skew, MAX_SKEW));
-    }
+    checkRange("--skew", skew, 0, MAX_SKEW);
     if (!burst.equals(Burst.NONE)) {
       checkRange("--burst-rate", burst.rate(), 1, MAX_RATE);
       checkRange("--burst-seconds", burst.seconds(), 1, MAX_SECONDS);
@@ -137,12 +136,5 @@ public record BenchmarkSettings(
   public static void checkDurations(int warmupSeconds, int seconds) {
     checkRange("--warmup-seconds", warmupSeconds, 0, MAX_SECONDS);
     checkRange("--seconds", seconds, 1, MAX_SECONDS);
-  }
-
-  public static void checkRange(String flag, int value, int minValue, int maxValue) {
-    if (value < minValue || value > maxValue) {
-      throw new IllegalArgumentException(
-          "%s is %d, but must be from %d to %d".formatted(flag, value, minValue, maxValue));
-    }
   }
 }

@@ -6,6 +6,7 @@ import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.store.PeerDriver;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.ConnectString;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -33,11 +34,7 @@ public record ClusterSelection(
   private static final int MAX_ROUND_TRIP_MILLIS = 200;
 
   public ClusterSelection {
-    if (!(roundTripMillis >= 0 && roundTripMillis <= MAX_ROUND_TRIP_MILLIS)) {
-      throw new IllegalArgumentException(
-          "--round-trip-ms is %s, but must be from 0 to %d"
-              .formatted(roundTripMillis, MAX_ROUND_TRIP_MILLIS));
-    }
+    ArgumentChecks.checkRange("--round-trip-ms", roundTripMillis, 0, MAX_ROUND_TRIP_MILLIS);
     if (connectString != null) {
       if (PeerDriver.findDriver(connectString).isEmpty()) {
         ConnectString.parse(connectString);

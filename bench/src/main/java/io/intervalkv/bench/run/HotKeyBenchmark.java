@@ -1,5 +1,7 @@
 package io.intervalkv.bench.run;
 
+import static io.intervalkv.protocol.ArgumentChecks.checkRange;
+
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
@@ -35,9 +37,8 @@ public final class HotKeyBenchmark {
       int warmupSeconds,
       int seconds) {
     public Settings {
-      BenchmarkSettings.checkRange("--clients", clientCount, 0, 100_000);
-      BenchmarkSettings.checkRange(
-          "--rate", rate, clientCount > 0 ? 0 : 1, BenchmarkSettings.MAX_RATE);
+      checkRange("--clients", clientCount, 0, 100_000);
+      checkRange("--rate", rate, clientCount > 0 ? 0 : 1, BenchmarkSettings.MAX_RATE);
       BenchmarkSettings.checkDurations(warmupSeconds, seconds);
     }
   }

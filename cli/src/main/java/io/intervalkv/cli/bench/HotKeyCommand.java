@@ -7,6 +7,7 @@ import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.cli.ExitCode;
+import io.intervalkv.protocol.ArgumentChecks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -52,9 +53,8 @@ final class HotKeyCommand implements Callable<Integer> {
     if (rate != null && clientCount != null) {
       throw new IllegalArgumentException("--rate cannot be used with --clients");
     }
-    if (clientCount != null && clientCount < 1) {
-      throw new IllegalArgumentException(
-          "--clients is " + clientCount + ", but must be at least 1");
+    if (clientCount != null) {
+      ArgumentChecks.checkMinimum("--clients", clientCount, 1);
     }
     HotKeyBenchmark.Settings settings =
         new HotKeyBenchmark.Settings(

@@ -10,6 +10,7 @@ import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import java.io.IOException;
@@ -52,9 +53,7 @@ public final class ScanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (maxRowCount < 1) {
-      throw new IllegalArgumentException("--limit is " + maxRowCount + ", but must be positive");
-    }
+    ArgumentChecks.checkMinimum("--limit", maxRowCount, 1);
     Optional<ScanQuery> query = Optional.of(createQuery());
     try (Database database = clientOptions.connect()) {
       SnapshotTransaction snapshot = database.beginSnapshotTransaction();

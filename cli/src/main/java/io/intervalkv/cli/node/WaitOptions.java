@@ -3,6 +3,7 @@ package io.intervalkv.cli.node;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.protocol.ArgumentChecks;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
@@ -21,9 +22,8 @@ final class WaitOptions {
   @Nullable Integer maxWaitSeconds;
 
   void checkFlags() {
-    if (maxWaitSeconds != null && maxWaitSeconds < 1) {
-      throw new IllegalArgumentException(
-          "--max-wait is " + maxWaitSeconds + ", but must be at least 1");
+    if (maxWaitSeconds != null) {
+      ArgumentChecks.checkMinimum("--max-wait", maxWaitSeconds, 1);
     }
   }
 

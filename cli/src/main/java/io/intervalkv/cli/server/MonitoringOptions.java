@@ -1,6 +1,7 @@
 package io.intervalkv.cli.server;
 
 import io.intervalkv.cli.monitoring.MonitoringServer;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.runtime.NodeServer;
@@ -35,10 +36,7 @@ final class MonitoringOptions {
   int slowMillis = (int) SlowLog.DEFAULT_THRESHOLD.toMillis();
 
   Duration getSlowThreshold() {
-    if (slowMillis < 1) {
-      throw new IllegalArgumentException(
-          "--slow-transaction-ms is " + slowMillis + ", but must be at least 1");
-    }
+    ArgumentChecks.checkMinimum("--slow-transaction-ms", slowMillis, 1);
     return Duration.ofMillis(slowMillis);
   }
 

@@ -3,6 +3,7 @@ package io.intervalkv.cli.server;
 import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.cli.ConnectOptions;
 import io.intervalkv.cli.TlsOptions;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
@@ -155,11 +156,8 @@ final class ServerOptions {
   }
 
   private MembershipSettings createMembershipSettings() {
-    if (rebuildDelaySeconds < 1 || snapshotMebibytesPerSecond < 1) {
-      throw new IllegalArgumentException(
-          "--rebuild-delay is %d and --snapshot-mib-per-second is %d, but each must be at least 1"
-              .formatted(rebuildDelaySeconds, snapshotMebibytesPerSecond));
-    }
+    ArgumentChecks.checkMinimum("--rebuild-delay", rebuildDelaySeconds, 1);
+    ArgumentChecks.checkMinimum("--snapshot-mib-per-second", snapshotMebibytesPerSecond, 1);
     return MembershipSettings.DEFAULT
         .withRebuildDelay(Duration.ofSeconds(rebuildDelaySeconds))
         .withSnapshotRate((long) snapshotMebibytesPerSecond << 20);
@@ -178,11 +176,7 @@ final class ServerOptions {
   }
 
   NodeConfig createNodeConfig() {
-    if (warmupSeconds < 0 || warmupSeconds > MAX_WARMUP_SECONDS) {
-      throw new IllegalArgumentException(
-          "--warmup-seconds is %d, but must be from 0 to %d"
-              .formatted(warmupSeconds, MAX_WARMUP_SECONDS));
-    }
+    ArgumentChecks.checkRange("--warmup-seconds", warmupSeconds, 0, MAX_WARMUP_SECONDS);
     NodeAddress address =
         NodeAddress.parse(Objects.requireNonNullElse(advertisedAddress, listenAddress));
     if (address.host().matches("[0.:]+")) {

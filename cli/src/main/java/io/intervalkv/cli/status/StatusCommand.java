@@ -14,6 +14,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.PrintableText;
 import io.intervalkv.protocol.message.ContendedKey;
 import java.time.Duration;
@@ -159,10 +160,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private long computeDeadlineNanos() {
     double seconds = waitSeconds == null ? 0 : waitSeconds;
-    if (!(seconds >= 0 && seconds <= 86_400)) {
-      throw new IllegalArgumentException(
-          "--wait is " + seconds + ", but must be from 0 to 86400 seconds");
-    }
+    ArgumentChecks.checkRange("--wait", seconds, 0, 86_400);
     return System.nanoTime() + (long) (seconds * 1e9);
   }
 

@@ -8,6 +8,7 @@ import io.intervalkv.cli.ErrorReporter;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.UndecidedTransactions;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.PrintableText;
 import java.time.Duration;
@@ -33,10 +34,7 @@ public final class UndecidedCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (minAgeMillis < 0) {
-      throw new IllegalArgumentException(
-          "--min-age-ms is " + minAgeMillis + ", but must not be negative");
-    }
+    ArgumentChecks.checkMinimum("--min-age-ms", minAgeMillis, 0);
     UndecidedTransactions result;
     try (Database database = clientOptions.connect()) {
       result = database.listUndecidedTransactions(Duration.ofMillis(minAgeMillis));

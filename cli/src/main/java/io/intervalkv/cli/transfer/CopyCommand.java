@@ -3,6 +3,7 @@ package io.intervalkv.cli.transfer;
 import io.intervalkv.backup.TransferResult;
 import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.ArgumentChecks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -30,10 +31,7 @@ abstract class CopyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     TransferSettings settings = options.createSettings(/* isVerificationOnly= */ false);
-    if (pinSeconds < 10 || pinSeconds > 86_400) {
-      throw new IllegalArgumentException(
-          "--pin-seconds is " + pinSeconds + ", but must be from 10 to 86400");
-    }
+    ArgumentChecks.checkRange("--pin-seconds", pinSeconds, 10, 86_400);
     if (options.isAbandoned) {
       abandonCopy(options.clientOptions::connect, settings.log());
       return options.printAbandoned();

@@ -1,6 +1,7 @@
 package io.intervalkv.peers.cluster;
 
 import io.intervalkv.bench.cluster.CpuList;
+import io.intervalkv.protocol.ArgumentChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,10 +24,7 @@ public record PeerSettings(
   private static final int MAX_COUNT = 10_000;
 
   public PeerSettings {
-    if (clientProcessCount < 1) {
-      throw new IllegalArgumentException(
-          "--client-processes is %d, but must be positive".formatted(clientProcessCount));
-    }
+    ArgumentChecks.checkMinimum("--client-processes", clientProcessCount, 1);
   }
 
   /** Returns the absolute path of a file that {@link #binaryDirectory} must contain. */
