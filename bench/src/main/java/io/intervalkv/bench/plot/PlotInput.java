@@ -33,16 +33,19 @@ public final class PlotInput {
     return events;
   }
 
-  /** Reads a file that {@code --timeline} wrote. */
+  /** Reads a file that {@code --timeline} wrote, and skips blank lines. */
   public static RunPlot readTimeline(Path file, String title) throws IOException {
     List<String> lines = readLines(file);
-    if (lines.size() < 2) {
+    if (lines.stream().skip(1).allMatch(String::isBlank)) {
       throw createLineError(file, lines.size(), "expected a header and at least one row");
     }
     List<String> columnNames = List.of(lines.getFirst().split(",", -1));
     List<PlotSecond> seconds = new ArrayList<>();
     long startUnixSeconds = 0;
     for (int index = 1; index < lines.size(); index++) {
+      if (lines.get(index).isBlank()) {
+        continue;
+      }
       Row row = new Row(file, index, columnNames, List.of(lines.get(index).split(",", -1)));
       long unixSeconds = (long) row.parseNumber("unix_time");
       if (seconds.isEmpty()) {
@@ -68,7 +71,11 @@ public final class PlotInput {
 
     double parseNumber(String columnName) {
       int index = columnNames.indexOf(columnName);
-      if (index < 0 || index >= fields.size() || !NUMBER.matcher(fields.get(index)).matches()) {
+      if (index < 0) {
+        throw createLineError(
+            file, 0, "expected the comma-separated header of --timeline, with " + columnName);
+      }
+      if (index >= fields.size() || !NUMBER.matcher(fields.get(index)).matches()) {
         throw createLineError(file, lineIndex, "expected a number in the column " + columnName);
       }
       return Double.parseDouble(fields.get(index));

@@ -20,7 +20,7 @@ class PlotTest {
 
   @Test
   void marksEventsAtTheirTimeAndKeepsTheirText() throws Exception {
-    RunPlot plot = readTimeline("100,90,10,0,1.5,4,9\n101,0,0,0,0,0,0\n");
+    RunPlot plot = readTimeline("100,90,10,0,1.5,4,9\n \n101,0,0,0,0,0,0\n\n");
     Path file =
         Files.writeString(
             directory.resolve("events"), "101.5 <script>\u0001&'\n\n100.5 first\n99 early\n");
@@ -47,6 +47,9 @@ class PlotTest {
         .hasMessageContaining("line 2: expected a number in the column commit_p50_ms");
     Path file = Files.writeString(directory.resolve("events"), "killed node1\n");
     assertThatThrownBy(() -> PlotInput.readEvents(file, 0)).hasMessageContaining("line 1");
+    Files.writeString(file, HEADER.replace(',', ';') + "100;1;0;0;1;1;1\n");
+    assertThatThrownBy(() -> PlotInput.readTimeline(file, ""))
+        .hasMessageContaining("line 1: expected the comma-separated header");
   }
 
   @Test

@@ -17,8 +17,23 @@ import picocli.CommandLine.Model.CommandSpec;
 final class ConfigFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** The properties format makes quotes and a trailing comment part of the value. */
-  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"']|(^|\\s)#");
+  /** A form of a value that the properties format would take literally, and its correction. */
+  private record AmbiguousForm(Pattern pattern, String correction) {
+    AmbiguousForm(String regex, String correction) {
+      this(Pattern.compile(regex), correction);
+    }
+  }
+
+  private static final List<AmbiguousForm> AMBIGUOUS_FORMS =
+      List.of(
+          // The parser of the flags would take an empty boolean for false.
+          new AmbiguousForm("^$", "set a value, or remove the line"),
+          new AmbiguousForm("^[\"'\\p{Pi}]", "remove the quotes"),
+          new AmbiguousForm("(^|\\s)[#;]", "move the comment to its own line, after a #"),
+          new AmbiguousForm("^~", "a ~ is not expanded, so use an absolute path"),
+          // Such a character would put the node into a zone of its own.
+          new AmbiguousForm(
+              "[\\p{Cf}\\p{Zs}&&[^ ]]", "remove its no-break space or invisible character"));
 
   private ConfigFile() {}
 
@@ -31,10 +46,12 @@ final class ConfigFile {
         throw new IllegalArgumentException("unknown key \"" + key + "\" in " + file);
       }
       String value = properties.getProperty(key).strip();
-      if (QUOTE_OR_COMMENT.matcher(value).find()) {
-        throw new IllegalArgumentException(
-            "%s: %s is %s; remove the quotes, or move the comment to its own line"
-                .formatted(file, key, value));
+      for (AmbiguousForm form : AMBIGUOUS_FORMS) {
+        if (form.pattern().matcher(value).find()) {
+          throw new IllegalArgumentException(
+              "%s: %s is %s; %s"
+                  .formatted(file, key, value.isEmpty() ? "empty" : value, form.correction()));
+        }
       }
       flags.add("--" + key + "=" + value);
     }

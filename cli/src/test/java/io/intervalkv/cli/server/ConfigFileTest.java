@@ -31,8 +31,19 @@ class ConfigFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"/data\"", "'/data'", "/data # SSD", "# Unset."})
-  void refusesQuotedValueAndTrailingComment(String value) {
+  @ValueSource(
+      strings = {
+        "\"/data\"",
+        "'/data'",
+        "/data # SSD",
+        "# Unset.",
+        "/data ; SSD",
+        "\u201C/data\u201D",
+        "~/data",
+        "/data\u00A0",
+        "/da\u200Bta"
+      })
+  void refusesValueThatWouldBeTakenLiterally(String value) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readFlags("data-directory=" + value, StandardCharsets.UTF_8))
         .withMessageContaining("node.properties: data-directory is " + value);
@@ -46,6 +57,14 @@ class ConfigFileTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readFlags("zone=a\\users", StandardCharsets.UTF_8))
         .withMessageContainingAll("node.properties", "Malformed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"avoid-leadership", "avoid-leadership= "})
+  void refusesAKeyWithoutAValue(String line) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags(line, StandardCharsets.UTF_8))
+        .withMessageContaining("avoid-leadership is empty");
   }
 
   @Test
