@@ -29,7 +29,7 @@ class EmbeddedClusterTest {
 
   @Test
   void refusesInvalidCounts() {
-    assertThatThrownBy(() -> EmbeddedCluster.start(0, 1)).hasMessageContaining("nodeCount=0");
+    assertThatThrownBy(() -> EmbeddedCluster.start(0, 1)).hasMessageContaining("nodeCount is 0");
     assertThatThrownBy(() -> EmbeddedCluster.start(1, 0)).hasMessageContaining("shard");
   }
 }
