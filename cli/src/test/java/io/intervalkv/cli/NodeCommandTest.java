@@ -78,7 +78,7 @@ class NodeCommandTest {
     cluster.getNodes().get(1).kill();
     CommandResult wait = runClient("node", "wait", "--max-wait=1");
     assertThat(wait.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
-    assertThat(wait.stderr()).contains("node 2", "is unreachable");
+    assertThat(wait.stderr()).contains("node 2", "is unreachable: ", "Connection refused");
   }
 
   private CommandResult startCluster(String... flags) {

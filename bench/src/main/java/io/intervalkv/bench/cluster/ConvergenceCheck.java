@@ -51,7 +51,9 @@ public final class ConvergenceCheck {
       NodeInfo node = report.node();
       if (report.status() == null
           && (node.isAvailable() || !status.map().listHostedShards(node.nodeId()).isEmpty())) {
-        return Optional.of("node %d (%s) is unreachable".formatted(node.nodeId(), node.address()));
+        return Optional.of(
+            "node %d (%s) is unreachable: %s"
+                .formatted(node.nodeId(), node.address(), report.error()));
       }
     }
     return Optional.empty();

@@ -23,10 +23,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,10 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+
+  /** The epoll transport writes "finishConnect(..) failed with error(-111): " before the cause. */
+  private static final Pattern SYSTEM_CALL_PREFIX =
+      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   /** Netty counts a buffer as queued until its last byte is written, so buffers are kept small. */
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
@@ -422,6 +428,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private static String describeError(Throwable error) {
-    return Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    // Netty wraps a ConnectException to append the address, which the callers report themselves.
+    if (error instanceof ConnectException && error.getCause() instanceof ConnectException cause) {
+      return describeError(cause);
+    }
+    String message =
+        Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    return SYSTEM_CALL_PREFIX.matcher(message).replaceFirst("");
   }
 }

@@ -8,7 +8,9 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -30,6 +32,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private final EventLoop loop;
   private final MapHandler handler;
   private final List<RequestChannel> channels = new ArrayList<>();
+  private final Map<NodeAddress, String> failuresByAddress = new HashMap<>();
   private final long startNanos;
   private int channelIndex;
   private long requestCount;
@@ -67,7 +70,9 @@ final class ClusterMapLoader implements RequestChannel.Listener {
             channel ->
                 channel.getAddress()
                     + ": "
-                    + Objects.requireNonNullElse(channel.getLastError(), "no reply"))
+                    + Objects.requireNonNullElse(
+                        channel.getLastError(),
+                        failuresByAddress.getOrDefault(channel.getAddress(), "no reply")))
         .collect(Collectors.joining("; "));
   }
 
@@ -83,6 +88,8 @@ final class ClusterMapLoader implements RequestChannel.Listener {
     if (frame.reply() instanceof Reply.MapReply reply) {
       close();
       handler.handleMap(reply.map(), frame.serverMicros());
+    } else if (frame.reply() instanceof Reply.Failure failure) {
+      failuresByAddress.put(channel.getAddress(), failure.message());
     }
   }
 

@@ -214,7 +214,7 @@ class NettyTransportTest {
       }
     }
     sendFrames(address, CLUSTER_ID, 0);
-    assertThat(clientCloses.take()).startsWith("failed: ").containsIgnoringCase("refused");
+    assertThat(clientCloses.take()).isEqualTo("failed: Connection refused");
   }
 
   @Test
