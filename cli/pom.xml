@@ -58,6 +58,12 @@
 
   <build>
     <finalName>intervalkv-cli</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <!-- bin/intervalkv runs a copy of these jars and of this module's jar. -->

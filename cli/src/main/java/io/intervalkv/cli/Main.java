@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "intervalkv",
     description = "A sharded, replicated, serializable key-value store.",
+    versionProvider = VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
   private static final List<Class<?>> SUBCOMMANDS =
@@ -62,6 +63,9 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Print this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Print the version.")
+  boolean isVersionRequested;
 
   private Main() {}
 

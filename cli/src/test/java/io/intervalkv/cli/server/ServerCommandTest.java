@@ -155,6 +155,37 @@ class ServerCommandTest {
     assertThat(dataDirectory).doesNotExist();
   }
 
+  @Test
+  void tellsClientsThatItWaitsForOtherInitialNodes() throws Exception {
+    Process server =
+        Commands.createCommand(
+                "server",
+                "--data-directory=" + directory.resolve("data"),
+                "--listen=" + address,
+                "--initial-nodes=" + address + ",127.0.0.1:" + (port + 1),
+                "--loops=1",
+                "--warmup-seconds=0")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile())
+            .start();
+    try {
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      String stderr = "";
+      while (!stderr.contains("waits for the other initial nodes")) {
+        assertThat(System.nanoTime() - deadlineNanos).as(stderr).isNegative();
+        stderr = Commands.runClient(address, "get", "a", "--timeout=1").stderr();
+      }
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void printsTheProjectVersion() {
+    assertThat(runCommand("--version").assertSuccess())
+        .matches("intervalkv \\d+\\.\\d+\\.\\d+\\S*\n");
+  }
+
   private Path writeConfig(String... lines) throws IOException {
     return Files.write(directory.resolve("node.properties"), List.of(lines));
   }
