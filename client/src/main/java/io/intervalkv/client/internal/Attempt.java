@@ -1,17 +1,12 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.DatabaseOverloadedException;
-import io.intervalkv.client.DatabaseUnavailableException;
-import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
-import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
-import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
@@ -40,13 +35,13 @@ final class Attempt implements Transaction {
           + TimeUnit.NANOSECONDS.toSeconds(Limits.MAX_TRANSACTION_NANOS)
           + " s";
 
-  private final Session session;
-  private final AttemptContext context;
-  private final int attemptNumber;
-  private final long expiryNanos;
-  private final AccessSet accesses = new AccessSet();
-  private final IntentSet intents;
-  private final ConsistentReader reader;
+  final Session session;
+  final AttemptContext context;
+  final int attemptNumber;
+  final long expiryNanos;
+  final AccessSet accesses = new AccessSet();
+  final IntentSet intents;
+  final ConsistentReader reader;
   private final AttemptAdmission admission;
   private volatile @Nullable TransactionId id;
 
@@ -135,24 +130,16 @@ final class Attempt implements Transaction {
     session.submit(
         call.result,
         () -> {
-          if (!admitCall(call)) {
-            return;
-          }
-          if (admissionCheck.getAsBoolean()) {
+          if (areCallsCancelled) {
+            // A commit or rollback of another thread has reached the loop before this call.
+            call.result.completeExceptionally(ConsistentReader.createEndedException());
+          } else if (admissionCheck.getAsBoolean()) {
             start.run();
           } else {
             admission.runAfterWait(
                 deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
           }
         });
-  }
-
-  /** Fails a call that another thread's commit or rollback has overtaken. */
-  private boolean admitCall(PendingCall<?> call) {
-    if (areCallsCancelled) {
-      call.result.completeExceptionally(ConsistentReader.createEndedException());
-    }
-    return !areCallsCancelled;
   }
 
   @Override
@@ -300,118 +287,24 @@ final class Attempt implements Transaction {
   void startCommit(Consumer<CommitResult> resultHandler) {
     cancelCalls();
     long deadlineNanos = context.getDeadlineNanos();
-    Consumer<CommitResult> releasingHandler =
-        result -> {
-          admission.releasePermit();
-          resultHandler.accept(result);
-        };
+    AttemptCommit commit =
+        new AttemptCommit(
+            this,
+            deadlineNanos,
+            result -> {
+              admission.releasePermit();
+              resultHandler.accept(result);
+            });
     if (!accesses.hasWrites()
         || admission.tryAdmit(accesses.getEntries(), accesses.getSizeBytes())) {
-      commitAccesses(deadlineNanos, releasingHandler);
+      commit.commitAccesses();
     } else {
-      admission.runAfterWait(deadlineNanos, () -> commitAccesses(deadlineNanos, releasingHandler));
+      admission.runAfterWait(deadlineNanos, commit::commitAccesses);
     }
   }
 
-  private void commitAccesses(long deadlineNanos, Consumer<CommitResult> resultHandler) {
-    List<KeyEntry> counters = accesses.findUncheckedAdds(context.getCounterKeyToRead());
-    if (counters.isEmpty()) {
-      sendPrepares(deadlineNanos, resultHandler);
-    } else {
-      readCounters(counters, deadlineNanos, () -> sendPrepares(deadlineNanos, resultHandler));
-    }
-  }
-
-  private void sendPrepares(long deadlineNanos, Consumer<CommitResult> resultHandler) {
-    CommitResult localResult = findLocalResult(deadlineNanos);
-    if (localResult != null) {
-      intents.endClaims();
-      resultHandler.accept(localResult);
-      return;
-    }
-    // Versions that concurrent transactions of the session observed are left out on purpose:
-    // session order does not need them, and they would narrow the interval.
-    new CommitCoordinator(
-            session,
-            getOrCreateId(),
-            context.getOptions().tag(),
-            intents,
-            deadlineNanos,
-            result -> confirmResult(result, deadlineNanos, resultHandler))
-        .sendPrepares(
-            accesses,
-            reader.getScans(),
-            reader.getReadVersion(),
-            context.getStartMicros(),
-            attemptNumber);
-  }
-
-  /** Returns the result of a commit that needs no message, or null. */
-  private @Nullable CommitResult findLocalResult(long deadlineNanos) {
-    RuntimeException readFailure = reader.getFailure();
-    if (readFailure != null) {
-      return convertFailure(readFailure);
-    }
-    if (!accesses.hasWrites()) {
-      return new CommitResult.NoWrites();
-    }
-    long nowNanos = session.getLoop().getMonotonicNanos();
-    if (nowNanos >= expiryNanos) {
-      return new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, EXPIRY_DETAIL);
-    }
-    if (nowNanos >= deadlineNanos) {
-      return new CommitResult.Aborted(
-          AbortReason.TRANSACTION_TOO_OLD, null, "the timeout expired before the commit");
-    }
-    return accesses.findViolation();
-  }
-
-  private static CommitResult.Aborted convertFailure(RuntimeException readFailure) {
-    if (readFailure instanceof TransactionAbortedException abort) {
-      return abort.getResult();
-    }
-    if (readFailure instanceof DatabaseOverloadedException) {
-      return new CommitResult.Aborted(
-          AbortReason.OVERLOADED, null, String.valueOf(readFailure.getMessage()));
-    }
-    if (readFailure instanceof KeyOverloadedException overload) {
-      return overload.getResult();
-    }
-    return new CommitResult.Aborted(
-        readFailure instanceof DatabaseUnavailableException
-            ? AbortReason.SHARD_UNAVAILABLE
-            : AbortReason.UNSPECIFIED,
-        null,
-        String.valueOf(readFailure.getMessage()));
-  }
-
-  /**
-   * A shard rejects an add against its latest state, which may be newer than the attempt's reads.
-   * The rejection becomes an answer only if the counter confirms it in the view of those reads.
-   */
-  private void confirmResult(
-      CommitResult result, long deadlineNanos, Consumer<CommitResult> resultHandler) {
-    if (!(result instanceof CommitResult.Aborted aborted)
-        || aborted.reason() != AbortReason.COUNTER_CHECK_FAILED) {
-      resultHandler.accept(result);
-      return;
-    }
-    readCounters(
-        accesses.findUncheckedAdds(aborted.key()),
-        deadlineNanos,
-        () -> resultHandler.accept(Objects.requireNonNullElse(accesses.findViolation(), aborted)));
-  }
-
-  /** Runs {@code callback} when the entries are shown, or when the reader has failed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The reader retains its failure.
-  private void readCounters(List<KeyEntry> entries, long deadlineNanos, Runnable callback) {
-    ReadCall call = ReadCall.createStoredRead(entries);
-    // A task, because a future would swallow an exception of the callback.
-    call.result.whenComplete((values, error) -> session.schedule(0, callback));
-    reader.startRead(call, deadlineNanos);
-  }
-
-  private TransactionId getOrCreateId() {
+  /** Must be called on the loop. */
+  TransactionId getOrCreateId() {
     TransactionId result = id;
     if (result == null) {
       RandomGenerator random = session.getLoop().getRandom();

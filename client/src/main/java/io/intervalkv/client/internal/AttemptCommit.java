@@ -1,0 +1,129 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.KeyOverloadedException;
+import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.protocol.AbortReason;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's own checks before and after the {@link CommitCoordinator} of an admitted attempt.
+ * Confined to the event loop.
+ */
+final class AttemptCommit {
+  private final Attempt attempt;
+  private final Session session;
+  private final AccessSet accesses;
+  private final long deadlineNanos;
+  private final Consumer<CommitResult> resultHandler;
+
+  AttemptCommit(Attempt attempt, long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    this.attempt = attempt;
+    this.session = attempt.session;
+    this.accesses = attempt.accesses;
+    this.deadlineNanos = deadlineNanos;
+    this.resultHandler = resultHandler;
+  }
+
+  /** May call {@code resultHandler} before it returns. */
+  void commitAccesses() {
+    List<KeyEntry> counters = accesses.findUncheckedAdds(attempt.context.getCounterKeyToRead());
+    if (counters.isEmpty()) {
+      sendPrepares();
+    } else {
+      readCounters(counters, this::sendPrepares);
+    }
+  }
+
+  private void sendPrepares() {
+    CommitResult localResult = findLocalResult();
+    if (localResult != null) {
+      attempt.intents.endClaims();
+      resultHandler.accept(localResult);
+      return;
+    }
+    // Versions that concurrent transactions of the session observed are left out on purpose:
+    // session order does not need them, and they would narrow the interval.
+    new CommitCoordinator(
+            session,
+            attempt.getOrCreateId(),
+            attempt.context.getOptions().tag(),
+            attempt.intents,
+            deadlineNanos,
+            this::confirmResult)
+        .sendPrepares(
+            accesses,
+            attempt.reader.getScans(),
+            attempt.reader.getReadVersion(),
+            attempt.context.getStartMicros(),
+            attempt.attemptNumber);
+  }
+
+  /** Returns the result of a commit that needs no message, or null. */
+  private @Nullable CommitResult findLocalResult() {
+    RuntimeException readFailure = attempt.getReadFailure();
+    if (readFailure != null) {
+      return convertFailure(readFailure);
+    }
+    if (!accesses.hasWrites()) {
+      return new CommitResult.NoWrites();
+    }
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    if (nowNanos >= attempt.expiryNanos) {
+      return new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
+    }
+    if (nowNanos >= deadlineNanos) {
+      return new CommitResult.Aborted(
+          AbortReason.TRANSACTION_TOO_OLD, null, "the timeout expired before the commit");
+    }
+    return accesses.findViolation();
+  }
+
+  private static CommitResult.Aborted convertFailure(RuntimeException readFailure) {
+    if (readFailure instanceof TransactionAbortedException abort) {
+      return abort.getResult();
+    }
+    if (readFailure instanceof DatabaseOverloadedException) {
+      return new CommitResult.Aborted(
+          AbortReason.OVERLOADED, null, String.valueOf(readFailure.getMessage()));
+    }
+    if (readFailure instanceof KeyOverloadedException overload) {
+      return overload.getResult();
+    }
+    return new CommitResult.Aborted(
+        readFailure instanceof DatabaseUnavailableException
+            ? AbortReason.SHARD_UNAVAILABLE
+            : AbortReason.UNSPECIFIED,
+        null,
+        String.valueOf(readFailure.getMessage()));
+  }
+
+  /**
+   * A shard rejects an add against its latest state, which may be newer than the attempt's reads.
+   * The rejection becomes an answer only if the counter confirms it in the view of those reads.
+   */
+  private void confirmResult(CommitResult result) {
+    if (!(result instanceof CommitResult.Aborted aborted)
+        || aborted.reason() != AbortReason.COUNTER_CHECK_FAILED) {
+      resultHandler.accept(result);
+      return;
+    }
+    readCounters(
+        accesses.findUncheckedAdds(aborted.key()),
+        () -> resultHandler.accept(Objects.requireNonNullElse(accesses.findViolation(), aborted)));
+  }
+
+  /** Runs {@code callback} when the entries are shown, or when the reader has failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The reader retains its failure.
+  private void readCounters(List<KeyEntry> entries, Runnable callback) {
+    ReadCall call = ReadCall.createStoredRead(entries);
+    // A task, because a future would swallow an exception of the callback.
+    call.result.whenComplete((values, error) -> session.schedule(0, callback));
+    attempt.reader.startRead(call, deadlineNanos);
+  }
+}
