@@ -49,18 +49,18 @@ final class ClockLagRetry implements ShardRequester.ReplyHandler {
 
   @Override
   public void handleReply(Reply reply) {
-    if (!(reply instanceof Reply.Failure failure && failure.code() == ErrorCode.FUTURE_VERSION)) {
+    if (!Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)) {
       handler.handleReply(reply);
       return;
     }
     String refusal = Replies.describeUnexpected(reply);
     refusalPrefix = refusal + ", then ";
-    long delayNanos = Math.max(0, Math.min(getRemainingNanos(), backoffNanos));
+    long delayNanos = Math.min(session.getRemainingNanos(deadlineNanos), backoffNanos);
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
     session.schedule(
         delayNanos,
         () -> {
-          if (session.isClosed() || getRemainingNanos() <= 0) {
+          if (session.isClosed() || session.getRemainingNanos(deadlineNanos) == 0) {
             handler.handleTimeout(refusal);
           } else {
             sendCopy();
@@ -75,9 +75,5 @@ final class ClockLagRetry implements ShardRequester.ReplyHandler {
 
   private void sendCopy() {
     session.getRouter().sendRequest(shardId, request, deadlineNanos, this);
-  }
-
-  private long getRemainingNanos() {
-    return deadlineNanos - session.getLoop().getMonotonicNanos();
   }
 }

@@ -34,6 +34,9 @@ final class CommitCoordinator {
   /** A vote this long after an abort comes from a leader that may have missed the decision. */
   private static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** No shard knows the decision yet. */
+  private static final int NO_SHARD_ID = -1;
+
   private final Session session;
   private final TransactionId id;
   private final TransactionTag tag;
@@ -273,7 +276,7 @@ final class CommitCoordinator {
       Decision decision = function.addState(participantIndex, state);
       if (decision != null) {
         recordVoteWait();
-        decide(decision, state instanceof Decision ? shardId : -1, createResult(decision));
+        decide(decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
       }
     }
 
@@ -281,12 +284,11 @@ final class CommitCoordinator {
       if (refusal == null || !(decision instanceof ParticipantState.Aborted aborted)) {
         return OutcomeQuery.convertDecision(decision);
       }
-      boolean isFutureVersion =
-          refusal instanceof Reply.Failure failure && failure.code() == ErrorCode.FUTURE_VERSION;
+      boolean isFutureVersion = Replies.hasErrorCode(refusal, ErrorCode.FUTURE_VERSION);
       return new CommitResult.Aborted(
           isFutureVersion ? AbortReason.FUTURE_VERSION : aborted.reason(),
           aborted.key(),
-          "shard " + shardId + " refused the commit: " + Replies.describeUnexpected(refusal));
+          Replies.describeRefusal("the commit", shardId, refusal));
     }
   }
 }

@@ -368,15 +368,17 @@ final class ConsistentReader {
 
     @Override
     void handleRefusal(int shardId, Reply reply) {
-      ErrorCode code = reply instanceof Reply.Failure refusal ? refusal.code() : null;
       if (reply instanceof Reply.KeyOverloaded overload) {
         handleOverload(overload);
-      } else if (code == ErrorCode.SNAPSHOT_TOO_OLD) {
-        abort(AbortReason.TRANSACTION_TOO_OLD, null, describeRefusal(shardId, reply));
-      } else if (code == ErrorCode.FUTURE_VERSION) {
-        abort(AbortReason.FUTURE_VERSION, null, describeRefusal(shardId, reply));
+        return;
+      }
+      String message = Replies.describeRefusal("the read", shardId, reply);
+      if (Replies.hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)) {
+        abort(AbortReason.TRANSACTION_TOO_OLD, null, message);
+      } else if (Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)) {
+        abort(AbortReason.FUTURE_VERSION, null, message);
       } else {
-        fail(new DatabaseException(describeRefusal(shardId, reply)));
+        fail(new DatabaseException(message));
       }
     }
 

@@ -47,8 +47,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
             lastKey == null,
             maxRowCount,
             isAllNamespaces);
-    long deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
+    long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
     session.submit(
         result,
@@ -80,7 +79,8 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
           page.rows().stream().map(row -> Values.decodeRow(row, page.validThrough())).toList();
       result.complete(new EnumerationPage(rows, findNextCursor(page.lastKey())));
     } else {
-      result.completeExceptionally(SnapshotCall.createRefusalException(shard.shardId(), reply));
+      result.completeExceptionally(
+          Replies.createRefusalException("the read", shard.shardId(), reply));
     }
   }
 

@@ -138,7 +138,7 @@ final class IntentSet {
   }
 
   private long computeLongWaitNanos(long deadlineNanos) {
-    long remainingNanos = Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos());
+    long remainingNanos = session.getRemainingNanos(deadlineNanos);
     return remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
   }
 

@@ -18,8 +18,7 @@ final class NodeStateCall implements ShardRequester.ReplyHandler {
   }
 
   void sendRequest(Request.SetNodeState request) {
-    long deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
+    long deadlineNanos = session.computeDeadlineNanos();
     session.getRouter().sendRequest(ClusterMap.METADATA_SHARD_ID, request, deadlineNanos, this);
   }
 

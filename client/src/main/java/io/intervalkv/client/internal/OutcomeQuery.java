@@ -1,7 +1,6 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.protocol.ParticipantState;
@@ -38,9 +37,7 @@ final class OutcomeQuery {
               errorHandler.accept(new OutcomeExpiredException(id));
             } else {
               errorHandler.accept(
-                  new DatabaseException(
-                      "shard %d refused the outcome query: %s"
-                          .formatted(shardId, Replies.describeUnexpected(reply))));
+                  Replies.createRefusalException("the outcome query", shardId, reply));
             }
           }
 

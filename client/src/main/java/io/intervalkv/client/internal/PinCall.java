@@ -1,11 +1,8 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.SnapshotToken;
-import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -89,7 +86,7 @@ final class PinCall {
     session
         .getLoop()
         .schedule(
-            Math.max(0, deadlineNanos - session.getLoop().getMonotonicNanos()),
+            session.getRemainingNanos(deadlineNanos),
             () -> result.completeExceptionally(creationFailure));
     Request.Pin removal = createRemoval(request.pinId());
     new PinCall(session, removal, call -> {}).sendRequests(silentShardIds);
@@ -104,8 +101,7 @@ final class PinCall {
       return;
     }
     pendingCount = shardIds.size();
-    deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
+    deadlineNanos = session.computeDeadlineNanos();
     for (int shardId : shardIds) {
       ClockLagRetry.sendRequest(
           session, shardId, request, deadlineNanos, new ShardHandler(shardId));
@@ -146,12 +142,7 @@ final class PinCall {
         confirmedShardIds.add(shardId);
         finishShard(null);
       } else {
-        String message =
-            "shard " + shardId + " refused the pin: " + Replies.describeUnexpected(reply);
-        boolean isTooOld =
-            reply instanceof Reply.Failure refusal && refusal.code() == ErrorCode.SNAPSHOT_TOO_OLD;
-        finishShard(
-            isTooOld ? new SnapshotTooOldException(message) : new DatabaseException(message));
+        finishShard(Replies.createRefusalException("the pin", shardId, reply));
       }
     }
 

@@ -27,9 +27,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
     this.session = session;
     this.token = token;
     this.ownsPin = new AtomicBoolean(isCreator);
-    this.reader =
-        SnapshotReader.createAtVersion(
-            session, token.version(), session.getOptions().timeout().toNanos());
+    this.reader = SnapshotReader.createAtVersion(session, token.version());
   }
 
   @Override

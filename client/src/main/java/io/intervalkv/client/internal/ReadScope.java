@@ -61,10 +61,6 @@ abstract class ReadScope {
     }
   }
 
-  static String describeRefusal(int shardId, Reply reply) {
-    return "shard " + shardId + " refused the read: " + Replies.describeUnexpected(reply);
-  }
-
   /** Reads from one shard, with as many consecutive requests as the result needs. */
   abstract static class ShardRead implements ShardRequester.ReplyHandler {
     final ReadScope scope;

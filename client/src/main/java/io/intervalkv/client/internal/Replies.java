@@ -1,8 +1,11 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 
-/** Describes replies in error messages. */
+/** Classifies and measures replies, and converts refusals to error messages. */
 final class Replies {
   private Replies() {}
 
@@ -11,6 +14,23 @@ final class Replies {
     return reply instanceof Reply.Failure failure
         ? failure.code() + " (" + failure.message() + ")"
         : "unexpected " + reply.getClass().getSimpleName();
+  }
+
+  static boolean hasErrorCode(Reply reply, ErrorCode code) {
+    return reply instanceof Reply.Failure failure && failure.code() == code;
+  }
+
+  /** Describes the refusal of {@code action}, such as "the read". */
+  static String describeRefusal(String action, int shardId, Reply reply) {
+    return "shard " + shardId + " refused " + action + ": " + describeUnexpected(reply);
+  }
+
+  /** Returns the exception for a refusal outside a read-write attempt. */
+  static DatabaseException createRefusalException(String action, int shardId, Reply reply) {
+    String message = describeRefusal(action, shardId, reply);
+    return hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)
+        ? new SnapshotTooOldException(message)
+        : new DatabaseException(message);
   }
 
   /** Returns the size of the values and scanned keys in {@code reply}. */

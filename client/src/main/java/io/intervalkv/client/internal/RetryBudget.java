@@ -97,7 +97,7 @@ final class RetryBudget {
       this.retry = retry;
       this.timer =
           session.schedule(
-              Math.max(0, context.getDeadlineNanos() - session.getLoop().getMonotonicNanos()),
+              session.getRemainingNanos(context.getDeadlineNanos()),
               () -> {
                 waiters.remove(this);
                 timeoutHandler.run();

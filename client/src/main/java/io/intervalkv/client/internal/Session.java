@@ -74,10 +74,6 @@ final class Session {
     return admissionQueue;
   }
 
-  DatabaseOptions getOptions() {
-    return options;
-  }
-
   /** Logs a step that began at {@code startNanos} and ends now, if it was slow. */
   void recordStep(
       Phase phase,
@@ -136,6 +132,21 @@ final class Session {
     return router.getClusterMap().findShard(hashPosition).shardId();
   }
 
+  /** Returns the deadline of a call that starts now, and has no {@link TransactionOptions}. */
+  long computeDeadlineNanos() {
+    return loop.getMonotonicNanos() + options.timeout().toNanos();
+  }
+
+  /** Returns the deadline of a diagnostic query that starts now. */
+  long computeStatusDeadlineNanos() {
+    return loop.getMonotonicNanos() + options.statusTimeout().toNanos();
+  }
+
+  /** Returns the time until {@code deadlineNanos}, or 0 if that has passed. */
+  long getRemainingNanos(long deadlineNanos) {
+    return Math.max(0, deadlineNanos - loop.getMonotonicNanos());
+  }
+
   long getTimeoutNanos(TransactionOptions transactionOptions) {
     return Objects.requireNonNullElse(transactionOptions.timeout(), options.timeout()).toNanos();
   }
@@ -164,6 +175,13 @@ final class Session {
 
   boolean isLoopThread() {
     return access.isLoopThread().getAsBoolean();
+  }
+
+  /** Throws an {@link IllegalStateException} if the session is closed. */
+  void checkOpen() {
+    if (isClosed) {
+      throw createClosedException();
+    }
   }
 
   /** Must precede the operation of a blocking method, so that a refused call has no effect. */

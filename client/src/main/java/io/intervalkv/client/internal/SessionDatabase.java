@@ -92,9 +92,7 @@ final class SessionDatabase implements Database {
   }
 
   private void checkCanBegin(TransactionOptions options) {
-    if (session.isClosed()) {
-      throw Session.createClosedException();
-    }
+    session.checkOpen();
     checkNoIdempotencyKey(options);
   }
 
@@ -114,8 +112,7 @@ final class SessionDatabase implements Database {
   @Override
   public CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id) {
     session.checkClusterId(id.clusterId(), "transaction id");
-    long deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().timeout().toNanos();
+    long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
     session.submit(
         result,

@@ -1,12 +1,9 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.ScanQuery;
-import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -78,14 +75,6 @@ final class SnapshotCall extends ReadScope {
         .startRead(null, resultHandler);
   }
 
-  /** Returns the exception for a reply that is not the result of a read at a snapshot's version. */
-  static DatabaseException createRefusalException(int shardId, Reply reply) {
-    String message = describeRefusal(shardId, reply);
-    return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.SNAPSHOT_TOO_OLD
-        ? new SnapshotTooOldException(message)
-        : new DatabaseException(message);
-  }
-
   @Override
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
     ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler);
@@ -98,7 +87,7 @@ final class SnapshotCall extends ReadScope {
 
   @Override
   void handleRefusal(int shardId, Reply reply) {
-    errorHandler.accept(createRefusalException(shardId, reply));
+    errorHandler.accept(Replies.createRefusalException("the read", shardId, reply));
   }
 
   @Override

@@ -36,28 +36,23 @@ final class SnapshotReader implements SnapshotTransaction {
   private volatile long version;
 
   private SnapshotReader(
-      Session session,
-      long version,
-      long startVersion,
-      long timeoutNanos,
-      TransactionOptions options) {
+      Session session, long version, long startVersion, TransactionOptions options) {
     this.session = session;
     this.options = options;
     this.version = version;
     this.startVersion = startVersion;
-    this.timeoutNanos = timeoutNanos;
+    this.timeoutNanos = session.getTimeoutNanos(options);
   }
 
-  /** Returns a reader at the positive {@code version}. The timeout applies to each call. */
-  static SnapshotReader createAtVersion(Session session, long version, long timeoutNanos) {
-    return new SnapshotReader(session, version, 0, timeoutNanos, TransactionOptions.DEFAULT);
+  /** Returns a reader at the positive {@code version}. */
+  static SnapshotReader createAtVersion(Session session, long version) {
+    return new SnapshotReader(session, version, 0, TransactionOptions.DEFAULT);
   }
 
   /** Returns a reader whose first call selects a fresh version of at least {@code startVersion}. */
   static SnapshotReader createFresh(
       Session session, long startVersion, TransactionOptions options) {
-    return new SnapshotReader(
-        session, Request.Read.LATEST, startVersion, session.getTimeoutNanos(options), options);
+    return new SnapshotReader(session, Request.Read.LATEST, startVersion, options);
   }
 
   @Override

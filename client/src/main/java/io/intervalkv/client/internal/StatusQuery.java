@@ -38,8 +38,7 @@ final class StatusQuery {
       completeQuery(map);
       return;
     }
-    long deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().statusTimeout().toNanos();
+    long deadlineNanos = session.computeStatusDeadlineNanos();
     for (NodeInfo node : pendingNodes) {
       ShardRequester.ReplyHandler handler =
           new ShardRequester.ReplyHandler() {

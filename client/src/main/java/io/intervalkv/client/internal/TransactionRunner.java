@@ -45,9 +45,7 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   TransactionResult<T> runBlocking(Function<? super Attempt, T> body) {
-    if (session.isClosed()) {
-      throw Session.createClosedException();
-    }
+    session.checkOpen();
     while (!result.isDone()) {
       Attempt attempt = new Attempt(session, context, ++attemptCount);
       CompletableFuture<Boolean> retrySignal = new CompletableFuture<>();

@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.UndecidedTransactions;
 import io.intervalkv.protocol.AttemptId;
@@ -34,8 +33,7 @@ final class UndecidedQuery {
   void sendRequests(long minAgeMillis) {
     List<ShardInfo> shards = session.getRouter().getClusterMap().getDataShards();
     pendingCount = shards.size();
-    long deadlineNanos =
-        session.getLoop().getMonotonicNanos() + session.getOptions().statusTimeout().toNanos();
+    long deadlineNanos = session.computeStatusDeadlineNanos();
     for (ShardInfo shard : shards) {
       session
           .getRouter()
@@ -77,9 +75,7 @@ final class UndecidedQuery {
         }
         finishShard();
       } else {
-        result.completeExceptionally(
-            new DatabaseException(
-                "shard " + shardId + " refused the query: " + Replies.describeUnexpected(reply)));
+        result.completeExceptionally(Replies.createRefusalException("the query", shardId, reply));
       }
     }
 
