@@ -58,11 +58,11 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
       replicas.stream()
           .filter(ReplicaHealth::isHealthy)
           .forEach(replica -> countsByZone.merge(replica.node().zone(), 1, Integer::sum));
-      int spareCount = getToleratedFailureCount();
+      int remainingFailureCount = getToleratedFailureCount();
       int zoneCount = 0;
       for (int count : countsByZone.values().stream().sorted(Comparator.reverseOrder()).toList()) {
-        spareCount -= count;
-        zoneCount += spareCount >= 0 ? 1 : 0;
+        remainingFailureCount -= count;
+        zoneCount += remainingFailureCount >= 0 ? 1 : 0;
       }
       return zoneCount;
     }

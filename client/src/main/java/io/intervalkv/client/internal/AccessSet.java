@@ -151,7 +151,7 @@ final class AccessSet {
     for (KeyEntry entry : entriesByKey.values()) {
       BufferedWrite write = entry.write;
       if (write != null
-          && !entry.isShown
+          && !entry.isObserved
           && (write.isOverwrite()
               ? write.overwrittenAdd() != null
               : entry.key.equals(rejectedKey))) {
@@ -178,7 +178,7 @@ final class AccessSet {
   synchronized Set<Key> findExclusiveKeys() {
     Set<Key> keys = new HashSet<>();
     for (KeyEntry entry : entriesByKey.values()) {
-      if (entry.write != null && (entry.write.isOverwrite() || entry.isShown)) {
+      if (entry.write != null && (entry.write.isOverwrite() || entry.isObserved)) {
         keys.add(entry.key);
       }
     }

@@ -59,7 +59,7 @@ final class AdmissionQueue {
   private int growthPeriodCount;
   private boolean isShedding;
   private boolean isSweepScheduled;
-  private boolean isAdmitting;
+  private boolean isAdmissionScheduled;
 
   /** Includes the expired permits. */
   private long unreleasedCount;
@@ -84,12 +84,12 @@ final class AdmissionQueue {
       byteWindow.removePermit(permit);
       isLimited = true;
     }
-    if (isLimited && !entries.isEmpty() && !isAdmitting) {
+    if (isLimited && !entries.isEmpty() && !isAdmissionScheduled) {
       // A task, because the caller is in the middle of ending its attempt.
-      isAdmitting = true;
+      isAdmissionScheduled = true;
       loop.execute(
           () -> {
-            isAdmitting = false;
+            isAdmissionScheduled = false;
             admitWaiters(MAX_SKIPPED_COUNT);
           });
     }
@@ -124,14 +124,15 @@ final class AdmissionQueue {
     admitFromEnd(false, maxSkippedCount, nowNanos);
   }
 
-  /** Admits the starving waiters, oldest first, or else any waiters, newest first. */
+  /** Admits the starving waiters, oldest first, if {@code isStarving}; else any, newest first. */
   private void admitFromEnd(boolean isStarving, int maxSkippedCount, long nowNanos) {
     ArrayDeque<Entry> skippedEntries = new ArrayDeque<>();
-    // Deferred until the queue is whole again, because waiters run application code.
+    // Deferred until the skipped entries are back in the queue, because waiters run application
+    // code.
     List<Runnable> results = new ArrayList<>();
     while (!entries.isEmpty()
         && skippedEntries.size() < maxSkippedCount
-        && (!isStarving || isStarving(entries.getFirst(), nowNanos))) {
+        && (!isStarving || hasExceededStarvationLimit(entries.getFirst(), nowNanos))) {
       Entry entry = isStarving ? entries.removeFirst() : entries.removeLast();
       if (isExpired(entry, nowNanos)) {
         results.add(() -> refuseEntry(entry, nowNanos));
@@ -146,7 +147,7 @@ final class AdmissionQueue {
     results.forEach(Runnable::run);
   }
 
-  private static boolean isStarving(Entry entry, long nowNanos) {
+  private static boolean hasExceededStarvationLimit(Entry entry, long nowNanos) {
     return nowNanos - entry.arrivalNanos
         > Math.max(MAX_WAIT_NANOS, (entry.deadlineNanos - entry.arrivalNanos) / STARVATION_DIVISOR);
   }

@@ -127,7 +127,7 @@ final class Attempt implements Transaction {
 
   private void submitCall(
       PendingCall<?> call, BooleanSupplier admissionCheck, long deadlineNanos, Runnable start) {
-    session.submit(
+    session.submitOperation(
         call.result,
         () -> {
           if (areCallsCancelled) {
@@ -209,7 +209,7 @@ final class Attempt implements Transaction {
       return knownId;
     }
     CompletableFuture<TransactionId> result = new CompletableFuture<>();
-    session.submit(result, () -> result.complete(getOrCreateId()));
+    session.submitOperation(result, () -> result.complete(getOrCreateId()));
     return Futures.awaitResult(result);
   }
 
@@ -242,7 +242,8 @@ final class Attempt implements Transaction {
       throw AccessSet.createSealedException();
     }
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
-    session.submit(result, () -> startCommit(outcome -> result.complete(reportResult(outcome))));
+    session.submitOperation(
+        result, () -> startCommit(outcome -> result.complete(reportResult(outcome))));
     return result;
   }
 
@@ -250,7 +251,7 @@ final class Attempt implements Transaction {
   public void rollback() {
     checkNoRunner("rollback");
     if (accesses.trySeal()) {
-      session.submit(CompletableFuture.completedFuture(null), this::endAttempt);
+      session.submitOperation(CompletableFuture.completedFuture(null), this::endAttempt);
     }
   }
 

@@ -99,7 +99,7 @@ final class AttemptAdmission implements AdmissionQueue.Waiter {
 
   @Override
   public void handleRefusal(long waitNanos) {
-    reader.fail(
+    reader.failReader(
         new DatabaseOverloadedException(
             "the cluster is overloaded; the transaction was not admitted within "
                 + TimeUnit.NANOSECONDS.toMillis(waitNanos)

@@ -118,7 +118,7 @@ final class AttemptCommit {
         () -> resultHandler.accept(Objects.requireNonNullElse(accesses.findViolation(), aborted)));
   }
 
-  /** Runs {@code callback} when the entries are shown, or when the reader has failed. */
+  /** Runs {@code callback} when the entries are observed, or when the reader has failed. */
   @SuppressWarnings("FutureReturnValueIgnored") // The reader retains its failure.
   private void readCounters(List<KeyEntry> entries, Runnable callback) {
     ReadCall call = ReadCall.createStoredRead(entries);

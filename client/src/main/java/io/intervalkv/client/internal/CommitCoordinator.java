@@ -83,7 +83,7 @@ final class CommitCoordinator {
     }
     CommitResult refusal = findRefusal();
     if (refusal != null) {
-      complete(refusal);
+      completeCommit(refusal);
       return;
     }
     intents.releaseNonParticipants(shardIds);
@@ -175,13 +175,16 @@ final class CommitCoordinator {
           session,
           id,
           deadlineNanos,
-          decision -> decide(decision, getHomeShardId(), OutcomeQuery.convertDecision(decision)),
-          error -> complete(new CommitResult.Unknown(id, String.valueOf(error.getMessage()))));
+          decision ->
+              distributeDecision(
+                  decision, getHomeShardId(), OutcomeQuery.convertDecision(decision)),
+          error ->
+              completeCommit(new CommitResult.Unknown(id, String.valueOf(error.getMessage()))));
     }
   }
 
   /** Sends the decision before the result, so that closing the session then cannot lose it. */
-  private void decide(Decision decision, int informedShardId, CommitResult result) {
+  private void distributeDecision(Decision decision, int informedShardId, CommitResult result) {
     if (decideRequest != null) {
       return;
     }
@@ -196,10 +199,10 @@ final class CommitCoordinator {
     if (decision instanceof ParticipantState.Committed committed) {
       session.raiseVersion(committed.version());
     }
-    complete(result);
+    completeCommit(result);
   }
 
-  private void complete(CommitResult result) {
+  private void completeCommit(CommitResult result) {
     if (!isCompleted) {
       isCompleted = true;
       intents.endClaims();
@@ -243,7 +246,8 @@ final class CommitCoordinator {
     @Override
     public void handleTimeout(String lastError) {
       recordVoteWait();
-      complete(new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
+      completeCommit(
+          new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
     }
 
     /** Called when this participant ends the commit call, which has therefore waited for it. */
@@ -276,7 +280,8 @@ final class CommitCoordinator {
       Decision decision = function.addState(participantIndex, state);
       if (decision != null) {
         recordVoteWait();
-        decide(decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
+        distributeDecision(
+            decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
       }
     }
 

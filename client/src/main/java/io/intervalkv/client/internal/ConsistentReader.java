@@ -26,8 +26,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the keys and ranges of one attempt, and shows them only while all validity ranges overlap.
- * Calls that are pending together complete together, so concurrent calls are consistent too.
+ * Reads the keys and ranges of one attempt, and returns them only while all validity ranges
+ * overlap. Calls that are pending together complete together, so concurrent calls are consistent
+ * too.
  */
 final class ConsistentReader {
   /** A common order of acquisition prevents deadlocks within a shard. */
@@ -93,7 +94,7 @@ final class ConsistentReader {
   }
 
   void startRead(ReadCall call, long deadlineNanos) {
-    if (!admitCall(call, deadlineNanos)) {
+    if (!tryAddCall(call, deadlineNanos)) {
       return;
     }
     for (int index = 0; index < call.entries.length; index++) {
@@ -108,13 +109,13 @@ final class ConsistentReader {
   }
 
   void startScan(ScanCall call, long deadlineNanos) {
-    if (admitCall(call, deadlineNanos)) {
+    if (tryAddCall(call, deadlineNanos)) {
       scans.add(call);
       advanceCalls();
     }
   }
 
-  private boolean admitCall(PendingCall<?> call, long deadlineNanos) {
+  private boolean tryAddCall(PendingCall<?> call, long deadlineNanos) {
     if (failure != null) {
       call.result.completeExceptionally(failure);
       return false;
@@ -127,10 +128,10 @@ final class ConsistentReader {
   /** Fails the pending calls, and removes what they have read from the view. */
   void cancelCalls() {
     if (!pendingCalls.isEmpty()) {
-      discardUnshownReads();
+      discardUnobservedReads();
       unsentEntries.forEach(entry -> entry.isRequested = false);
       unsentEntries.clear();
-      scans.removeIf(scan -> !scan.isShown());
+      scans.removeIf(scan -> !scan.isObserved());
       failCalls(createEndedException());
     }
   }
@@ -139,24 +140,24 @@ final class ConsistentReader {
     return new IllegalStateException("the transaction ended before this read completed");
   }
 
-  /** Abandons the requests in flight, and marks everything that was not shown as unsent. */
-  private void discardUnshownReads() {
+  /** Abandons the requests in flight, and marks everything that was not observed as unsent. */
+  private void discardUnobservedReads() {
     scope.cancelRequests();
     scope = new Scope(scope.deadlineNanos, scope.options);
     queuedEntry = null;
     minValidThrough = Long.MAX_VALUE;
     for (KeyEntry entry : sentEntries) {
-      if (entry.isShown) {
+      if (entry.isObserved) {
         minValidThrough =
             Math.min(minValidThrough, Objects.requireNonNull(entry.read).validThrough());
       } else {
         unsentEntries.add(entry);
       }
     }
-    sentEntries.removeIf(entry -> !entry.isShown);
+    sentEntries.removeIf(entry -> !entry.isObserved);
     for (ScanCall scan : scans) {
-      scan.isRequested = scan.isShown();
-      if (scan.isShown()) {
+      scan.isRequested = scan.isObserved();
+      if (scan.isObserved()) {
         minValidThrough = Math.min(minValidThrough, scan.getValidThrough());
       }
     }
@@ -231,12 +232,13 @@ final class ConsistentReader {
   }
 
   /**
-   * Returns the version of a shown scan whose query included {@code range}, or else {@code LATEST}.
-   * So a continuation or a repetition does not move the view, and cannot abort the attempt.
+   * Returns the version of a observed scan whose query included {@code range}, or else {@code
+   * LATEST}. So a continuation or a repetition does not move the view, and cannot abort the
+   * attempt.
    */
   private long selectScanVersion(ScanRange range) {
     for (ScanCall scan : scans) {
-      if (scan.isShown() && scan.query.range().containsRange(range)) {
+      if (scan.isObserved() && scan.query.range().containsRange(range)) {
         return scan.getValidThrough();
       }
     }
@@ -255,7 +257,7 @@ final class ConsistentReader {
         result -> {
           Key changedKey = scan.acceptResult(result);
           if (changedKey != null) {
-            abort(AbortReason.STALE_READ, changedKey, "a scanned range has changed");
+            abortAttempt(AbortReason.STALE_READ, changedKey, "a scanned range has changed");
           } else {
             narrowView(result.validFrom(), result.validThrough());
             advanceCalls();
@@ -271,8 +273,9 @@ final class ConsistentReader {
         laggingEntries.add(entry);
       }
     }
-    // A scan that exceeded a limit has completed without being shown.
-    scans.removeIf(scan -> scan.result.isDone() && !scan.isShown() && !pendingCalls.contains(scan));
+    // A scan that exceeded a limit has completed without being observed.
+    scans.removeIf(
+        scan -> scan.result.isDone() && !scan.isObserved() && !pendingCalls.contains(scan));
     for (ScanCall scan : List.copyOf(scans)) {
       if (checkLagging(scan.getValidThrough())) {
         sendScan(scan, readVersion);
@@ -312,7 +315,7 @@ final class ConsistentReader {
     intents.recordRefusal(key, TimeUnit.MICROSECONDS.toNanos(overload.expectedWaitMicros()));
     KeyEntry refusedEntry =
         sentEntries.stream()
-            .filter(entry -> entry.key.equals(key) && !entry.isShown)
+            .filter(entry -> entry.key.equals(key) && !entry.isObserved)
             .findFirst()
             .orElse(null);
     if (queuedEntry != null || refusedEntry == null) {
@@ -320,24 +323,24 @@ final class ConsistentReader {
           "the expected wait for its write intent is "
               + TimeUnit.MICROSECONDS.toMillis(overload.expectedWaitMicros())
               + " ms";
-      fail(
+      failReader(
           new KeyOverloadedException(
               new CommitResult.Aborted(AbortReason.KEY_OVERLOADED, key, detail)));
       return;
     }
-    discardUnshownReads();
+    discardUnobservedReads();
     intents.releaseIntents();
     queueForEntry(refusedEntry);
   }
 
-  private void abort(AbortReason reason, @Nullable Key key, String detail) {
-    fail(
+  private void abortAttempt(AbortReason reason, @Nullable Key key, String detail) {
+    failReader(
         new TransactionAbortedException(
             new CommitResult.Aborted(reason, key, detail), attemptNumber));
   }
 
   /** Fails the pending and all later calls. */
-  void fail(RuntimeException exception) {
+  void failReader(RuntimeException exception) {
     failure = exception;
     scope.cancelRequests();
     intents.endClaims();
@@ -358,7 +361,7 @@ final class ConsistentReader {
 
     @Override
     void handleListenerFailure(RuntimeException exception) {
-      fail(exception);
+      failReader(exception);
     }
 
     @Override
@@ -374,20 +377,20 @@ final class ConsistentReader {
       }
       String message = Replies.describeRefusal("the read", shardId, reply);
       if (Replies.hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)) {
-        abort(AbortReason.TRANSACTION_TOO_OLD, null, message);
+        abortAttempt(AbortReason.TRANSACTION_TOO_OLD, null, message);
       } else if (Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)) {
-        abort(AbortReason.FUTURE_VERSION, null, message);
+        abortAttempt(AbortReason.FUTURE_VERSION, null, message);
       } else {
-        fail(new DatabaseException(message));
+        failReader(new DatabaseException(message));
       }
     }
 
     @Override
     void handleTimeout(int shardId, String lastError) {
       if (deadlineNanos == expiryNanos && session.getLoop().getMonotonicNanos() >= expiryNanos) {
-        abort(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
+        abortAttempt(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
       } else {
-        fail(session.createTimeoutException("the read", shardId, lastError));
+        failReader(session.createTimeoutException("the read", shardId, lastError));
       }
     }
   }
@@ -461,10 +464,10 @@ final class ConsistentReader {
     @Override
     boolean acceptResult(int index, ReadResult result) {
       KeyEntry entry = entries.get(index);
-      if (entry.isShown
+      if (entry.isObserved
           && entry.read != null
           && entry.read.writeVersion() != result.writeVersion()) {
-        abort(AbortReason.STALE_READ, entry.key, "");
+        abortAttempt(AbortReason.STALE_READ, entry.key, "");
         return false;
       }
       entry.read = result;
@@ -480,7 +483,7 @@ final class ConsistentReader {
         return false;
       }
       finishQueueWait();
-      discardUnshownReads();
+      discardUnobservedReads();
       advanceCalls();
       return true;
     }

@@ -49,7 +49,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
             isAllNamespaces);
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
-    session.submit(
+    session.submitOperation(
         result,
         () -> {
           EnumerationCall call = new EnumerationCall(session, cursor, result);

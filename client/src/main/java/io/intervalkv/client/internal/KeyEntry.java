@@ -22,21 +22,21 @@ final class KeyEntry {
   boolean isClaimed;
 
   /** Whether the application has seen {@code read}, so that the commit must validate it. */
-  boolean isShown;
+  boolean isObserved;
 
   KeyEntry(Key key) {
     this.key = key;
   }
 
   /**
-   * Returns why an add fails, as far as the shown read and the own writes determine it, or null.
+   * Returns why an add fails, as far as the observed read and the own writes determine it, or null.
    */
   CommitResult.@Nullable Aborted findViolation() {
     if (write == null) {
       return null;
     }
     CommitResult.Aborted violation =
-        isShown && read != null
+        isObserved && read != null
             ? BufferedWrite.findViolation(
                 key, read.value(), write.isOverwrite() ? write.overwrittenAdd() : write.add())
             : null;
@@ -45,15 +45,19 @@ final class KeyEntry {
         : violation;
   }
 
-  /** Returns null if the key was neither written nor shown. Requires that there is no violation. */
+  /**
+   * Returns null if the key was neither written nor observed. Requires that there is no violation.
+   */
   @Nullable KeyAccess createAccess() {
-    ReadResult shownRead = isShown ? read : null;
+    ReadResult observedRead = isObserved ? read : null;
     if (write == null) {
-      return shownRead == null ? null : new KeyAccess(key, shownRead.writeVersion(), false, null);
+      return observedRead == null
+          ? null
+          : new KeyAccess(key, observedRead.writeVersion(), false, null);
     }
-    if (shownRead != null) {
+    if (observedRead != null) {
       return new KeyAccess(
-          key, shownRead.writeVersion(), true, write.computeValue(key, shownRead.value()));
+          key, observedRead.writeVersion(), true, write.computeValue(key, observedRead.value()));
     }
     return write.isOverwrite()
         ? new KeyAccess(key, KeyAccess.NOT_READ, true, write.computeValue(key, null))

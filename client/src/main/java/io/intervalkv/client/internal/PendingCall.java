@@ -9,16 +9,16 @@ abstract class PendingCall<T> {
   final CompletableFuture<T> result = new CompletableFuture<>();
 
   /**
-   * Builds the result, and marks the data that it reveals as shown.
+   * Builds the result, and marks the data that it depends on as observed.
    *
    * @param viewVersion all data of the attempt is valid at this version, and its commit is above it
    */
-  abstract T showResult(long viewVersion);
+  abstract T createResult(long viewVersion);
 
   final void completeCall(long viewVersion) {
     T value;
     try {
-      value = showResult(viewVersion);
+      value = createResult(viewVersion);
     } catch (CounterException | LimitExceededException exception) {
       result.completeExceptionally(exception);
       return;

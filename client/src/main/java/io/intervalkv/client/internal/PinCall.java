@@ -20,7 +20,7 @@ final class PinCall {
   private final Request.Pin request;
   private final Consumer<PinCall> completionHandler;
   private final List<Integer> confirmedShardIds = new ArrayList<>();
-  private final List<Integer> silentShardIds = new ArrayList<>();
+  private final List<Integer> timedOutShardIds = new ArrayList<>();
   private long deadlineNanos;
   private int pendingCount;
   private long maxVersion;
@@ -36,7 +36,7 @@ final class PinCall {
   static CompletableFuture<SnapshotToken> createPin(Session session, Duration duration) {
     long durationMicros = convertDuration(duration);
     CompletableFuture<SnapshotToken> result = new CompletableFuture<>();
-    session.submit(
+    session.submitOperation(
         result,
         () -> {
           long pinId = session.getLoop().getRandom().nextLong();
@@ -68,7 +68,7 @@ final class PinCall {
             result.completeExceptionally(call.failure);
           }
         };
-    session.submit(
+    session.submitOperation(
         result,
         () -> new PinCall(session, request, completionHandler).sendRequests(listShardIds(session)));
     return result;
@@ -89,7 +89,7 @@ final class PinCall {
             session.getRemainingNanos(deadlineNanos),
             () -> result.completeExceptionally(creationFailure));
     Request.Pin removal = createRemoval(request.pinId());
-    new PinCall(session, removal, call -> {}).sendRequests(silentShardIds);
+    new PinCall(session, removal, call -> {}).sendRequests(timedOutShardIds);
     new PinCall(session, removal, call -> result.completeExceptionally(creationFailure))
         .sendRequests(confirmedShardIds);
   }
@@ -148,7 +148,7 @@ final class PinCall {
 
     @Override
     public void handleTimeout(String lastError) {
-      silentShardIds.add(shardId);
+      timedOutShardIds.add(shardId);
       finishShard(session.createTimeoutException("the pin request", shardId, lastError));
     }
 

@@ -106,7 +106,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
       String namespace, int parallelism, Consumer<VersionedValue> visitor) {
     PageQueue pages = new PageQueue(this, createCursors(namespace), parallelism);
     CompletableFuture<Void> result = new CompletableFuture<>();
-    session.submit(result, () -> visitNextPage(pages, visitor, result));
+    session.submitOperation(result, () -> visitNextPage(pages, visitor, result));
     return result;
   }
 

@@ -50,11 +50,11 @@ final class ReadCall extends PendingCall<List<VersionedValue>> {
   }
 
   @Override
-  List<VersionedValue> showResult(long viewVersion) {
+  List<VersionedValue> createResult(long viewVersion) {
     List<VersionedValue> values = new ArrayList<>(entries.length);
     for (int index = 0; index < entries.length; index++) {
       KeyEntry entry = entries[index];
-      entry.isShown |= isStoredValueNeeded(index);
+      entry.isObserved |= isStoredValueNeeded(index);
       BufferedWrite write = getWrite(index);
       if (write == null) {
         ReadResult read = Objects.requireNonNull(entry.read);

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One call of a scan method of an attempt and, once it is shown, the range that it depends on. */
+/**
+ * One call of a scan method of an attempt and, once it is observed, the range that it depends on.
+ */
 final class ScanCall extends PendingCall<ScanPage> {
   private record RowVersion(Key key, long writeVersion) {}
 
@@ -21,11 +23,11 @@ final class ScanCall extends PendingCall<ScanPage> {
   /** The transaction's own writes in the range at the time of the call. */
   private Map<Key, BufferedWrite> writesByKey;
 
-  /** Dropped when it is shown, so that a long scan does not retain its values. */
+  /** Dropped when it is observed, so that a long scan does not retain its values. */
   private @Nullable RangeResult stored;
 
-  private List<ScanRange> shownPageRanges = List.of();
-  private List<RowVersion> shownRows = List.of();
+  private List<ScanRange> observedPageRanges = List.of();
+  private List<RowVersion> observedRows = List.of();
   private ScanRange coveredRange;
   private long validFrom;
   private long validThrough;
@@ -37,24 +39,24 @@ final class ScanCall extends PendingCall<ScanPage> {
     this.coveredRange = query.range();
   }
 
-  boolean isShown() {
-    return !shownPageRanges.isEmpty();
+  boolean isObserved() {
+    return !observedPageRanges.isEmpty();
   }
 
   long getValidThrough() {
     return validThrough;
   }
 
-  /** Returns the request for the first rows, or, once they are shown, for the covered range. */
+  /** Returns the request for the first rows, or, once they are observed, for the covered range. */
   RangeRead createRead(ReadScope scope, long atVersion) {
-    if (isShown()) {
+    if (isObserved()) {
       // One more row is enough to prove a difference.
       return new RangeRead(
           scope,
           coveredRange,
           query.isReverse(),
           atVersion,
-          shownRows.size() + 1,
+          observedRows.size() + 1,
           /* isSizeLimited= */ false);
     }
     int deleteCount = 0;
@@ -71,10 +73,11 @@ final class ScanCall extends PendingCall<ScanPage> {
   }
 
   /**
-   * Accepts the result of {@link #createRead}, or returns a key that differs from the shown rows.
+   * Accepts the result of {@link #createRead}, or returns a key that differs from the observed
+   * rows.
    */
   @Nullable Key acceptResult(RangeResult newResult) {
-    if (isShown()) {
+    if (isObserved()) {
       Key changedKey = findChangedKey(listVersions(newResult));
       if (changedKey != null) {
         return changedKey;
@@ -88,15 +91,15 @@ final class ScanCall extends PendingCall<ScanPage> {
   }
 
   private @Nullable Key findChangedKey(List<RowVersion> newRows) {
-    int commonCount = Math.min(shownRows.size(), newRows.size());
+    int commonCount = Math.min(observedRows.size(), newRows.size());
     for (int index = 0; index < commonCount; index++) {
-      if (!shownRows.get(index).equals(newRows.get(index))) {
-        Key oldKey = shownRows.get(index).key();
+      if (!observedRows.get(index).equals(newRows.get(index))) {
+        Key oldKey = observedRows.get(index).key();
         Key newKey = newRows.get(index).key();
         return (oldKey.compareTo(newKey) < 0) == query.isReverse() ? newKey : oldKey;
       }
     }
-    List<RowVersion> longerRows = shownRows.size() > commonCount ? shownRows : newRows;
+    List<RowVersion> longerRows = observedRows.size() > commonCount ? observedRows : newRows;
     return longerRows.size() > commonCount ? longerRows.get(commonCount).key() : null;
   }
 
@@ -107,21 +110,21 @@ final class ScanCall extends PendingCall<ScanPage> {
   }
 
   @Override
-  ScanPage showResult(long viewVersion) {
+  ScanPage createResult(long viewVersion) {
     RangeResult rangeResult = Objects.requireNonNull(stored);
     Map<Key, BufferedWrite> ownWrites = writesByKey;
     stored = null;
     writesByKey = Map.of();
     accesses.addPages(rangeResult.pageRanges());
-    shownPageRanges = rangeResult.pageRanges();
-    shownRows = listVersions(rangeResult);
+    observedPageRanges = rangeResult.pageRanges();
+    observedRows = listVersions(rangeResult);
     coveredRange = rangeResult.getCoveredRange(query);
     return rangeResult.createPage(query, ownWrites);
   }
 
-  /** Returns what the commit must validate; nothing unless the result was shown. */
+  /** Returns what the commit must validate; nothing unless the result was observed. */
   List<ScanAccess> createAccesses() {
-    return shownPageRanges.stream()
+    return observedPageRanges.stream()
         .map(range -> new ScanAccess(range, validFrom, validThrough))
         .toList();
   }

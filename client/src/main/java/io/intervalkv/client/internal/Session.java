@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The state that the transactions of one session share, and the way onto their event loop. */
+/** The state that the transactions of one session share, and the access to their event loop. */
 final class Session {
   private final EventLoop loop;
   private final LoopAccess access;
@@ -196,7 +196,7 @@ final class Session {
    * Runs {@code operation} on the loop; at once if this is the loop's thread. Fails {@code result}
    * if the operation throws, or if the session is closed and so the operation does not run.
    */
-  void submit(CompletableFuture<?> result, Runnable operation) {
+  void submitOperation(CompletableFuture<?> result, Runnable operation) {
     if (isLoopThread()) {
       runOperation(result, operation);
       return;

@@ -114,7 +114,7 @@ final class SessionDatabase implements Database {
     session.checkClusterId(id.clusterId(), "transaction id");
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
-    session.submit(
+    session.submitOperation(
         result,
         () ->
             OutcomeQuery.sendQuery(
@@ -157,7 +157,7 @@ final class SessionDatabase implements Database {
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
-    session.submit(result, () -> new StatusQuery(session, result).sendRequests());
+    session.submitOperation(result, () -> new StatusQuery(session, result).sendRequests());
     return result;
   }
 
@@ -166,7 +166,7 @@ final class SessionDatabase implements Database {
     session.checkBlockingAllowed();
     Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
     CompletableFuture<ClusterMap> result = new CompletableFuture<>();
-    session.submit(result, () -> new NodeStateCall(session, result).sendRequest(request));
+    session.submitOperation(result, () -> new NodeStateCall(session, result).sendRequest(request));
     return Futures.awaitResult(result);
   }
 
@@ -178,7 +178,8 @@ final class SessionDatabase implements Database {
     session.checkBlockingAllowed();
     long minAgeMillis = minAge.toMillis();
     CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
-    session.submit(result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
+    session.submitOperation(
+        result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
     return Futures.awaitResult(result);
   }
 

@@ -151,7 +151,7 @@ final class SnapshotReader implements SnapshotTransaction {
           session.raiseVersion(version);
           result.complete(value);
         };
-    session.submit(
+    session.submitOperation(
         result,
         () -> {
           waitingCalls.add(() -> operation.accept(call, resultHandler));

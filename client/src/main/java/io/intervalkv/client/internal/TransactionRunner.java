@@ -50,14 +50,14 @@ final class TransactionRunner<T extends @Nullable Object> {
       Attempt attempt = new Attempt(session, context, ++attemptCount);
       CompletableFuture<Boolean> retrySignal = new CompletableFuture<>();
       Runnable retry = () -> retrySignal.complete(true);
-      Runnable ending;
+      Runnable completionTask;
       try {
         T value = body.apply(attempt);
-        ending = () -> commitAttempt(attempt, value, retry);
+        completionTask = () -> commitAttempt(attempt, value, retry);
       } catch (RuntimeException | Error error) {
-        ending = () -> handleBodyError(attempt, error, retry);
+        completionTask = () -> handleBodyError(attempt, error, retry);
       }
-      session.submit(result, ending);
+      session.submitOperation(result, completionTask);
       Futures.awaitResult(CompletableFuture.anyOf(result, retrySignal));
     }
     return Futures.awaitResult(result);
@@ -65,7 +65,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   CompletableFuture<TransactionResult<T>> runAsync(
       Function<? super Attempt, CompletionStage<T>> body) {
-    session.submit(result, () -> startAttempt(body));
+    session.submitOperation(result, () -> startAttempt(body));
     return result;
   }
 
@@ -84,7 +84,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             Math.max(0, getRemainingNanos()) + BODY_GRACE_NANOS, () -> handleBodyTimeout(attempt));
     stage.whenComplete(
         (value, error) ->
-            session.submit(
+            session.submitOperation(
                 result,
                 () -> {
                   bodyTimer.cancel();
@@ -213,7 +213,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         delayNanos,
         () ->
             budget.acquireToken(
-                context, () -> session.submit(result, retry), () -> failWithAbort(aborted)));
+                context,
+                () -> session.submitOperation(result, retry),
+                () -> failWithAbort(aborted)));
   }
 
   private void failWithAbort(CommitResult.Aborted aborted) {

@@ -30,7 +30,7 @@ public final class BinaryReader {
 
   /** Returns the next byte, unsigned. */
   public int readByte() {
-    return buffer[advance(1)] & 0xFF;
+    return buffer[advancePosition(1)] & 0xFF;
   }
 
   public boolean readBoolean() {
@@ -42,11 +42,11 @@ public final class BinaryReader {
   }
 
   public int readInt() {
-    return (int) BinaryWriter.INT_VIEW.get(buffer, advance(Integer.BYTES));
+    return (int) BinaryWriter.INT_VIEW.get(buffer, advancePosition(Integer.BYTES));
   }
 
   public long readLong() {
-    return (long) BinaryWriter.LONG_VIEW.get(buffer, advance(Long.BYTES));
+    return (long) BinaryWriter.LONG_VIEW.get(buffer, advancePosition(Long.BYTES));
   }
 
   /** Reads a fixed-width field that must not be negative, such as a version or a time. */
@@ -81,7 +81,7 @@ public final class BinaryReader {
 
   /** Reads bytes that have no length prefix. */
   public byte[] readRawBytes(int length) {
-    int start = advance(length);
+    int start = advancePosition(length);
     return Arrays.copyOfRange(buffer, start, start + length);
   }
 
@@ -95,7 +95,7 @@ public final class BinaryReader {
 
   public String readString() {
     int length = readVarInt();
-    return new String(buffer, advance(length), length, StandardCharsets.UTF_8);
+    return new String(buffer, advancePosition(length), length, StandardCharsets.UTF_8);
   }
 
   /** Reads one of {@code constants}, which is the enum's {@code values()}. */
@@ -138,7 +138,7 @@ public final class BinaryReader {
   }
 
   public void skipBytes(int length) {
-    advance(length);
+    advancePosition(length);
   }
 
   /** Returns an argument for {@link #copyBytesSince}. */
@@ -176,7 +176,7 @@ public final class BinaryReader {
     return count;
   }
 
-  private int advance(int length) {
+  private int advancePosition(int length) {
     if (length < 0 || length > limit - position) {
       throw new MalformedDataException(
           "field needs " + length + " bytes, but " + getRemainingBytes() + " remain");

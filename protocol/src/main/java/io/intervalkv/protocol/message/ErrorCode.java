@@ -19,6 +19,6 @@ public enum ErrorCode {
    * A version or the creation time of an id is far ahead of the shard's clock. This is transient.
    */
   FUTURE_VERSION,
-  /** The request violates the protocol or a limit. Repeating it has no use. */
+  /** The request violates the protocol or a limit. A repetition fails too. */
   INVALID_REQUEST
 }
