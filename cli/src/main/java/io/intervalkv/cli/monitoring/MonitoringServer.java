@@ -113,7 +113,7 @@ public final class MonitoringServer implements AutoCloseable {
       }
       switch (exchange.getRequestURI().getPath()) {
         case "/health" -> sendVerdict(exchange, probe.probeNode().error(), "healthy");
-        case "/ready" -> sendVerdict(exchange, probe.probeNode().findReadinessObstacle(), "ready");
+        case "/ready" -> sendVerdict(exchange, probe.probeNode().findReadinessError(), "ready");
         case "/metrics" -> sendMetrics(exchange);
         default -> sendText(exchange, 404, "expected /health, /ready or /metrics");
       }

@@ -56,7 +56,7 @@ final class NodeCollector implements MultiCollector {
     NodeSnapshot snapshot = result.snapshot();
     metrics.addGauge("node_healthy", "1 if /health succeeds.", snapshot != null ? 1 : 0);
     metrics.addGauge(
-        "node_ready", "1 if /ready succeeds.", result.findReadinessObstacle() == null ? 1 : 0);
+        "node_ready", "1 if /ready succeeds.", result.findReadinessError() == null ? 1 : 0);
     File directory = dataDirectory.toFile();
     metrics.addGauge(
         "disk_free_bytes",

@@ -17,8 +17,8 @@ final class NodeProbe {
   /** Has exactly one of its fields. */
   record Result(@Nullable NodeSnapshot snapshot, @Nullable String error) {
     /** Returns null if the node is ready. */
-    @Nullable String findReadinessObstacle() {
-      return snapshot == null ? error : snapshot.findReadinessObstacle();
+    @Nullable String findReadinessError() {
+      return snapshot == null ? error : snapshot.findReadinessError();
     }
   }
 

@@ -293,6 +293,17 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Any replica reads its whole state, and answers with {@link Reply.ChecksumReply}. While it
+   * computes another checksum or has no state, it answers with {@link ErrorCode#OVERLOADED}.
+   */
+  record GetChecksum() implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(12);
+    }
+  }
+
+  /**
    * Asks a leader for its oldest undecided votes, and changes nothing; answered with {@link
    * Reply.UndecidedReply}. The answer comes from memory, and does not prove leadership.
    */
@@ -301,21 +312,6 @@ public sealed interface Request extends Encodable {
     public void encode(BinaryWriter writer) {
       writer.writeByte(20);
       writer.writeVarLong(minAgeMillis);
-    }
-  }
-
-  default boolean hasReply() {
-    return !(this instanceof Decide || this instanceof UpdateIntents);
-  }
-
-  /**
-   * Any replica reads its whole state, and answers with {@link Reply.ChecksumReply}. While it
-   * computes another checksum or has no state, it answers with {@link ErrorCode#OVERLOADED}.
-   */
-  record GetChecksum() implements Request {
-    @Override
-    public void encode(BinaryWriter writer) {
-      writer.writeByte(12);
     }
   }
 
@@ -386,6 +382,10 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  default boolean hasReply() {
+    return !(this instanceof Decide || this instanceof UpdateIntents);
+  }
+
   static Request decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -446,12 +446,12 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong());
       case 12 -> new GetChecksum();
+      case 20 -> new ListUndecided(reader.readVarLong());
       case 32 -> new ListNodes();
       case 33 -> new SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
       case 34 -> new AddNode(NodeInfo.decode(reader));
       case 35 -> new ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
       case 36 -> new ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
-      case 20 -> new ListUndecided(reader.readVarLong());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

@@ -41,7 +41,7 @@ public record NodeSnapshot(
   }
 
   /** Returns why the shards of this node could not yet lose another replica, or null. */
-  public @Nullable String findReadinessObstacle() {
+  public @Nullable String findReadinessError() {
     if (status.loops().size() < loopCount) {
       return "the node is starting, or waits for the other initial nodes";
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells the metadata shard which nodes are down, and that this one is up. It sends nothing while
  * the map agrees with the loop's own heartbeats. Only a serving leader reports another node, so
- * that a node which is cut off itself accuses nobody.
+ * that a partitioned node reports no other node as down.
  */
 final class HealthReporter {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

@@ -44,7 +44,7 @@ public final class Node {
   // Confined to loop 0.
   private final NodeRecordStore recordStore;
   private final ClusterFormation formation;
-  private @Nullable NodeRecordKeeper recordKeeper;
+  private @Nullable NodeRecordUpdater recordUpdater;
   private @Nullable MapGossip gossip;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
@@ -130,7 +130,7 @@ public final class Node {
   private void startLoops(NodeRecord joinedRecord) {
     nodeId = joinedRecord.nodeId();
     NodeEnvironment.LoopResources first = environment.getLoops().getFirst();
-    recordKeeper = new NodeRecordKeeper(recordStore, joinedRecord, this::publishMap);
+    recordUpdater = new NodeRecordUpdater(recordStore, joinedRecord, this::publishMap);
     gossip =
         new MapGossip(
             first.eventLoop(),
@@ -139,7 +139,7 @@ public final class Node {
             joinedRecord.requireCluster().map(),
             config.cluster().contacts(),
             config.tuning().membership().gossipInterval(),
-            recordKeeper::offerMap);
+            recordUpdater::offerMap);
     gossip.start();
     for (NodeLoop loop : loops) {
       loop.getEventLoop().execute(() -> loop.start(joinedRecord));
@@ -159,7 +159,7 @@ public final class Node {
 
   /** Reports a committed map, which may be an old one. Called on any loop. */
   void offerMap(ClusterMap map) {
-    executeOnFirstLoop(() -> Objects.requireNonNull(recordKeeper).offerMap(map));
+    executeOnFirstLoop(() -> Objects.requireNonNull(recordUpdater).offerMap(map));
   }
 
   /** Called on loop 0, once the node has joined its cluster. */
@@ -178,7 +178,7 @@ public final class Node {
    */
   void completeRecovery(int shardId, Runnable onDurable) {
     executeOnFirstLoop(
-        () -> Objects.requireNonNull(recordKeeper).completeRecovery(shardId, onDurable));
+        () -> Objects.requireNonNull(recordUpdater).completeRecovery(shardId, onDurable));
   }
 
   private void executeOnFirstLoop(Runnable task) {

@@ -55,7 +55,7 @@ public final class Peer {
   private long nextKeepaliveNanos;
   private long lastPingRunningNanos;
   private long peakDelayNanos;
-  private long exclusionDebtNanos;
+  private long recentExclusionNanos;
   private long nextTransferNanos;
   private boolean hasReportedImpairment;
   private boolean isExcluded;
@@ -216,12 +216,12 @@ public final class Peer {
     isExcluded =
         isImpaired
             && !monitor.getHealth().isLoopSlow()
-            && exclusionDebtNanos
+            && recentExclusionNanos
                 < MAX_EXCLUSION_TIMEOUT_COUNT * settings.minElectionTimeout().toNanos();
     if (isExcluded) {
-      exclusionDebtNanos += tickNanos;
+      recentExclusionNanos += tickNanos;
     } else if (!isImpaired) {
-      exclusionDebtNanos = Math.max(0, exclusionDebtNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
+      recentExclusionNanos = Math.max(0, recentExclusionNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
     }
   }
 

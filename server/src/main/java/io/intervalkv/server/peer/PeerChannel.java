@@ -98,11 +98,11 @@ final class PeerChannel {
   void disconnect() {
     if (connection != null) {
       connection.close();
-      forgetConnection();
+      resetConnection();
     }
   }
 
-  private void forgetConnection() {
+  private void resetConnection() {
     connection = null;
     backoffNanos =
         isEstablished ? MIN_BACKOFF_NANOS : Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
@@ -122,7 +122,7 @@ final class PeerChannel {
 
       @Override
       public void handleClose(String reason, boolean isRefused) {
-        forgetConnection();
+        resetConnection();
         listener.handleClose(reason, isRefused);
       }
     };

@@ -74,11 +74,11 @@ public sealed interface PeerFrame extends Encodable {
   }
 
   /**
-   * Passes a decision, or another request without a reply, that reached a follower to the leader.
-   * It is not forwarded again.
+   * Passes a request without a reply, such as a decision, from a follower to the leader. It is not
+   * forwarded again.
    */
-  record ForwardedDecision(RequestFrame request) implements ShardFrame {
-    public ForwardedDecision {
+  record ForwardedRequest(RequestFrame request) implements ShardFrame {
+    public ForwardedRequest {
       if (request.request().hasReply()) {
         throw new MalformedDataException("a forwarded request expects a reply");
       }
@@ -211,7 +211,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarInt(),
                   DurablePosition.decode(reader),
                   RaftMessageCodec.decodeMessage(reader));
-          case 2 -> new ForwardedDecision(RequestFrame.decode(reader));
+          case 2 -> new ForwardedRequest(RequestFrame.decode(reader));
           case 3 ->
               new SnapshotOffer(
                   reader.readVarInt(),

@@ -13,8 +13,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * The replicas of each shard once the running moves, and any imagined ones, have ended. The counts
- * omit the metadata shard, which is small.
+ * The replicas of each shard once the running moves, and the steps passed to {@link #applyStep},
+ * have ended. The counts omit the metadata shard, which is small.
  */
 final class Layout {
   /** The replacement of the replica at the endpoint {@code source} by one on {@code target}. */

@@ -57,16 +57,16 @@ public final class MembershipChanges {
       return state == NodeState.REMOVING ? null : "node " + nodeId + " was removed";
     }
     if (state != NodeState.ACTIVE && node.state() == NodeState.ACTIVE) {
-      String obstacle = findEvacuationObstacle(draft, node.withState(state));
-      if (obstacle != null) {
-        return obstacle;
+      String error = findEvacuationError(draft, node.withState(state));
+      if (error != null) {
+        return error;
       }
     }
     draft.putNode(node.withState(state));
     return null;
   }
 
-  private static @Nullable String findEvacuationObstacle(MapDraft draft, NodeInfo node) {
+  private static @Nullable String findEvacuationError(MapDraft draft, NodeInfo node) {
     List<NodeInfo> remainingNodes =
         draft.listNodes().stream()
             .filter(other -> other.nodeId() != node.nodeId() && other.state() == NodeState.ACTIVE)

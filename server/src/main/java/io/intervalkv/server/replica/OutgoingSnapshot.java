@@ -136,7 +136,7 @@ final class OutgoingSnapshot {
         cancel();
         listener.handleCompletion(position, lastAckNanos - startNanos);
       }
-      case REFUSED -> fail("the receiver refused it");
+      case REFUSED -> failTransfer("the receiver refused it");
     }
   }
 
@@ -145,9 +145,9 @@ final class OutgoingSnapshot {
       return;
     }
     if (nowNanos - lastAckNanos > settings.silenceTimeout().toNanos()) {
-      fail("the receiver does not answer");
+      failTransfer("the receiver does not answer");
     } else if (nowNanos - lastProgressNanos > settings.progressTimeout().toNanos()) {
-      fail("the receiver makes no progress");
+      failTransfer("the receiver makes no progress");
     } else if (nowNanos - lastResendNanos > settings.resendTimeout().toNanos()) {
       resendWindow(reader);
     }
@@ -190,7 +190,7 @@ final class OutgoingSnapshot {
         });
   }
 
-  private void fail(String reason) {
+  private void failTransfer(String reason) {
     cancel();
     listener.handleFailure(reason);
   }

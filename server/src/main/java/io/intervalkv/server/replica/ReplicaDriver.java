@@ -213,7 +213,7 @@ public final class ReplicaDriver implements RequestTarget {
     }
     switch (frame) {
       case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
-      case PeerFrame.ForwardedDecision forwarded ->
+      case PeerFrame.ForwardedRequest forwarded ->
           gate.handleRequest(InboundRequest.createForwarded(forwarded.request()));
       case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
       case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);

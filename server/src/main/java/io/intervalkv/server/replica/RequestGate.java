@@ -223,7 +223,7 @@ final class RequestGate {
         && !request.isForwarded()
         && peers.getPeer(leaderHint).canSendBulkData()) {
       context.countEvent("forwarded_decisions");
-      peers.getPeer(leaderHint).sendFrame(new PeerFrame.ForwardedDecision(request.getFrame()));
+      peers.getPeer(leaderHint).sendFrame(new PeerFrame.ForwardedRequest(request.getFrame()));
     }
   }
 }

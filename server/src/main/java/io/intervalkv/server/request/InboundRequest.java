@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A received request. While it is unanswered, it is in at most one list. */
 public final class InboundRequest extends IntrusiveList.Node<InboundRequest> implements Responder {
-  /** The connection id of decisions that another replica has forwarded. It never closes. */
+  /** The connection id of requests that another replica has forwarded. It never closes. */
   private static final long FORWARDED_CONNECTION_ID = Long.MAX_VALUE;
 
   private final RequestFrame frame;
@@ -50,12 +50,12 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
     this.connection = connection;
   }
 
-  /** Wraps a decision that another replica has forwarded. */
+  /** Wraps a request without a reply that another replica has forwarded. */
   public static InboundRequest createForwarded(RequestFrame frame) {
     return new InboundRequest(frame, 0, 0, null);
   }
 
-  /** Moves the duty to reply to a new object, so that a stopped leader's reply is ignored. */
+  /** Returns a copy that replaces this responder, so that a stopped leader's reply is ignored. */
   public InboundRequest detachResponder() {
     isAnswered = true;
     releaseTransfer();
@@ -140,7 +140,7 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
     return frameBytes;
   }
 
-  /** Must not be called for a forwarded decision. */
+  /** Must not be called for a forwarded request. */
   ClientConnection getConnection() {
     return Objects.requireNonNull(connection);
   }

@@ -50,7 +50,7 @@ final class LargeTransfers {
     minLargeBytes = limits.minLargeBytes();
     long maxBytes = limits.maxUnansweredBytes();
     ReplyBacklog backlog = new ReplyBacklog(loop, maxBytes);
-    Predicate<InboundRequest> replyCheck = request -> backlog.hasRoom(request.getConnection());
+    Predicate<InboundRequest> replyCheck = request -> backlog.hasCapacity(request.getConnection());
     replyBacklog = backlog;
     prepares =
         new TransferQueue(

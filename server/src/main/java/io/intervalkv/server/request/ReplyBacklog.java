@@ -40,7 +40,7 @@ final class ReplyBacklog {
   }
 
   /** Returns whether a large reply for {@code connection} may be read from the store now. */
-  boolean hasRoom(ClientConnection connection) {
+  boolean hasCapacity(ClientConnection connection) {
     return connection.getQueuedBytes() < MAX_CONNECTION_BYTES && sumQueuedBytes() < maxBytes;
   }
 

@@ -92,7 +92,7 @@ final class TransferQueue {
     }
     Transfer transfer = new Transfer(request, sizeBytes, action);
     request.transfer = transfer;
-    if (waitingTransfers.isEmpty() && hasRoom(transfer) && readinessCheck.test(request)) {
+    if (waitingTransfers.isEmpty() && hasCapacity(transfer) && readinessCheck.test(request)) {
       startTransfer(transfer);
     } else {
       waitingTransfers.add(transfer);
@@ -124,7 +124,7 @@ final class TransferQueue {
         transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
         refusal.accept(transfer.request);
       } else if (readinessCheck.test(transfer.request)) {
-        if (!hasRoom(transfer)) {
+        if (!hasCapacity(transfer)) {
           break;
         }
         transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
@@ -135,7 +135,7 @@ final class TransferQueue {
     schedulePoll();
   }
 
-  private boolean hasRoom(Transfer transfer) {
+  private boolean hasCapacity(Transfer transfer) {
     return (activeBytes == 0 || activeBytes + transfer.sizeBytes <= windowBytes)
         && (rateLimit == null || rateLimit.mayStartTransfer());
   }

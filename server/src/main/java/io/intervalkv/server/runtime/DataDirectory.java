@@ -158,7 +158,7 @@ final class DataDirectory implements AutoCloseable {
    * Returns why the disk cannot take {@code requiredBytes}, or null after a synced test write. On a
    * full disk it first deletes the trash files of the engines, which must be closed.
    */
-  @Nullable String findWriteObstacle(long requiredBytes) {
+  @Nullable String findWriteError(long requiredBytes) {
     try {
       if (getFreeBytes() < requiredBytes) {
         for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {

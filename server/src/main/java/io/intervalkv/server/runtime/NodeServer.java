@@ -100,7 +100,7 @@ public final class NodeServer implements AutoCloseable {
         isStarted = true;
       } finally {
         if (!isStarted) {
-          server.terminate();
+          server.completeTermination();
         }
       }
       Thread.ofPlatform().name("node-supervisor").start(server::superviseRuns);
@@ -196,7 +196,7 @@ public final class NodeServer implements AutoCloseable {
     } catch (Throwable error) {
       closeSignal.reportFailure(error);
     }
-    terminate();
+    completeTermination();
   }
 
   private void awaitRun(NodeRun currentRun) {
@@ -253,17 +253,17 @@ public final class NodeServer implements AutoCloseable {
     long requiredBytes = computeRequiredBytes();
     long restartNanos = System.nanoTime() + restartDelay.toNanos();
     restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
-    boolean isObstacleLogged = false;
+    boolean isWriteErrorLogged = false;
     try (RefusingListener listener = new RefusingListener(listenAddress, tls, diskError)) {
       do {
-        String obstacle = directory.findWriteObstacle(requiredBytes);
-        if (obstacle == null && System.nanoTime() - restartNanos >= 0) {
+        String writeError = directory.findWriteError(requiredBytes);
+        if (writeError == null && System.nanoTime() - restartNanos >= 0) {
           return true;
         }
-        listener.setReason(obstacle == null ? diskError : obstacle);
-        if (obstacle != null && !isObstacleLogged) {
-          isObstacleLogged = true;
-          LOGGER.error("The node refuses connections while {}", obstacle);
+        listener.setReason(writeError == null ? diskError : writeError);
+        if (writeError != null && !isWriteErrorLogged) {
+          isWriteErrorLogged = true;
+          LOGGER.error("The node refuses connections while {}", writeError);
         }
       } while (!closeSignal.awaitStop(PROBE_INTERVAL));
     }
@@ -276,7 +276,7 @@ public final class NodeServer implements AutoCloseable {
         * (config.tuning().log().segmentBytes() + STATE_RESERVE_BYTES);
   }
 
-  private void terminate() {
+  private void completeTermination() {
     try {
       directory.close();
     } catch (IOException exception) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the commands of one round of the {@link ProposalScheduler} into one log entry, and reports
- * its fate.
+ * when it is applied or written.
  */
 final class CommandLog {
   private static final int TARGET_ENTRY_BYTES = 256 * 1024;

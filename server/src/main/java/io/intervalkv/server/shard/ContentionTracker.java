@@ -17,10 +17,10 @@ final class ContentionTracker {
   private static final int MAX_TRACKED_KEY_COUNT = 64;
   private static final int REPORTED_KEY_COUNT = 5;
 
-  private final TwoWindows<Map<Key, Long>> windows;
+  private final TumblingWindows<Map<Key, Long>> windows;
 
   ContentionTracker(EventLoop eventLoop) {
-    this.windows = new TwoWindows<>(eventLoop, LinkedHashMap::new);
+    this.windows = new TumblingWindows<>(eventLoop, LinkedHashMap::new);
   }
 
   void recordConflict(Key key) {

@@ -47,7 +47,9 @@ final class CreationTimeSet implements Encodable {
     return inserted.length > 2 * MAX_INTERVAL_COUNT ? result.closeSmallestGap() : result;
   }
 
-  /** Joins the intervals that start before {@code micros}, which leaves room for later ones. */
+  /**
+   * Joins the intervals that start before {@code micros}, which frees intervals for later times.
+   */
   CreationTimeSet joinIntervalsBefore(long micros) {
     CreationTimeSet result = this;
     while (result.limits.length > 2 && result.limits[2] < micros) {

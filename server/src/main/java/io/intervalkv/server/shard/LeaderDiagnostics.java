@@ -18,13 +18,13 @@ final class LeaderDiagnostics {
   private final LeaderContext context;
   private final TransactionMetrics metrics;
   private final SlowLog slowLog;
-  private final TwoWindows<LongSummaryStatistics> undecidedMicros;
+  private final TumblingWindows<LongSummaryStatistics> undecidedMicros;
 
   LeaderDiagnostics(LeaderContext context) {
     this.context = context;
     this.metrics = context.loop.getDiagnostics().metrics();
     this.slowLog = context.loop.getDiagnostics().slowLog();
-    this.undecidedMicros = new TwoWindows<>(context.eventLoop, LongSummaryStatistics::new);
+    this.undecidedMicros = new TumblingWindows<>(context.eventLoop, LongSummaryStatistics::new);
   }
 
   void recordRejection(Attempt attempt, Aborted rejection) {

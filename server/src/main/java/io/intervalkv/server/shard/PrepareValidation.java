@@ -52,7 +52,7 @@ final class PrepareValidation {
   private boolean isLoadDeferred;
   private boolean isTimedOut;
   private EventLoop.@Nullable Timer waitTimer;
-  private ValidationPass.@Nullable Blocker blocker;
+  private ValidationPass.@Nullable WaitReason waitReason;
 
   PrepareValidation(
       LeaderContext context, Attempt attempt, Request.Prepare request, Responder responder) {
@@ -103,7 +103,7 @@ final class PrepareValidation {
       if (isLoadDeferred) {
         responders.getFirst().endPhase(Phase.STORAGE, null);
       }
-      validate();
+      runPass();
     }
   }
 
@@ -113,12 +113,12 @@ final class PrepareValidation {
   }
 
   /** Returns what this validation is queued for. */
-  ValidationPass.Blocker getBlocker() {
-    return Objects.requireNonNull(blocker, "validation is not queued");
+  ValidationPass.WaitReason getWaitReason() {
+    return Objects.requireNonNull(waitReason, "validation is not queued");
   }
 
   /** Ends the validation after the attempt's vote or rejection was logged, and reports that. */
-  void finish() {
+  void finishValidation() {
     isFinished = true;
     if (staging != null) {
       staging.cancel();
@@ -137,42 +137,42 @@ final class PrepareValidation {
     }
   }
 
-  void validate() {
+  void runPass() {
     if (isFinished) {
       return;
     }
     // Checked in each pass: a vote below the horizon would fall below the resolved watermark.
     if (request.id().creationMicros() < context.proposedBounds.prepareHorizonMicros()) {
-      reject(new Aborted(AbortReason.TRANSACTION_TOO_OLD, null));
+      rejectAttempt(new Aborted(AbortReason.TRANSACTION_TOO_OLD, null));
       return;
     }
     ValidationPass pass = new ValidationPass(context, this, isTimedOut);
     pass.checkAccesses();
     Aborted rejection = pass.getRejection();
-    ValidationPass.Blocker newBlocker = pass.getBlocker();
+    ValidationPass.WaitReason newReason = pass.getWaitReason();
     if (rejection != null) {
-      reject(rejection);
-    } else if (newBlocker != null) {
-      joinQueue(newBlocker);
+      rejectAttempt(rejection);
+    } else if (newReason != null) {
+      joinQueue(newReason);
     } else {
-      vote(pass.createVote());
+      acceptAttempt(pass.createVote());
     }
   }
 
-  private void joinQueue(ValidationPass.Blocker newBlocker) {
-    if (blocker == null || !blocker.queue().equals(newBlocker.queue())) {
+  private void joinQueue(ValidationPass.WaitReason newReason) {
+    if (waitReason == null || !waitReason.queue().equals(newReason.queue())) {
       // Joined first: leaving may drop a partition whose queue is empty.
-      newBlocker.queue().addWaiter(this);
+      newReason.queue().addWaiter(this);
       leaveQueue();
     }
-    blocker = newBlocker;
-    Attempt holder = newBlocker.holder();
+    waitReason = newReason;
+    Attempt holder = newReason.holder();
     if (holder != null) {
       context.recovery.markBlocking(holder);
     }
     if (waitTimer == null) {
       context.loop.countEvent("prepare_waits");
-      context.contention.recordConflict(newBlocker.key());
+      context.contention.recordConflict(newReason.key());
       long waitNanos =
           Math.max(YOUNGER_WAIT_NANOS, WAIT_ROUND_TRIP_COUNT * context.roundTrip.getNanos());
       boolean isOlder = holder != null && attempt.startMicros < holder.startMicros;
@@ -185,26 +185,26 @@ final class PrepareValidation {
   private void handleTimeout() {
     context.loop.countEvent("prepare_wait_timeouts");
     isTimedOut = true;
-    validate();
+    runPass();
   }
 
   private void leaveQueue() {
-    if (blocker != null) {
-      Attempt holder = blocker.holder();
+    if (waitReason != null) {
+      Attempt holder = waitReason.holder();
       responders
           .getFirst()
           .endPhase(
               Phase.KEY_WAIT,
               holder == null
-                  ? new Blocker(blocker.key(), null, TransactionTag.NONE)
-                  : holder.createBlocker(blocker.key()));
-      blocker.queue().removeWaiter(this);
-      context.ranges.handleChange(blocker.key());
-      blocker = null;
+                  ? new Blocker(waitReason.key(), null, TransactionTag.NONE)
+                  : holder.createBlocker(waitReason.key()));
+      waitReason.queue().removeWaiter(this);
+      context.ranges.handleChange(waitReason.key());
+      waitReason = null;
     }
   }
 
-  private void vote(Vote vote) {
+  private void acceptAttempt(Vote vote) {
     List<Key> heldReads = new ArrayList<>();
     List<PendingWrite> writes = new ArrayList<>();
     List<PendingAdd> adds = new ArrayList<>();
@@ -239,10 +239,10 @@ final class PrepareValidation {
             adds),
         /* isStaged= */ staging != null);
     context.recovery.watchVote(attempt, request);
-    finish();
+    finishValidation();
   }
 
-  private void reject(Aborted rejection) {
+  private void rejectAttempt(Aborted rejection) {
     if (rejection.key() != null) {
       context.contention.recordConflict(rejection.key());
     }

@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses requests that are invalid or misrouted, before they change any state. */
+/**
+ * Refuses requests that are invalid or misrouted, before they change any state. Each check returns
+ * the reason to refuse its request, or null. A refusal is not a vote.
+ */
 final class RequestChecker {
   /** Above this backlog, new transactions wait at their clients. */
   private static final long MAX_UNAPPLIED_BYTES = 32L * 1024 * 1024;
@@ -29,7 +32,6 @@ final class RequestChecker {
     this.context = context;
   }
 
-  /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkRead(Request.Read request) {
     if (request.keys().isEmpty() || request.claimedKeyCount() > request.keys().size()) {
       return createInvalid("a read needs a key, and cannot claim more keys than it has");
@@ -42,7 +44,6 @@ final class RequestChecker {
     return checkVersions(request.sessionVersion(), request.atVersion());
   }
 
-  /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkScan(Request.Scan request) {
     if (!isOwned(request.range().partition())) {
       return createWrongShard("partition " + request.range().partition());
@@ -50,7 +51,6 @@ final class RequestChecker {
     return checkPage(request.maxRowCount(), request.sessionVersion(), request.atVersion());
   }
 
-  /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkEnumeration(Request.Enumerate request) {
     if (request.atVersion() == Request.Read.LATEST
         || (!request.isFirstPage() && !isOwned(request.position()))) {
@@ -59,7 +59,6 @@ final class RequestChecker {
     return checkPage(request.maxRowCount(), 0, request.atVersion());
   }
 
-  /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkPin(Request.Pin request) {
     if (request.durationMicros() == 0) {
       return null;
@@ -103,7 +102,6 @@ final class RequestChecker {
         "version " + version + " is below the oldest readable version " + gcVersion);
   }
 
-  /** Returns the reason to refuse {@code request} without a vote, or null. */
   Reply.@Nullable Failure checkPrepare(Request.Prepare request) {
     if (request.decisionFunctionVersion() != DecisionFunction.VERSION) {
       return createInvalid(
@@ -120,7 +118,6 @@ final class RequestChecker {
     return failure != null ? failure : checkCreationTime(request.id());
   }
 
-  /** Returns the reason to refuse {@code request}, or null. */
   Reply.@Nullable Failure checkOutcomeQuery(Request.GetOutcome request) {
     return context.isHome(request.id())
         ? checkCreationTime(request.id())

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try to finish a voted attempt in its client's stead: collects the other participants' states,
- * applies the decision function, and distributes the result. It never aborts on a timeout.
+ * One round of the recovery of a voted attempt: collects the other participants' states, applies
+ * the decision function, and distributes the result. It never aborts on a timeout.
  */
 final class Resolution {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -117,7 +117,8 @@ public final class RowCache {
       slab.get(value);
     }
     state.restoreRows(new StoredRow(version, valueLength, value), olderVersions);
-    // Storing it again moves it to the young end, which approximates least-recently-used eviction.
+    // Storing it again moves it to the append position, which approximates least-recently-used
+    // eviction.
     state.isCached = !isAboutToExpire(position);
   }
 

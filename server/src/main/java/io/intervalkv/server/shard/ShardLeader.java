@@ -66,7 +66,7 @@ final class ShardLeader implements LeaderService {
     }
     switch (request) {
       case Request.Read read -> {
-        if (isAdmitted(checker.checkRead(read), responder)) {
+        if (admitRequest(checker.checkRead(read), responder)) {
           if (read.claim() == null) {
             new PointRead(context, read, responder, null).start();
           } else {
@@ -75,7 +75,7 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.Scan scan -> {
-        if (isAdmitted(checker.checkScan(scan), responder)) {
+        if (admitRequest(checker.checkScan(scan), responder)) {
           if (scan.claim() != null) {
             context.intents.claimRange(scan.range(), scan.claim(), responder);
           }
@@ -83,19 +83,19 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.Enumerate enumerate -> {
-        if (isAdmitted(checker.checkEnumeration(enumerate), responder)) {
+        if (admitRequest(checker.checkEnumeration(enumerate), responder)) {
           new PageRead.Enumeration(context, enumerate, responder).start();
         }
       }
       case Request.Pin pin -> {
-        if (isAdmitted(checker.checkPin(pin), responder)) {
+        if (admitRequest(checker.checkPin(pin), responder)) {
           context.pins.logPin(pin, responder);
         }
       }
       case Request.UpdateIntents update ->
           context.intents.updateIntents(update.ownerId(), update.isRelease());
       case Request.Prepare prepare -> {
-        if (isAdmitted(checker.checkPrepare(prepare), responder)) {
+        if (admitRequest(checker.checkPrepare(prepare), responder)) {
           context.attempts.findAttempt(prepare.id(), new PrepareHandler(prepare, responder));
         }
       }
@@ -103,7 +103,7 @@ final class ShardLeader implements LeaderService {
       case Request.Resolve resolve ->
           context.attempts.findAttempt(resolve.id(), new ResolveHandler(resolve.id(), responder));
       case Request.GetOutcome query -> {
-        if (isAdmitted(checker.checkOutcomeQuery(query), responder)) {
+        if (admitRequest(checker.checkOutcomeQuery(query), responder)) {
           context.attempts.findAttempt(query.id(), new OutcomeHandler(query.id(), responder));
         }
       }
@@ -121,7 +121,8 @@ final class ShardLeader implements LeaderService {
     }
   }
 
-  private static boolean isAdmitted(Reply.@Nullable Failure failure, Responder responder) {
+  /** Sends {@code failure} and returns false, unless it is null. */
+  private static boolean admitRequest(Reply.@Nullable Failure failure, Responder responder) {
     if (failure != null) {
       responder.sendReply(failure);
     }

@@ -25,7 +25,7 @@ final class ValidationPass {
    * @param range the range of a blocked scan; null for a blocked access to one key
    * @param holder the undecided attempt that blocks; null for an intent or an earlier waiter
    */
-  record Blocker(
+  record WaitReason(
       WaitQueue queue,
       Key key,
       AccessMode mode,
@@ -47,7 +47,7 @@ final class ValidationPass {
   private boolean readsClaimedKey;
 
   private @Nullable Aborted rejection;
-  private @Nullable Blocker blocker;
+  private @Nullable WaitReason waitReason;
 
   ValidationPass(LeaderContext context, PrepareValidation validation, boolean isTimedOut) {
     this.context = context;
@@ -73,7 +73,7 @@ final class ValidationPass {
       checkScan(check);
     }
     if (lower > upper) {
-      reject(AbortReason.STALE_READ, upperKey);
+      recordRejection(AbortReason.STALE_READ, upperKey);
     }
   }
 
@@ -81,8 +81,8 @@ final class ValidationPass {
     return rejection;
   }
 
-  @Nullable Blocker getBlocker() {
-    return blocker;
+  @Nullable WaitReason getWaitReason() {
+    return waitReason;
   }
 
   Vote createVote() {
@@ -137,7 +137,7 @@ final class ValidationPass {
     if (owner != null && owner.precedes(request, context.eventLoop.getMonotonicNanos())) {
       if (access.isRead()) {
         // The owner is about to overwrite what this transaction has read.
-        reject(AbortReason.WRITE_CONFLICT, state.key);
+        recordRejection(AbortReason.WRITE_CONFLICT, state.key);
       } else {
         waitForKey(state, mode, null);
       }
@@ -157,7 +157,7 @@ final class ValidationPass {
       case ALWAYS -> {}
       case SOMETIMES ->
           waitForKey(state, AccessMode.ADD, state.findConflictingHolder(AccessMode.WRITE));
-      case NEVER -> reject(AbortReason.COUNTER_CHECK_FAILED, state.key);
+      case NEVER -> recordRejection(AbortReason.COUNTER_CHECK_FAILED, state.key);
     }
   }
 
@@ -165,7 +165,7 @@ final class ValidationPass {
   private void checkRangesOfKey(RangeTable.Partition partition, Key key, AccessMode mode) {
     List<Attempt> holders = partition.holds.findOwners(key);
     if (!holders.isEmpty()) {
-      waitFor(new Blocker(partition.queue, key, mode, null, holders.getFirst()));
+      recordWait(new WaitReason(partition.queue, key, mode, null, holders.getFirst()));
       return;
     }
     long nowNanos = context.eventLoop.getMonotonicNanos();
@@ -175,7 +175,7 @@ final class ValidationPass {
     if (isClaimed
         || hasEarlierWaiter(
             partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {
-      waitFor(new Blocker(partition.queue, key, mode, null, null));
+      recordWait(new WaitReason(partition.queue, key, mode, null, null));
     }
   }
 
@@ -192,8 +192,8 @@ final class ValidationPass {
     } else if (!writers.isEmpty()
         || hasEarlierWaiter(
             check.getQueue(), waiter -> waiter.range() == null && range.contains(waiter.key()))) {
-      waitFor(
-          new Blocker(
+      recordWait(
+          new WaitReason(
               check.getQueue(),
               range.partition(),
               AccessMode.READ,
@@ -211,23 +211,23 @@ final class ValidationPass {
   }
 
   /** Keeps queues first-in first-out, so that a stream of sharing accesses starves no other. */
-  private boolean hasEarlierWaiter(WaitQueue queue, Predicate<Blocker> isConflicting) {
+  private boolean hasEarlierWaiter(WaitQueue queue, Predicate<WaitReason> isConflicting) {
     return !isTimedOut
-        && queue.hasEarlierWaiter(validation, waiter -> isConflicting.test(waiter.getBlocker()));
+        && queue.hasEarlierWaiter(validation, waiter -> isConflicting.test(waiter.getWaitReason()));
   }
 
   private void waitForKey(KeyState state, AccessMode mode, @Nullable Attempt holder) {
     if (state.queue == null) {
       state.queue = new WaitQueue(context.eventLoop);
     }
-    waitFor(new Blocker(state.queue, state.key, mode, null, holder));
+    recordWait(new WaitReason(state.queue, state.key, mode, null, holder));
   }
 
-  private void waitFor(Blocker newBlocker) {
+  private void recordWait(WaitReason newReason) {
     if (isTimedOut) {
-      reject(AbortReason.WRITE_CONFLICT, newBlocker.key());
-    } else if (blocker == null) {
-      blocker = newBlocker;
+      recordRejection(AbortReason.WRITE_CONFLICT, newReason.key());
+    } else if (waitReason == null) {
+      waitReason = newReason;
     }
   }
 
@@ -242,7 +242,7 @@ final class ValidationPass {
     }
   }
 
-  private void reject(AbortReason reason, @Nullable Key key) {
+  private void recordRejection(AbortReason reason, @Nullable Key key) {
     if (rejection == null) {
       rejection = new Aborted(reason, key);
     }

@@ -81,7 +81,7 @@ final class VoteLedger {
         rejection,
         context.log.appendCommand(new ShardCommand.Reject(attempt.id, isFromResolver)));
     if (validation != null) {
-      validation.finish();
+      validation.finishValidation();
     }
   }
 

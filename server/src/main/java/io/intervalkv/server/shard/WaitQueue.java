@@ -49,7 +49,7 @@ final class WaitQueue {
       eventLoop.execute(
           () -> {
             isWakeScheduled = false;
-            List.copyOf(waiters).forEach(PrepareValidation::validate);
+            List.copyOf(waiters).forEach(PrepareValidation::runPass);
           });
     }
   }

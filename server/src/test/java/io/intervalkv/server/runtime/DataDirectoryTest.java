@@ -17,10 +17,10 @@ class DataDirectoryTest {
       Path secondTrashFile = Files.createFile(path.resolve("loop-1/state/000012.blob.trash"));
       Path table = Files.createFile(path.resolve("loop-1/state/000013.sst"));
 
-      assertThat(directory.findWriteObstacle(1)).isNull();
+      assertThat(directory.findWriteError(1)).isNull();
       assertThat(firstTrashFile).exists();
 
-      assertThat(directory.findWriteObstacle(Long.MAX_VALUE)).contains("is full");
+      assertThat(directory.findWriteError(Long.MAX_VALUE)).contains("is full");
       assertThat(firstTrashFile).doesNotExist();
       assertThat(secondTrashFile).doesNotExist();
       assertThat(table).exists();

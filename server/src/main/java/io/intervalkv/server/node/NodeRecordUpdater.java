@@ -11,13 +11,13 @@ import java.util.function.Consumer;
  * <p>A map takes effect only once it is durable. A node would otherwise restart with a map that
  * lacks a replica which votes already, and delete it.
  */
-final class NodeRecordKeeper {
+final class NodeRecordUpdater {
   private final NodeRecordStore store;
   private final Consumer<NodeRecord> onMapStored;
   private NodeRecord record;
   private boolean isStoringMap;
 
-  NodeRecordKeeper(NodeRecordStore store, NodeRecord record, Consumer<NodeRecord> onMapStored) {
+  NodeRecordUpdater(NodeRecordStore store, NodeRecord record, Consumer<NodeRecord> onMapStored) {
     this.store = store;
     this.record = record;
     this.onMapStored = onMapStored;

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Holds a statistic for the current 5-second window, and for the one before it. */
-final class TwoWindows<T> {
+final class TumblingWindows<T> {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop eventLoop;
@@ -14,7 +14,7 @@ final class TwoWindows<T> {
   private T current;
   private T previous;
 
-  TwoWindows(EventLoop eventLoop, Supplier<T> factory) {
+  TumblingWindows(EventLoop eventLoop, Supplier<T> factory) {
     this.eventLoop = eventLoop;
     this.factory = factory;
     this.current = factory.get();
