@@ -16,7 +16,7 @@ import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Test;
 
 class RunTransactionTest extends ScriptedSessionFixture {
-  private int bodyCount;
+  private int bodyRunCount;
 
   @Test
   void retriesWithAFreshIdAndTheFirstStartTime() {
@@ -38,7 +38,7 @@ class RunTransactionTest extends ScriptedSessionFixture {
     loop.advanceMillis(10_010);
     assertThatThrownBy(() -> getResult(result))
         .hasCauseInstanceOf(TransactionAbortedException.class);
-    assertThat(bodyCount).isBetween(40, 200);
+    assertThat(bodyRunCount).isBetween(40, 200);
   }
 
   @Test
@@ -51,7 +51,7 @@ class RunTransactionTest extends ScriptedSessionFixture {
         .isInstanceOfSatisfying(
             OutcomeUnknownException.class,
             exception -> assertThat(exception.getTransactionId().attemptId()).isEqualTo(id));
-    assertThat(bodyCount).isEqualTo(1);
+    assertThat(bodyRunCount).isEqualTo(1);
   }
 
   @Test
@@ -65,7 +65,7 @@ class RunTransactionTest extends ScriptedSessionFixture {
                 writeKey(transaction)
                     .thenCompose(ignored -> CompletableFuture.failedFuture(error)));
     assertThatThrownBy(() -> getResult(result)).cause().isSameAs(error);
-    assertThat(bodyCount).isEqualTo(1);
+    assertThat(bodyRunCount).isEqualTo(1);
     assertThat(cluster.calls).isEmpty();
   }
 
@@ -123,6 +123,6 @@ class RunTransactionTest extends ScriptedSessionFixture {
 
   private CompletionStage<Integer> writeKey(Transaction transaction) {
     transaction.put(KEY_1, VALUE);
-    return CompletableFuture.completedFuture(++bodyCount);
+    return CompletableFuture.completedFuture(++bodyRunCount);
   }
 }

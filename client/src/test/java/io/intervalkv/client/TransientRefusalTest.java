@@ -81,8 +81,7 @@ class TransientRefusalTest extends ScriptedSessionFixture {
     PinnedSnapshot snapshot = database.openSnapshot(new SnapshotToken(clusterId, 1, VERSION));
     return switch (kind) {
       case SNAPSHOT_READ -> database.beginSnapshotTransaction().getAsync(KEY_1);
-      case SNAPSHOT_SCAN ->
-          database.beginSnapshotTransaction().scanAsync(ScanAndSnapshotTest.QUERY);
+      case SNAPSHOT_SCAN -> database.beginSnapshotTransaction().scanAsync(ScanQuery.of(KEY_1));
       case PINNED_READ -> snapshot.getAsync(KEY_1);
       case ENUMERATION ->
           snapshot.readPageAsync(snapshot.createCursors(Key.DEFAULT_NAMESPACE).get(0), 1);

@@ -22,12 +22,14 @@ class DecisionFunctionTest {
   @Test
   void clampsTheLowestPreferredVersionToTheCommonInterval() {
     assertThat(DecisionFunction.VERSION).isEqualTo(1);
-    assertThat(decide(new Vote(1, Vote.UNBOUNDED, 70), new Vote(5, 100, 60)))
+    assertThat(computeDecision(new Vote(1, Vote.UNBOUNDED, 70), new Vote(5, 100, 60)))
         .isEqualTo(new Committed(60));
-    assertThat(decide(new Vote(1, Vote.UNBOUNDED, 70), new Vote(80, 100, 90)))
+    assertThat(computeDecision(new Vote(1, Vote.UNBOUNDED, 70), new Vote(80, 100, 90)))
         .isEqualTo(new Committed(80));
-    assertThat(decide(new Vote(1, 40, 70), new Vote(5, 100, 60))).isEqualTo(new Committed(40));
-    assertThat(decide(new Vote(1, 5, 70), new Vote(5, 100, 60))).isEqualTo(new Committed(5));
+    assertThat(computeDecision(new Vote(1, 40, 70), new Vote(5, 100, 60)))
+        .isEqualTo(new Committed(40));
+    assertThat(computeDecision(new Vote(1, 5, 70), new Vote(5, 100, 60)))
+        .isEqualTo(new Committed(5));
   }
 
   @Test
@@ -64,9 +66,11 @@ class DecisionFunctionTest {
         long lower = random.nextInt(1, 30);
         votes.add(new Vote(lower, lower + random.nextInt(50), random.nextInt(60)));
       }
-      Decision expected = decide(votes.toArray(Vote[]::new));
+      Decision expected = computeDecision(votes.toArray(Vote[]::new));
       Collections.shuffle(votes, random);
-      assertThat(decide(votes.toArray(Vote[]::new))).as("seed %d", seed).isEqualTo(expected);
+      assertThat(computeDecision(votes.toArray(Vote[]::new)))
+          .as("seed %d", seed)
+          .isEqualTo(expected);
       if (expected instanceof Committed committed) {
         commitCount++;
         assertThat(votes).allMatch(vote -> vote.contains(committed.version()));
@@ -78,7 +82,7 @@ class DecisionFunctionTest {
     assertThat(commitCount).isBetween(200, 1_800);
   }
 
-  private static Decision decide(Vote... votes) {
+  private static Decision computeDecision(Vote... votes) {
     DecisionFunction function = new DecisionFunction(votes.length);
     for (int index = 0; index < votes.length; index++) {
       Decision decision = function.addState(index, votes[index]);

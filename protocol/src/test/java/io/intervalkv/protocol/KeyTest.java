@@ -55,7 +55,8 @@ class KeyTest {
     for (int index = 0; index < 160_000; index++) {
       keyCounts[Key.of("bin/" + index).getHashPosition() >>> 28]++;
     }
-    assertThat(Arrays.stream(keyCounts)).allSatisfy(n -> assertThat(n).isBetween(9_500, 10_500));
+    assertThat(Arrays.stream(keyCounts))
+        .allSatisfy(keyCount -> assertThat(keyCount).isBetween(9_500, 10_500));
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.transport.routing.CongestionWindow;
 import io.intervalkv.transport.routing.ShardCapacity;
 import io.intervalkv.transport.testing.ManualEventLoop;
-import io.intervalkv.transport.testing.ScriptedCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +15,7 @@ class AdmissionQueueTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private final ManualEventLoop loop = new ScriptedCluster().loop;
+  private final ManualEventLoop loop = new ManualEventLoop();
   private final AdmissionQueue queue = new AdmissionQueue(loop);
   private final ArrayDeque<AdmissionPermit> permits = new ArrayDeque<>();
   private final List<Integer> admittedIndexes = new ArrayList<>();

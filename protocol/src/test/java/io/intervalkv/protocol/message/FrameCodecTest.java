@@ -36,7 +36,7 @@ class FrameCodecTest {
   @Test
   void decodesWhatItEncodes() {
     for (Encodable frame : generateFrames(100)) {
-      assertThat(decodeLike(frame, frame.encodeToBytes()))
+      assertThat(decodeFrame(frame, frame.encodeToBytes()))
           .usingRecursiveComparison()
           .isEqualTo(frame);
     }
@@ -49,7 +49,7 @@ class FrameCodecTest {
       for (int length = 0; length <= bytes.length + 1; length++) {
         if (length != bytes.length) {
           byte[] resizedBytes = Arrays.copyOf(bytes, length);
-          assertThatThrownBy(() -> decodeLike(frame, resizedBytes))
+          assertThatThrownBy(() -> decodeFrame(frame, resizedBytes))
               .isInstanceOf(MalformedDataException.class);
         }
       }
@@ -71,7 +71,7 @@ class FrameCodecTest {
             Math.min(bytes.length, offset + random.nextInt(1, 11)),
             (byte) (random.nextBoolean() ? 0xFF : random.nextInt()));
         try {
-          decodeLike(frame, bytes);
+          decodeFrame(frame, bytes);
         } catch (MalformedDataException exception) {
           refusedCount++;
         }
@@ -84,7 +84,7 @@ class FrameCodecTest {
   void refusesMoreKeysThanATransactionMayHave() {
     List<Key> keys = Collections.nCopies(Limits.MAX_TRANSACTION_KEY_COUNT + 1, Key.of("a"));
     RequestFrame frame = new RequestFrame(1, 1, 1, new Request.Read(0, 0, keys));
-    assertThatThrownBy(() -> decodeLike(frame, frame.encodeToBytes()))
+    assertThatThrownBy(() -> decodeFrame(frame, frame.encodeToBytes()))
         .isInstanceOf(MalformedDataException.class)
         .hasMessage("element count 10001 exceeds 10000");
   }
@@ -119,7 +119,7 @@ class FrameCodecTest {
   }
 
   /** Decodes {@code bytes} with the decoder for the type of {@code frame}. */
-  private static Encodable decodeLike(Encodable frame, byte[] bytes) {
+  private static Encodable decodeFrame(Encodable frame, byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     return frame instanceof RequestFrame ? RequestFrame.decode(reader) : ReplyFrame.decode(reader);
   }

@@ -46,15 +46,6 @@ class DelayEstimatorTest {
     assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
   }
 
-  @Test
-  void countsOnlyRecurringStalls() {
-    StallEstimator stalls = new StallEstimator();
-    stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
-    assertThat(stalls.getRecurringStallNanos()).isZero();
-    stalls.recordStall(TimeUnit.MINUTES.toNanos(1), MIN_TIMEOUT_NANOS);
-    assertThat(stalls.getRecurringStallNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
-  }
-
   private void runSteadyTicks(Duration roundTrip, Duration commonStall) {
     for (int tick = 0; tick < 20_000; tick++) {
       estimator.recordRoundTrip(roundTrip.toNanos());

@@ -37,7 +37,7 @@ class RequestDispatcherTest {
       new Request.Read(0, Request.Read.LATEST, List.of(Key.of("a")));
   private static final Request PREPARE =
       new Request.Prepare(ID, 1, new int[] {SHARD_ID}, 0, 1, 1, 1, List.of(), List.of(), 0);
-  private static final Reply ANSWER = new Reply.WatermarkReply(1, 0);
+  private static final Reply REPLY = new Reply.WatermarkReply(1, 0);
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final RequestDispatcher dispatcher =
@@ -71,7 +71,7 @@ class RequestDispatcherTest {
     assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
     assertThat(servedRequests).hasSize(5);
 
-    servedRequests.forEach(request -> request.sendReply(ANSWER));
+    servedRequests.forEach(request -> request.sendReply(REPLY));
     sendRequest(SHARD_ID, READ);
     assertThat(servedRequests).hasSize(6);
   }
@@ -98,10 +98,10 @@ class RequestDispatcherTest {
       list.addLast(servedRequests.getLast());
     }
 
-    servedRequests.get(1).sendReply(ANSWER);
-    servedRequests.get(1).sendReply(ANSWER);
+    servedRequests.get(1).sendReply(REPLY);
+    servedRequests.get(1).sendReply(REPLY);
 
-    assertThat(replies).containsExactly(ANSWER);
+    assertThat(replies).containsExactly(REPLY);
     assertThat(list.pollFirst()).isSameAs(servedRequests.get(0));
     assertThat(list.pollFirst()).isSameAs(servedRequests.get(2));
     assertThat(list.pollFirst()).isNull();
@@ -113,7 +113,7 @@ class RequestDispatcherTest {
     sendRequest(SHARD_ID, READ);
     queuedBytes = 1L << 30;
 
-    servedRequests.getFirst().sendReply(ANSWER);
+    servedRequests.getFirst().sendReply(REPLY);
     assertThat(closedConnectionIds).isEmpty();
     loop.advanceTime(Duration.ZERO);
 
@@ -133,7 +133,7 @@ class RequestDispatcherTest {
     sendRequest(SHARD_ID, createLargePrepare(3));
     assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
 
-    servedRequests.getFirst().sendReply(ANSWER);
+    servedRequests.getFirst().sendReply(REPLY);
     loop.advanceTime(Duration.ZERO);
     assertThat(servedRequests).hasSize(3);
   }
@@ -169,7 +169,7 @@ class RequestDispatcherTest {
   }
 
   @Test
-  void startsLargeLookupOnlyWithRoomInTheWindowAndTheConnection() {
+  void startsLargeLookupOnlyWithCapacityInTheWindowAndTheConnection() {
     dispatcher.startServing(new SingleShardHost());
     sendRequest(SHARD_ID, READ);
     sendRequest(SHARD_ID, READ);
@@ -193,7 +193,7 @@ class RequestDispatcherTest {
     dispatcher.startServing(new SingleShardHost());
     sendRequest(SHARD_ID, READ);
     queuedBytes = 4 << 20;
-    servedRequests.getFirst().sendReply(ANSWER);
+    servedRequests.getFirst().sendReply(REPLY);
     for (int second = 0; second < 3; second++) {
       queuedBytes -= 1000;
       loop.advanceTime(Duration.ofSeconds(1));
@@ -228,7 +228,7 @@ class RequestDispatcherTest {
           .filter(request -> request.getFrame().request() instanceof Request.Read)
           .forEach(request -> request.reserveValueBytes(4 << 20, () -> startedCount[0]++));
       loop.advanceTime(Duration.ofMillis(prepareMillis));
-      servedRequests.forEach(request -> request.sendReply(ANSWER));
+      servedRequests.forEach(request -> request.sendReply(REPLY));
     }
     return startedCount[0];
   }

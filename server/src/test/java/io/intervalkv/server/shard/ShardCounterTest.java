@@ -22,7 +22,7 @@ class ShardCounterTest {
   private final long putVersion = shard.commitWrite(key, TaggedValues.encodeCounter(100));
 
   private Call prepareAdd(AttemptId id, long delta) {
-    return shard.prepare(id, new KeyAccess(key, new CounterAdd(delta, 0, Long.MAX_VALUE)));
+    return shard.sendPrepare(id, new KeyAccess(key, new CounterAdd(delta, 0, Long.MAX_VALUE)));
   }
 
   private AttemptId voteAdd(long delta) {
@@ -40,10 +40,10 @@ class ShardCounterTest {
     AttemptId first = voteAdd(-1);
     AttemptId second = voteAdd(-10);
     AttemptId third = voteAdd(-20);
-    shard.decide(first, new Committed(putVersion + 50));
+    shard.sendDecision(first, new Committed(putVersion + 50));
     shard.changeLeader();
-    shard.decide(second, new Committed(putVersion + 20));
-    shard.decide(third, new Committed(putVersion + 50));
+    shard.sendDecision(second, new Committed(putVersion + 20));
+    shard.sendDecision(third, new Committed(putVersion + 50));
     assertThat(getCounter(shard.readAtVersion(key, putVersion + 19))).isEqualTo(100);
     assertThat(getCounter(shard.readAtVersion(key, putVersion + 20))).isEqualTo(90);
     assertThat(getCounter(shard.readAtVersion(key, putVersion + 50))).isEqualTo(69);
@@ -58,10 +58,10 @@ class ShardCounterTest {
     AttemptId second = shard.createHomeId();
     Call secondAdd = prepareAdd(second, -60);
     assertThat(secondAdd.reply).isNull();
-    shard.decide(first, Aborted.UNSPECIFIED);
+    shard.sendDecision(first, Aborted.UNSPECIFIED);
     Call thirdAdd = prepareAdd(shard.createHomeId(), -60);
     assertThat(thirdAdd.reply).isNull();
-    shard.decide(second, new Committed(secondAdd.getVote().lower()));
+    shard.sendDecision(second, new Committed(secondAdd.getVote().lower()));
     assertThat(thirdAdd.getState()).isEqualTo(new Aborted(AbortReason.COUNTER_CHECK_FAILED, key));
   }
 
@@ -69,7 +69,7 @@ class ShardCounterTest {
   void protectsBoundOfUndecidedAdd() {
     voteAdd(-100);
     Call unboundedAdd =
-        shard.prepare(
+        shard.sendPrepare(
             shard.createHomeId(),
             new KeyAccess(key, new CounterAdd(-1, Long.MIN_VALUE, Long.MAX_VALUE)));
     shard.advanceMillis(30);
@@ -93,11 +93,11 @@ class ShardCounterTest {
     AttemptId slow = shard.createHomeId();
     long lower =
         shard
-            .prepare(slow, putVersion + 10, new KeyAccess(key, new CounterAdd(1, 0, 1000)))
+            .sendPrepare(slow, putVersion + 10, new KeyAccess(key, new CounterAdd(1, 0, 1000)))
             .getVote()
             .lower();
-    shard.decide(voteAdd(-1), new Committed(putVersion + 50));
-    Call read = shard.prepare(shard.createHomeId(), createRead(key, putVersion));
+    shard.sendDecision(voteAdd(-1), new Committed(putVersion + 50));
+    Call read = shard.sendPrepare(shard.createHomeId(), createRead(key, putVersion));
     shard.advanceMillis(30);
     assertThat(read.getVote().upper()).isEqualTo(lower - 1);
   }
@@ -107,9 +107,9 @@ class ShardCounterTest {
     AttemptId acknowledged = voteAdd(-1);
     Call read = shard.readLatest(key);
     AttemptId later = voteAdd(-10);
-    shard.decide(acknowledged, new Committed(shard.getClusterMicros() + 500));
+    shard.sendDecision(acknowledged, new Committed(shard.getClusterMicros() + 500));
     assertThat(read.reply).isNull();
-    shard.decide(later, new Committed(shard.getClusterMicros() + 100));
+    shard.sendDecision(later, new Committed(shard.getClusterMicros() + 100));
     assertThat(getCounter(read)).isEqualTo(89);
   }
 
@@ -118,7 +118,7 @@ class ShardCounterTest {
     AttemptId first = voteAdd(-1);
     Call read = shard.readLatest(key);
     shard.isCommitting = false;
-    shard.decide(first, new Committed(shard.getClusterMicros() + 500));
+    shard.sendDecision(first, new Committed(shard.getClusterMicros() + 500));
     shard.changeLeader();
     long laterLower = prepareAdd(shard.createHomeId(), -10).getVote().lower();
     assertThat(laterLower).isLessThan(shard.getClusterMicros() + 500);
@@ -128,9 +128,10 @@ class ShardCounterTest {
   @Test
   void streamOfAddsDoesNotStarvePut() {
     AttemptId first = voteAdd(-1);
-    Call put = shard.prepare(shard.createHomeId(), createWrite(key, TaggedValues.encodeCounter(5)));
+    Call put =
+        shard.sendPrepare(shard.createHomeId(), createWrite(key, TaggedValues.encodeCounter(5)));
     Call laterAdd = prepareAdd(shard.createHomeId(), -1);
-    shard.decide(first, new Committed(putVersion + 50));
+    shard.sendDecision(first, new Committed(putVersion + 50));
     assertThat(put.getVote().lower()).isEqualTo(putVersion + 51);
     assertThat(laterAdd.reply).isNull();
   }

@@ -30,10 +30,10 @@ class ShardDiagnosticsTest {
   @Test
   void listsUndecidedVotesByAgeWithoutResolvingThem() {
     AttemptId id = shard.createHomeId();
-    long version = shard.prepare(id, write).getVote().lower();
+    long version = shard.sendPrepare(id, write).getVote().lower();
     shard.advanceMillis(200);
     for (int index = 0; index < 120; index++) {
-      shard.prepare(shard.createHomeId(), ShardHarness.createWrite(shard.createKey(), VALUE));
+      shard.sendPrepare(shard.createHomeId(), ShardHarness.createWrite(shard.createKey(), VALUE));
     }
 
     UndecidedVote expected =
@@ -44,7 +44,7 @@ class ShardDiagnosticsTest {
     shard.advanceMillis(50);
     assertThat(shard.sentRequests).isEmpty();
 
-    shard.decide(id, new ParticipantState.Committed(version));
+    shard.sendDecision(id, new ParticipantState.Committed(version));
     assertThat(listVotes(100).votes()).isEmpty();
     assertThat(shard.slowLines)
         .containsExactly(
@@ -55,10 +55,10 @@ class ShardDiagnosticsTest {
   @Test
   void namesTheBlockerOfAPrepareAndCountsOutcomesOnlyAtHome() {
     AttemptId holderId = shard.createForeignId();
-    long version = shard.prepare(holderId, write).getVote().lower();
-    ShardHarness.Call waiter = shard.prepare(shard.createHomeId(), write);
+    long version = shard.sendPrepare(holderId, write).getVote().lower();
+    ShardHarness.Call waiter = shard.sendPrepare(shard.createHomeId(), write);
     shard.advanceMillis(50);
-    shard.decide(holderId, new ParticipantState.Committed(version));
+    shard.sendDecision(holderId, new ParticipantState.Committed(version));
     shard.commitWrite(key, VALUE);
 
     assertThat(waiter.blockersByPhase)

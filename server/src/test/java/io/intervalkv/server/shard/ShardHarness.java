@@ -56,7 +56,7 @@ import java.util.function.Supplier;
 
 /**
  * Shard 1 of two, on the production state store. The test commits the log, changes the leader and
- * plays shard 2 and the metadata shard.
+ * mocks shard 2 and the metadata shard.
  */
 final class ShardHarness implements ShardContext, ShardRequester, BlockingExecutor {
   static final int OTHER_SHARD_ID = 2;
@@ -266,16 +266,16 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     return new AttemptId(getClusterMicros(), ++lastNonce, -1);
   }
 
-  Call prepare(AttemptId id, KeyAccess... accesses) {
-    return prepare(id, 0, accesses);
+  Call sendPrepare(AttemptId id, KeyAccess... accesses) {
+    return sendPrepare(id, 0, accesses);
   }
 
-  Call prepare(AttemptId id, long sessionVersion, KeyAccess... accesses) {
-    return prepare(id, sessionVersion, List.of(), null, accesses);
+  Call sendPrepare(AttemptId id, long sessionVersion, KeyAccess... accesses) {
+    return sendPrepare(id, sessionVersion, List.of(), null, accesses);
   }
 
   /** {@code claim} is null for a transaction that has no intents and starts with its id. */
-  Call prepare(
+  Call sendPrepare(
       AttemptId id,
       long sessionVersion,
       List<ScanAccess> scans,
@@ -316,7 +316,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     return leader.getContendedKeys();
   }
 
-  void decide(AttemptId id, Decision decision) {
+  void sendDecision(AttemptId id, Decision decision) {
     sendRequest(new Request.Decide(id, decision, false));
   }
 
@@ -333,8 +333,8 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     advanceMillis(1);
     AttemptId id = createHomeId();
     long version =
-        Math.max(prepare(id, createWrite(key, value)).getVote().lower(), getClusterMicros());
-    decide(id, new Committed(version));
+        Math.max(sendPrepare(id, createWrite(key, value)).getVote().lower(), getClusterMicros());
+    sendDecision(id, new Committed(version));
     return version;
   }
 

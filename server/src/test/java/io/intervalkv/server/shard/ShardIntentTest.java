@@ -54,7 +54,7 @@ class ShardIntentTest {
   }
 
   private ParticipantState.Vote prepareUpdate(IntentClaim claim) {
-    return shard.prepare(shard.createHomeId(), 0, List.of(), claim, update).getVote();
+    return shard.sendPrepare(shard.createHomeId(), 0, List.of(), claim, update).getVote();
   }
 
   private void releaseIntents(IntentClaim claim) {
@@ -68,9 +68,9 @@ class ShardIntentTest {
     Call secondRead = shard.readForUpdate(createClaim(), key);
     assertThat(shard.readLatest(key).reply).as("plain read").isNotNull();
     AttemptId id = shard.createHomeId();
-    long lower = shard.prepare(id, 0, List.of(), first, update).getVote().lower();
+    long lower = shard.sendPrepare(id, 0, List.of(), first, update).getVote().lower();
     assertThat(secondRead.reply).isNull();
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(secondRead.getResult().writeVersion()).isEqualTo(lower);
     assertThat(shard.getContendedKeys()).containsExactly(new ContendedKey(key, 1));
   }
@@ -84,10 +84,10 @@ class ShardIntentTest {
     Call thirdRead = shard.readForUpdate(createClaim(), key);
     assertThat(grant.reply).isNull();
     AttemptId id = shard.createHomeId();
-    long lower = shard.prepare(id, 0, List.of(), first, update).getVote().lower();
+    long lower = shard.sendPrepare(id, 0, List.of(), first, update).getVote().lower();
     assertThat(grant.reply).isEqualTo(new Reply.ReadReply(List.of()));
     Call secondRead = shard.readForUpdate(second, key);
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(secondRead.getResult().writeVersion()).isEqualTo(lower);
     assertThat(thirdRead.reply).isNull();
   }
@@ -161,7 +161,7 @@ class ShardIntentTest {
     shard.readForUpdate(owner, key);
     shard.advanceMillis(1);
     long readerUpper =
-        shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
+        shard.sendPrepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
     assertThat(readerUpper).isEqualTo(shard.getClusterMicros());
     assertThat(prepareUpdate(owner).lower()).isEqualTo(readerUpper + 1);
   }
@@ -176,12 +176,12 @@ class ShardIntentTest {
     AttemptId writer = shard.createHomeId();
     long writerLower =
         shard
-            .prepare(writer, shard.getClusterMicros() - 1, List.of(), first, update)
+            .sendPrepare(writer, shard.getClusterMicros() - 1, List.of(), first, update)
             .getVote()
             .lower();
-    Call read = shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0));
+    Call read = shard.sendPrepare(shard.createHomeId(), ShardHarness.createRead(key, 0));
     assertThat(read.getVote().upper()).isEqualTo(writerLower - 1);
-    shard.decide(writer, Aborted.UNSPECIFIED);
+    shard.sendDecision(writer, Aborted.UNSPECIFIED);
     shard.readForUpdate(second, key);
     assertThat(prepareUpdate(second).lower()).isGreaterThanOrEqualTo(writerLower);
   }
@@ -192,7 +192,7 @@ class ShardIntentTest {
     IntentClaim owner = createClaim();
     long promise = shard.readForUpdate(owner, key).getResult().validThrough();
     long readerUpper =
-        shard.prepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
+        shard.sendPrepare(shard.createHomeId(), ShardHarness.createRead(key, 0)).getVote().upper();
     assertThat(readerUpper).isGreaterThan(promise);
     shard.changeLeader();
     assertThat(prepareUpdate(owner).lower()).isEqualTo(readerUpper + 1);
@@ -202,9 +202,9 @@ class ShardIntentTest {
   void extendsLeaseWhenDecisionsAreSlow() {
     for (int index = 0; index < 200; index++) {
       AttemptId id = shard.createHomeId();
-      shard.prepare(id, ShardHarness.createWrite(key, VALUE));
+      shard.sendPrepare(id, ShardHarness.createWrite(key, VALUE));
       shard.advanceMillis(15);
-      shard.decide(id, Aborted.UNSPECIFIED);
+      shard.sendDecision(id, Aborted.UNSPECIFIED);
     }
     shard.readForUpdate(createClaim(), key);
     Call read = shard.readForUpdate(createClaim(), key);
@@ -286,7 +286,7 @@ class ShardIntentTest {
     shard.readForUpdate(createClaim(), key);
     shard.roundTripNanos = 0;
     shard.advanceMillis(301);
-    assertThat(shard.prepare(shard.createHomeId(), update).getState())
+    assertThat(shard.sendPrepare(shard.createHomeId(), update).getState())
         .isInstanceOf(ParticipantState.Vote.class);
   }
 
@@ -316,7 +316,7 @@ class ShardIntentTest {
     shard.advanceMillis(16);
     assertThat(olderRead.reply).isInstanceOf(Reply.ReadReply.class);
     assertThat(youngerRead.reply).isNull();
-    assertThat(shard.prepare(shard.createHomeId(), 0, List.of(), younger, update).getState())
+    assertThat(shard.sendPrepare(shard.createHomeId(), 0, List.of(), younger, update).getState())
         .isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, key));
   }
 

@@ -60,7 +60,7 @@ class ShardReadTest {
     shard.advanceMillis(5);
     shard.isCommitting = false;
     Call read = shard.readLatest(key);
-    Call write = shard.prepare(shard.createHomeId(), createWrite(key, FIRST));
+    Call write = shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST));
     shard.resumeCommitting();
     assertThat(write.getVote().lower()).isGreaterThan(read.getResult().validThrough());
   }
@@ -71,7 +71,7 @@ class ShardReadTest {
     long validThrough = shard.readLatest(key).getResult().validThrough();
     shard.changeLeader();
     shard.changeLeader();
-    assertThat(shard.prepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
+    assertThat(shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
         .isGreaterThan(validThrough);
   }
 
@@ -80,7 +80,7 @@ class ShardReadTest {
     long version = shard.getClusterMicros() + 1000;
     assertThat(shard.readAtVersion(key, version).getResult().validThrough()).isEqualTo(version);
     shard.changeLeader();
-    assertThat(shard.prepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
+    assertThat(shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
         .isGreaterThan(version);
   }
 
@@ -90,7 +90,7 @@ class ShardReadTest {
     shard.changeLeader();
     shard.advanceMillis(5);
     long validThrough = shard.readLatest(key).getResult().validThrough();
-    assertThat(shard.prepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
+    assertThat(shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST)).getVote().lower())
         .isGreaterThan(validThrough);
   }
 
@@ -99,12 +99,12 @@ class ShardReadTest {
     AttemptId id = shard.createHomeId();
     long lower =
         shard
-            .prepare(id, shard.getClusterMicros() + 1000, createWrite(key, FIRST))
+            .sendPrepare(id, shard.getClusterMicros() + 1000, createWrite(key, FIRST))
             .getVote()
             .lower();
     Call read = shard.readLatest(key);
     assertThat(read.reply).isNull();
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(read.getResult().value()).isEqualTo(FIRST);
     assertThat(read.getResult().validThrough()).isEqualTo(lower);
   }
@@ -113,17 +113,17 @@ class ShardReadTest {
   void readAtVersionWaitsOnlyForWritersThatCanPrecedeIt() {
     AttemptId id = shard.createHomeId();
     long lower =
-        shard.prepare(id, shard.getClusterMicros(), createWrite(key, FIRST)).getVote().lower();
+        shard.sendPrepare(id, shard.getClusterMicros(), createWrite(key, FIRST)).getVote().lower();
     assertThat(shard.readAtVersion(key, lower - 1).getResult().value()).isNull();
     Call read = shard.readAtVersion(key, lower);
     assertThat(read.reply).isNull();
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(read.getResult().value()).isEqualTo(FIRST);
   }
 
   @Test
   void refusesReadThatStaysBlocked() {
-    shard.prepare(shard.createHomeId(), createWrite(key, FIRST));
+    shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST));
     Call read = shard.readLatest(key);
     shard.advanceMillis(1100);
     assertThat(read.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
@@ -171,7 +171,7 @@ class ShardReadTest {
         .isEqualTo(ErrorCode.FUTURE_VERSION);
     assertThat(
             shard
-                .prepare(shard.createHomeId(), futureVersion, createWrite(key, FIRST))
+                .sendPrepare(shard.createHomeId(), futureVersion, createWrite(key, FIRST))
                 .getAbortReason())
         .isEqualTo(AbortReason.FUTURE_VERSION);
     assertThat(shard.commitWrite(key, FIRST)).isEqualTo(shard.getClusterMicros());

@@ -67,8 +67,8 @@ class ShardRecoveryTest {
     AttemptId id = shard.createHomeId();
     List<Call> calls =
         List.of(
-            shard.prepare(id, write),
-            shard.prepare(id, write),
+            shard.sendPrepare(id, write),
+            shard.sendPrepare(id, write),
             shard.sendRequest(new Request.Resolve(id)),
             shard.sendRequest(new Request.Resolve(shard.createHomeId())));
     shard.advanceMillis(700);
@@ -83,23 +83,23 @@ class ShardRecoveryTest {
   @Test
   void answersDuplicatePrepareWithVoteThenDecisionAcrossLeaders() {
     AttemptId id = shard.createForeignId();
-    Vote vote = shard.prepare(id, write).getVote();
+    Vote vote = shard.sendPrepare(id, write).getVote();
     shard.advanceMillis(1);
     shard.changeLeader();
-    assertThat(shard.prepare(id, write).getState()).isEqualTo(vote);
-    shard.decide(id, new Committed(vote.lower()));
+    assertThat(shard.sendPrepare(id, write).getState()).isEqualTo(vote);
+    shard.sendDecision(id, new Committed(vote.lower()));
     shard.changeLeader();
-    assertThat(shard.prepare(id, write).getState()).isEqualTo(new Committed(vote.lower()));
+    assertThat(shard.sendPrepare(id, write).getState()).isEqualTo(new Committed(vote.lower()));
   }
 
   @Test
   void neverVotesAfterResolverRejectsWaitingPrepare() {
     AttemptId holder = shard.createHomeId();
-    shard.prepare(holder, write);
+    shard.sendPrepare(holder, write);
     AttemptId id = shard.createHomeId();
-    Call prepare = shard.prepare(id, write);
+    Call prepare = shard.sendPrepare(id, write);
     shard.sendRequest(new Request.Resolve(id));
-    shard.decide(holder, Aborted.UNSPECIFIED);
+    shard.sendDecision(holder, Aborted.UNSPECIFIED);
     assertThat(prepare.getAbortReason()).isEqualTo(AbortReason.ABORTED_BY_RECOVERY);
     assertThat(shard.getUndecidedCount()).isZero();
   }
@@ -107,7 +107,7 @@ class ShardRecoveryTest {
   @Test
   void commitsAbandonedAttemptAtTheVersionOfItsVotes() {
     AttemptId id = shard.createHomeId();
-    Vote vote = shard.prepare(id, write).getVote();
+    Vote vote = shard.sendPrepare(id, write).getVote();
     shard.advanceMillis(450);
     assertThat(shard.sentRequests).isEmpty();
     shard.advanceMillis(100);
@@ -120,7 +120,7 @@ class ShardRecoveryTest {
 
   @Test
   void resolvesEarlyWhenConnectionCloses() {
-    shard.prepare(shard.createHomeId(), write);
+    shard.sendPrepare(shard.createHomeId(), write);
     shard.closeConnection();
     shard.advanceMillis(20);
     answerResolver(Aborted.UNSPECIFIED);
@@ -130,7 +130,7 @@ class ShardRecoveryTest {
 
   @Test
   void resolvesEarlyWhenVoteBlocksRead() {
-    shard.prepare(shard.createHomeId(), write);
+    shard.sendPrepare(shard.createHomeId(), write);
     Call read = shard.readLatest(key);
     shard.advanceMillis(120);
     answerResolver(Aborted.UNSPECIFIED);
@@ -139,7 +139,7 @@ class ShardRecoveryTest {
 
   @Test
   void stoppedLeaderIgnoresLateAnswerToItsResolver() {
-    shard.prepare(shard.createHomeId(), write);
+    shard.sendPrepare(shard.createHomeId(), write);
     ScanRange range = new ScanRange(key, new byte[0], null);
     Call scan = shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));
     shard.advanceMillis(120);
@@ -151,7 +151,7 @@ class ShardRecoveryTest {
 
   @Test
   void decidesNothingFromTimeoutOrForgottenId() {
-    shard.prepare(shard.createHomeId(), write);
+    shard.sendPrepare(shard.createHomeId(), write);
     shard.advanceMillis(600);
     shard.sentRequests.removeFirst().handler().handleTimeout("no leader");
     shard.advanceMillis(20);
@@ -165,13 +165,13 @@ class ShardRecoveryTest {
     assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState())
         .isInstanceOf(Aborted.class);
     shard.changeLeader();
-    assertThat(shard.prepare(id, write).getState()).isInstanceOf(Aborted.class);
+    assertThat(shard.sendPrepare(id, write).getState()).isInstanceOf(Aborted.class);
   }
 
   @Test
   void outcomeQueryResolvesUndecidedVote() {
     AttemptId id = shard.createHomeId();
-    Vote vote = shard.prepare(id, write).getVote();
+    Vote vote = shard.sendPrepare(id, write).getVote();
     Call query = shard.sendRequest(new Request.GetOutcome(id));
     answerResolver(vote);
     assertThat(query.getState()).isEqualTo(new Committed(vote.preferredVersion()));
@@ -193,7 +193,7 @@ class ShardRecoveryTest {
   void rejectsIdBelowThePrepareHorizon() {
     AttemptId id = shard.createForeignId();
     shard.advanceMillis(65_000);
-    assertThat(shard.prepare(id, write).getAbortReason())
+    assertThat(shard.sendPrepare(id, write).getAbortReason())
         .isEqualTo(AbortReason.TRANSACTION_TOO_OLD);
   }
 
@@ -201,20 +201,20 @@ class ShardRecoveryTest {
   void neverRejectsForgottenId() {
     shard.isWatermarkAdvancing = true;
     AttemptId id = shard.createForeignId();
-    shard.decide(id, new Committed(shard.prepare(id, write).getVote().lower()));
+    shard.sendDecision(id, new Committed(shard.sendPrepare(id, write).getVote().lower()));
     shard.advanceMillis(200_000);
     shard.changeLeader();
-    assertThat(shard.prepare(id, write).getState()).isEqualTo(new Forgotten());
+    assertThat(shard.sendPrepare(id, write).getState()).isEqualTo(new Forgotten());
     assertThat(shard.sendRequest(new Request.Resolve(id)).getState()).isEqualTo(new Forgotten());
   }
 
   @Test
   void keepsRecordsThatAreYoungerThanUndecidedVote() {
     shard.isWatermarkAdvancing = true;
-    shard.prepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE));
+    shard.sendPrepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE));
     AttemptId id = shard.createForeignId();
-    Committed decision = new Committed(shard.prepare(id, write).getVote().lower());
-    shard.decide(id, decision);
+    Committed decision = new Committed(shard.sendPrepare(id, write).getVote().lower());
+    shard.sendDecision(id, decision);
     shard.advanceMillis(200_000);
     shard.changeLeader();
     assertThat(shard.sendRequest(new Request.Resolve(id)).getState()).isEqualTo(decision);
@@ -224,8 +224,8 @@ class ShardRecoveryTest {
   void homeShardKeepsOutcomesForTheirRetentionPeriods() {
     shard.isWatermarkAdvancing = true;
     AttemptId id = shard.createHomeId();
-    Committed decision = new Committed(shard.prepare(id, write).getVote().lower());
-    shard.decide(id, decision);
+    Committed decision = new Committed(shard.sendPrepare(id, write).getVote().lower());
+    shard.sendDecision(id, decision);
     AttemptId resolvedId = shard.createHomeId();
     shard.sendRequest(new Request.Resolve(resolvedId));
 

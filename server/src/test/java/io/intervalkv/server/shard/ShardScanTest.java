@@ -38,7 +38,7 @@ class ShardScanTest {
   }
 
   private Call prepareScan(AttemptId id, Reply.ScanReply page) {
-    return shard.prepare(
+    return shard.sendPrepare(
         id, 0, List.of(new ScanAccess(range, page.validFrom(), page.validThrough())), null);
   }
 
@@ -68,11 +68,11 @@ class ShardScanTest {
   @Test
   void waitsForUndecidedInsertAboveItsBarrier() {
     AttemptId id = shard.createHomeId();
-    shard.prepare(id, createWrite(createKey(12), VALUE));
+    shard.sendPrepare(id, createWrite(createKey(12), VALUE));
     Call scan = scanLatest(null);
     assertThat(scan.reply).isNull();
     long version = shard.getClusterMicros() + 500;
-    shard.decide(id, new Committed(version));
+    shard.sendDecision(id, new Committed(version));
     assertThat(scan.getPage().rows()).hasSize(1);
     assertThat(scan.getPage().validThrough()).isEqualTo(version);
   }
@@ -82,7 +82,7 @@ class ShardScanTest {
     long validThrough = scanLatest(null).getPage().validThrough();
     assertThat(
             shard
-                .prepare(shard.createHomeId(), createWrite(createKey(12), VALUE))
+                .sendPrepare(shard.createHomeId(), createWrite(createKey(12), VALUE))
                 .getVote()
                 .lower())
         .isGreaterThan(validThrough);
@@ -103,10 +103,10 @@ class ShardScanTest {
   void seesInsertThatCommitsWhileValidationWaits() {
     Reply.ScanReply page = scanLatest(null).getPage();
     AttemptId writer = shard.createHomeId();
-    long lower = shard.prepare(writer, createWrite(createKey(12), VALUE)).getVote().lower();
+    long lower = shard.sendPrepare(writer, createWrite(createKey(12), VALUE)).getVote().lower();
     Call scan = prepareScan(shard.createHomeId(), page);
     assertThat(scan.reply).isNull();
-    shard.decide(writer, new Committed(lower + 70));
+    shard.sendDecision(writer, new Committed(lower + 70));
     assertThat(scan.getVote().upper()).isEqualTo(lower + 69);
   }
 
@@ -115,12 +115,12 @@ class ShardScanTest {
     AttemptId id = shard.createHomeId();
     prepareScan(id, scanLatest(null).getPage());
     shard.changeLeader();
-    assertThat(shard.prepare(shard.createHomeId(), createWrite(createKey(20), VALUE)).reply)
+    assertThat(shard.sendPrepare(shard.createHomeId(), createWrite(createKey(20), VALUE)).reply)
         .isNotNull();
-    Call insert = shard.prepare(shard.createHomeId(), createWrite(createKey(12), VALUE));
+    Call insert = shard.sendPrepare(shard.createHomeId(), createWrite(createKey(12), VALUE));
     assertThat(insert.reply).isNull();
     long version = shard.getClusterMicros() + 60;
-    shard.decide(id, new Committed(version));
+    shard.sendDecision(id, new Committed(version));
     assertThat(insert.getVote().lower()).isEqualTo(version + 1);
   }
 
@@ -128,7 +128,7 @@ class ShardScanTest {
   void rangeIntentExcludesYoungerWriters() {
     scanLatest(shard.createClaim(true, 0));
     shard.advanceMillis(1);
-    Call insert = shard.prepare(shard.createHomeId(), createWrite(createKey(12), VALUE));
+    Call insert = shard.sendPrepare(shard.createHomeId(), createWrite(createKey(12), VALUE));
     shard.advanceMillis(10);
     assertThat(insert.getState()).isEqualTo(new Aborted(AbortReason.WRITE_CONFLICT, createKey(12)));
   }
@@ -138,7 +138,7 @@ class ShardScanTest {
     AttemptId id = shard.createHomeId();
     long lower =
         shard
-            .prepare(id, shard.getClusterMicros() + 900, createWrite(createKey(1), VALUE))
+            .sendPrepare(id, shard.getClusterMicros() + 900, createWrite(createKey(1), VALUE))
             .getVote()
             .lower();
     long version = createPin(7, 100);
@@ -148,7 +148,7 @@ class ShardScanTest {
             new Request.Enumerate(version, partition.withNamespace("other"), true, 100, true));
     assertThat(enumeration.reply).isNull();
     assertThat(fullEnumeration.reply).isNull();
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(fullEnumeration.getPage().rows()).hasSize(1);
     assertThat(enumeration.getPage().rows()).hasSize(1);
 
@@ -168,7 +168,7 @@ class ShardScanTest {
     enumerateAtVersion(version);
     assertThat(
             shard
-                .prepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE))
+                .sendPrepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE))
                 .getVote()
                 .lower())
         .isGreaterThan(version);

@@ -32,7 +32,7 @@ class ShardValidationTest {
     long secondVersion = shard.commitWrite(key, VALUE);
     shard.commitWrite(key, VALUE);
     ParticipantState.Vote vote =
-        shard.prepare(shard.createHomeId(), createRead(key, firstVersion)).getVote();
+        shard.sendPrepare(shard.createHomeId(), createRead(key, firstVersion)).getVote();
     assertThat(vote.lower()).isEqualTo(firstVersion + 1);
     assertThat(vote.upper()).isEqualTo(secondVersion - 1);
   }
@@ -43,7 +43,7 @@ class ShardValidationTest {
     shard.commitWrite(key, VALUE);
     assertThat(
             shard
-                .prepare(shard.createHomeId(), new KeyAccess(key, version, true, VALUE))
+                .sendPrepare(shard.createHomeId(), new KeyAccess(key, version, true, VALUE))
                 .getState())
         .isEqualTo(new Aborted(AbortReason.STALE_READ, key));
   }
@@ -53,7 +53,7 @@ class ShardValidationTest {
     long sessionVersion = shard.getClusterMicros() + 5;
     assertThat(
             shard
-                .prepare(shard.createHomeId(), sessionVersion, createRead(key, 0))
+                .sendPrepare(shard.createHomeId(), sessionVersion, createRead(key, 0))
                 .getVote()
                 .lower())
         .isEqualTo(sessionVersion + 1);
@@ -64,12 +64,12 @@ class ShardValidationTest {
     long version = shard.commitWrite(key, VALUE);
     AttemptId firstReader = shard.createHomeId();
     AttemptId secondReader = shard.createHomeId();
-    shard.prepare(firstReader, createRead(key, version));
-    shard.prepare(secondReader, createRead(key, version));
-    Call write = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
-    shard.decide(firstReader, new Committed(version + 500));
+    shard.sendPrepare(firstReader, createRead(key, version));
+    shard.sendPrepare(secondReader, createRead(key, version));
+    Call write = shard.sendPrepare(shard.createHomeId(), createWrite(key, VALUE));
+    shard.sendDecision(firstReader, new Committed(version + 500));
     assertThat(write.reply).isNull();
-    shard.decide(secondReader, new Committed(version + 100));
+    shard.sendDecision(secondReader, new Committed(version + 100));
     assertThat(write.getVote().lower()).isEqualTo(version + 501);
   }
 
@@ -78,13 +78,13 @@ class ShardValidationTest {
     long version = shard.commitWrite(key, VALUE);
     AttemptId writer = shard.createHomeId();
     long writerLower =
-        shard.prepare(writer, version + 99, createWrite(key, VALUE)).getVote().lower();
-    Call read = shard.prepare(shard.createHomeId(), createRead(key, version));
+        shard.sendPrepare(writer, version + 99, createWrite(key, VALUE)).getVote().lower();
+    Call read = shard.sendPrepare(shard.createHomeId(), createRead(key, version));
     shard.advanceMillis(10);
     assertThat(read.getVote().upper()).isEqualTo(writerLower - 1);
 
-    shard.decide(writer, Aborted.UNSPECIFIED);
-    Call secondWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
+    shard.sendDecision(writer, Aborted.UNSPECIFIED);
+    Call secondWrite = shard.sendPrepare(shard.createHomeId(), createWrite(key, VALUE));
     assertThat(secondWrite.getVote().lower()).isEqualTo(read.getVote().upper() + 1);
   }
 
@@ -93,23 +93,23 @@ class ShardValidationTest {
     AttemptId older = shard.createHomeId();
     shard.advanceMillis(1);
     AttemptId holder = shard.createHomeId();
-    shard.prepare(holder, createWrite(key, VALUE));
+    shard.sendPrepare(holder, createWrite(key, VALUE));
     shard.advanceMillis(1);
-    Call youngerWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
-    Call olderWrite = shard.prepare(older, createWrite(key, VALUE));
+    Call youngerWrite = shard.sendPrepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call olderWrite = shard.sendPrepare(older, createWrite(key, VALUE));
     shard.advanceMillis(20);
     assertThat(youngerWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
-    shard.decide(holder, Aborted.UNSPECIFIED);
+    shard.sendDecision(holder, Aborted.UNSPECIFIED);
     assertThat(olderWrite.getState()).isInstanceOf(ParticipantState.Vote.class);
   }
 
   @Test
   void queuesReaderBehindWaitingWriter() {
     AttemptId holder = shard.createHomeId();
-    shard.prepare(holder, createRead(key, 0));
-    Call write = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
-    Call read = shard.prepare(shard.createHomeId(), createRead(key, 0));
-    shard.decide(holder, Aborted.UNSPECIFIED);
+    shard.sendPrepare(holder, createRead(key, 0));
+    Call write = shard.sendPrepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call read = shard.sendPrepare(shard.createHomeId(), createRead(key, 0));
+    shard.sendDecision(holder, Aborted.UNSPECIFIED);
     assertThat(write.getState()).isInstanceOf(ParticipantState.Vote.class);
     assertThat(read.reply).isNull();
   }
@@ -120,7 +120,7 @@ class ShardValidationTest {
     long deleteVersion = shard.commitWrite(key, null);
     shard.advanceMillis(45_000);
     shard.changeLeader();
-    assertThat(shard.prepare(shard.createHomeId(), createRead(key, 0)).getVote().lower())
+    assertThat(shard.sendPrepare(shard.createHomeId(), createRead(key, 0)).getVote().lower())
         .isGreaterThan(deleteVersion);
   }
 
@@ -128,7 +128,7 @@ class ShardValidationTest {
   void rejectsReadOfAbsentKeyThatHasRowBelowGcVersion() {
     shard.commitWrite(key, VALUE);
     shard.advanceMillis(45_000);
-    assertThat(shard.prepare(shard.createHomeId(), createRead(key, 0)).getAbortReason())
+    assertThat(shard.sendPrepare(shard.createHomeId(), createRead(key, 0)).getAbortReason())
         .isEqualTo(AbortReason.STALE_READ);
   }
 
@@ -137,19 +137,19 @@ class ShardValidationTest {
     long version = shard.commitWrite(key, VALUE);
     AttemptId id = shard.createHomeId();
     long lower =
-        shard.prepare(id, createWrite(key, TaggedValues.encodeCounter(2))).getVote().lower();
+        shard.sendPrepare(id, createWrite(key, TaggedValues.encodeCounter(2))).getVote().lower();
     shard.advanceMillis(45_000);
-    shard.decide(id, new Committed(lower));
+    shard.sendDecision(id, new Committed(lower));
     assertThat(shard.readAtVersion(key, version).getResult().value()).isEqualTo(VALUE);
   }
 
   @Test
   void restoresHoldsAfterLeaderChange() {
     Key writtenKey = shard.createKey();
-    shard.prepare(shard.createHomeId(), createRead(key, 0), createWrite(writtenKey, VALUE));
+    shard.sendPrepare(shard.createHomeId(), createRead(key, 0), createWrite(writtenKey, VALUE));
     shard.changeLeader();
-    Call firstWrite = shard.prepare(shard.createHomeId(), createWrite(key, VALUE));
-    Call secondWrite = shard.prepare(shard.createHomeId(), createWrite(writtenKey, VALUE));
+    Call firstWrite = shard.sendPrepare(shard.createHomeId(), createWrite(key, VALUE));
+    Call secondWrite = shard.sendPrepare(shard.createHomeId(), createWrite(writtenKey, VALUE));
     shard.advanceMillis(30);
     assertThat(firstWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
     assertThat(secondWrite.getAbortReason()).isEqualTo(AbortReason.WRITE_CONFLICT);
@@ -158,20 +158,20 @@ class ShardValidationTest {
   @Test
   void ignoresDecisionOutsideTheInterval() {
     AttemptId id = shard.createHomeId();
-    long lower = shard.prepare(id, createWrite(key, VALUE)).getVote().lower();
-    shard.decide(id, new Committed(lower - 1));
-    shard.decide(id, new Committed(Long.MAX_VALUE));
+    long lower = shard.sendPrepare(id, createWrite(key, VALUE)).getVote().lower();
+    shard.sendDecision(id, new Committed(lower - 1));
+    shard.sendDecision(id, new Committed(Long.MAX_VALUE));
     assertThat(shard.getUndecidedCount()).isEqualTo(1);
   }
 
   @Test
   void refusesInvalidRequestsWithoutVoting() {
     AttemptId id = shard.createHomeId();
-    assertThat(shard.prepare(id, createRead(key, 0), createWrite(key, VALUE)).getErrorCode())
+    assertThat(shard.sendPrepare(id, createRead(key, 0), createWrite(key, VALUE)).getErrorCode())
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(
             shard
-                .prepare(
+                .sendPrepare(
                     id,
                     createWrite(
                         key, TaggedValues.encodeByteString(new byte[Limits.MAX_VALUE_BYTES + 1])))
@@ -183,7 +183,7 @@ class ShardValidationTest {
     assertThat(shard.sendRequest(unknownParticipant).getErrorCode())
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     AttemptId futureId = new AttemptId(Long.MAX_VALUE, 1, 0);
-    assertThat(shard.prepare(futureId, createWrite(key, VALUE)).getErrorCode())
+    assertThat(shard.sendPrepare(futureId, createWrite(key, VALUE)).getErrorCode())
         .isEqualTo(ErrorCode.FUTURE_VERSION);
     assertThat(shard.getUndecidedCount()).isZero();
   }

@@ -30,11 +30,11 @@ class ValueStagingTest {
 
   @Test
   void restoresEveryValueFromFragmentsForTheNextLeader() {
-    long version = shard.prepare(id, writes).getVote().lower();
+    long version = shard.sendPrepare(id, writes).getVote().lower();
     assertThat(shard.eventCounts).containsEntry("value_fragments", 4);
 
     shard.changeLeader();
-    shard.decide(id, new Committed(version));
+    shard.sendDecision(id, new Committed(version));
 
     assertValuesWritten();
   }
@@ -42,8 +42,8 @@ class ValueStagingTest {
   @Test
   void votesForOtherAttemptsBetweenFragments() {
     shard.isCommitting = false;
-    Call largeCall = shard.prepare(id, writes);
-    Call smallCall = shard.prepare(shard.createHomeId(), createRandomWrite(1));
+    Call largeCall = shard.sendPrepare(id, writes);
+    Call smallCall = shard.sendPrepare(shard.createHomeId(), createRandomWrite(1));
 
     shard.commitNextEntries(2);
 
@@ -54,11 +54,11 @@ class ValueStagingTest {
   @Test
   void discardsTheFragmentsOfAnEarlierTermBeforeARepeatedPrepare() {
     shard.isCommitting = false;
-    shard.prepare(id, writes);
+    shard.sendPrepare(id, writes);
     shard.commitNextEntries(2);
 
     shard.changeLeader();
-    shard.decide(id, new Committed(shard.prepare(id, writes).getVote().lower()));
+    shard.sendDecision(id, new Committed(shard.sendPrepare(id, writes).getVote().lower()));
 
     assertThat(shard.eventCounts).containsEntry("discarded_stagings", 1);
     assertValuesWritten();
@@ -67,7 +67,7 @@ class ValueStagingTest {
   @Test
   void stopsAtARejectionAndRetainsNoFragment() {
     shard.isCommitting = false;
-    Call call = shard.prepare(id, writes);
+    Call call = shard.sendPrepare(id, writes);
     shard.commitNextEntries(1);
 
     shard.sendRequest(new Request.Resolve(id));

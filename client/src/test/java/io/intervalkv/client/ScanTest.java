@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
-import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
@@ -15,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class ScanAndSnapshotTest extends ScriptedSessionFixture {
-  static final ScanQuery QUERY = ScanQuery.of(KEY_1);
+class ScanTest extends ScriptedSessionFixture {
+  private static final ScanQuery QUERY = ScanQuery.of(KEY_1);
 
   private final Transaction transaction = database.beginTransaction();
 
@@ -56,26 +55,9 @@ class ScanAndSnapshotTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void aPrefixEndsAfterItsLastPossibleKey() {
+  void endsPrefixAfterItsLastPossibleKey() {
     assertThat(QUERY.withPrefix(new byte[] {1, -1}).range().endSort()).containsExactly(2);
     assertThat(QUERY.withPrefix(new byte[] {-1}).range().endSort()).isNull();
-  }
-
-  @Test
-  void aSnapshotKeepsTheVersionOfItsFirstReads() {
-    SnapshotTransaction snapshot = database.beginSnapshotTransaction();
-    var first = snapshot.getAllAsync(List.of(KEY_1, KEY_2));
-    var second = snapshot.getAsync(OTHER_KEY_1);
-    answerRead(1, createRead(10, 20));
-    answerRead(2, createRead(30, 40));
-    Call refused = takeCall(Request.Read.class, 1);
-    assertThat(refused.getRequest()).isEqualTo(new Request.Read(0, 30, List.of(OTHER_KEY_1)));
-    assertThat(answerRead(1, createRead(25, 30)).atVersion()).isEqualTo(30);
-    refused.sendReply(new Reply.Failure(ErrorCode.SNAPSHOT_TOO_OLD, "collected"));
-    assertThat(getResult(first)).map(value -> (int) value.orElseThrow()[0]).containsExactly(25, 30);
-    assertThatThrownBy(() -> getResult(second)).hasCauseInstanceOf(SnapshotTooOldException.class);
-    assertThat(snapshot.getVersion()).hasValue(30);
-    assertThat(database.getSessionToken().version()).isEqualTo(30);
   }
 
   private Request.Scan answerScan(

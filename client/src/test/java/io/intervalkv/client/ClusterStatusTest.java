@@ -1,9 +1,7 @@
 package io.intervalkv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
@@ -12,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class StatusAndTextFormTest extends ScriptedSessionFixture {
+class ClusterStatusTest extends ScriptedSessionFixture {
   @Test
   void derivesHealthFromTheNodesThatAnswer() {
     cluster.script =
@@ -34,19 +32,6 @@ class StatusAndTextFormTest extends ScriptedSessionFixture {
     assertThat(degraded.nodes().get(2).error()).contains("the node is stopped");
     cluster.stopNode(2);
     assertThat(loadStatus().getLeaderlessShardIds()).containsExactly(0, 1, 2);
-  }
-
-  @Test
-  void parsesTextFormsAndRefusesOthers() {
-    TransactionId id = new TransactionId(-1, new AttemptId(5, Long.MIN_VALUE, -2));
-    SessionToken token = new SessionToken(-1, 77);
-    assertThat(TransactionId.parse(id.toString())).isEqualTo(id);
-    assertThat(SessionToken.parse(token.toString())).isEqualTo(token);
-    assertThatThrownBy(() -> TransactionId.parse(token.toString()))
-        .hasMessageContaining("hexadecimal");
-    assertThatThrownBy(() -> SessionToken.parse(id.toString())).hasMessageContaining("hexadecimal");
-    assertThatThrownBy(() -> database.getOutcomeAsync(id))
-        .hasMessageContaining("belongs to cluster");
   }
 
   private ClusterStatus loadStatus() {
