@@ -232,7 +232,7 @@ final class ConsistentReader {
   }
 
   /**
-   * Returns the version of a observed scan whose query included {@code range}, or else {@code
+   * Returns the version of an observed scan whose query included {@code range}, or else {@code
    * LATEST}. So a continuation or a repetition does not move the view, and cannot abort the
    * attempt.
    */

@@ -13,12 +13,12 @@ abstract class PendingCall<T> {
    *
    * @param viewVersion all data of the attempt is valid at this version, and its commit is above it
    */
-  abstract T createResult(long viewVersion);
+  abstract T observeResult(long viewVersion);
 
   final void completeCall(long viewVersion) {
     T value;
     try {
-      value = createResult(viewVersion);
+      value = observeResult(viewVersion);
     } catch (CounterException | LimitExceededException exception) {
       result.completeExceptionally(exception);
       return;

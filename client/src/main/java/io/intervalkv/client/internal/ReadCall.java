@@ -50,7 +50,7 @@ final class ReadCall extends PendingCall<List<VersionedValue>> {
   }
 
   @Override
-  List<VersionedValue> createResult(long viewVersion) {
+  List<VersionedValue> observeResult(long viewVersion) {
     List<VersionedValue> values = new ArrayList<>(entries.length);
     for (int index = 0; index < entries.length; index++) {
       KeyEntry entry = entries[index];

@@ -110,7 +110,7 @@ final class ScanCall extends PendingCall<ScanPage> {
   }
 
   @Override
-  ScanPage createResult(long viewVersion) {
+  ScanPage observeResult(long viewVersion) {
     RangeResult rangeResult = Objects.requireNonNull(stored);
     Map<Key, BufferedWrite> ownWrites = writesByKey;
     stored = null;

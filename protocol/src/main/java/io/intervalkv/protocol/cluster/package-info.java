@@ -1,0 +1,2 @@
+/** The cluster map, and the addresses of nodes and their event loops. */
+package io.intervalkv.protocol.cluster;

@@ -1,0 +1,2 @@
+/** The binary encoding of messages, log entries and stored records. */
+package io.intervalkv.protocol.codec;
