@@ -108,3 +108,6 @@ because that peer had died or its next ping had not arrived. A second wrong cloc
 logged. Outcomes and idempotency keys would have expired early too. Dropping old samples would leave a cut-off loop with only its own
 clock, and would not help against a sample of 15 ms ago. So a forward step of over 2 s now needs a median of later samples, unless all of three or more clocks show it
 (`ClusterClockTest`).
+
+A second reading found that the first later sample ended the confirmation. A node whose own clock is slow needs samples from two peers, so it
+never corrected its time while those arrived in different ticks. The confirmation now collects samples for another 250 ms.

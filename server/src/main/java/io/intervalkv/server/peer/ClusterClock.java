@@ -66,7 +66,13 @@ public final class ClusterClock {
           .allMatch(sample -> sample.receiveMicros() < startMicros)) {
         return;
       }
-      offsetMicros = Math.min(offsetMicros, computeMedianOffsetMicros(startMicros));
+      long confirmedOffsetMicros = computeMedianOffsetMicros(startMicros);
+      // With a slow local clock, the samples of two peers are needed, which may arrive apart.
+      if (!isLargeStep(confirmedOffsetMicros)
+          && getMonotonicMicros() < startMicros + CONFIRMATION_DELAY_MICROS) {
+        return;
+      }
+      offsetMicros = Math.min(offsetMicros, confirmedOffsetMicros);
     }
     medianOffsetMicros = offsetMicros;
     confirmationStartMicros = null;

@@ -80,6 +80,19 @@ class ClusterClockTest {
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + HOUR_MICROS + 1_000_000);
   }
 
+  @Test
+  void ignoresSlowLocalClockWhenPeerSamplesAlternate() {
+    setLocalClock(NOW_MICROS - HOUR_MICROS);
+
+    for (int step = 1; step <= 20; step++) {
+      loop.advanceMillis(50);
+      clock.recordPeerSample(2 + step % 2, NOW_MICROS + step * 50_000L);
+      clock.updateMedian();
+    }
+
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1_000_000);
+  }
+
   private void setLocalClock(long micros) {
     loop.setWallClockMicros(micros);
     clock.updateMedian();
