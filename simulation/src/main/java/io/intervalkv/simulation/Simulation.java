@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -57,7 +58,10 @@ public final class Simulation {
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
   }
 
-  /** With the restart quorum "all", a shard can depend on a member that stopped as removed. */
+  /**
+   * Only for {@link RestartQuorum#ALL}, with which a shard can depend on any member. With a
+   * majority, the clients must commit before the operator acts.
+   */
   private static void restartMembersPeriodically(SimulatedCluster cluster) {
     cluster.findLatestMap().ifPresent(map -> PlacementConvergence.restartMembers(cluster, map));
     cluster
@@ -84,7 +88,9 @@ public final class Simulation {
     scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
 
     faults.stop();
-    restartMembersPeriodically(cluster);
+    if (cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL) {
+      restartMembersPeriodically(cluster);
+    }
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);
     cluster.waitUntilHealthy();
