@@ -46,8 +46,12 @@ ones, and with two other damaged nodes the shards never had a leader again. The 
 
 **Seed 105,793 was an error of the simulator.** An old disk made a member stop as a removed node, and the simulated operator restarted such
 a machine only after all clients had committed. With the restart quorum `all`, a dead member and a restart stop a shard by design. The
-operator now acts as soon as the faults end. Not waiting for a learner would also have passed, but weakens path 2 while a voter installs a
-snapshot.
+operator now acts as soon as the faults end. A second reading confirmed the cause from the trace, but found the replacement less strict: the
+operator also acted early with the quorum `majority`, where the clients must commit without it. It now does so only with `all`.
+
+Not waiting for a learner would also have passed that seed, but is unsafe. A leader can send the joint membership only to the learner and then
+lose it with its disk, together with its later vote for that learner. No other voter need have seen that term, so the restored member could
+vote in it again. The learner may also be the only other holder of a commit while a voter installs a snapshot. This is reasoning, not a test.
 
 Two more rules came from reasoning. The log lists the replicas that it holds, so that an old `node.meta` cannot revive a deleted replica
 as an empty voter. And the high bits of an incarnation hold the map's epoch, so that a former peer's memory of a replaced disk is not
@@ -80,6 +84,8 @@ window of one chunk, with a disk latency of 5 ms. Two transfers of 20 s in a row
 | Chunks always go first | A fast sender would starve the other replicas. Not built |
 | **The queued chunks run after each ordinary task** | Chosen. They stay behind the deletion that starts their install. The gain on real disks was not measured |
 
+A second reading found no fault in this order: a chunk moves only forward, and never before its own deletion.
+
 ## Detecting dead nodes and spreading the map
 
 | Option | Result |
@@ -95,6 +101,19 @@ epochs. An answer at any tick now resets the count.
 
 A removal first moves the replicas and only then drops the node. Fencing at once would let two commands on two briefly unreachable
 nodes destroy a shard's majority.
+
+## An empty machine at the address of a removed node
+
+A joining node took its id from the first contact's map. If that contact had not learned of the removal yet, the node stored the old id, and
+then stopped with exit code 8, also at each later start.
+
+| Option | Result |
+|---|---|
+| Always wait for the metadata shard | Its restart checks can need an answer from this very node. Not built |
+| Keep the id provisional, and register again after a removal | Complete, but a running node would have to discard its files. Not built |
+| **Ask the metadata shard, and use the latest known map after 5 s** | Chosen. The old id is taken only if that shard is unreachable and the map is outdated too |
+
+`MembershipTest.givesNewIdToEmptyMachineWhoseContactsStillListRemovedNode` fails without it.
 
 ## The planner
 
@@ -162,6 +181,7 @@ not show. Replicas of several gigabytes, and separate machines, were not measure
 - The planner knows neither sizes nor load nor free space.
 - Small rows of a deleted replica leave the disk only with later compactions, so a drained node without writes keeps them.
 - Nothing can prevent a second cluster if all initial nodes start empty with `--initial-nodes` after later nodes have taken over: none
-  of them knows another address. The clusters have different ids and refuse each other.
+  of them knows another address. The clusters have different ids and refuse each other. Waiting for the gossip of a later node would
+  delay each first start by many seconds and still be a race, so an initial node only logs a warning once the map lists a later one.
 - Nothing slows the leader for a member that catches up. If the shard writes faster than that member's link or disk, a move waits,
   safely, until the load falls.

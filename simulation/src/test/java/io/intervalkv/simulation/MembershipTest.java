@@ -280,6 +280,29 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  @Test
+  void givesNewIdToEmptyMachineWhoseContactsStillListRemovedNode() {
+    SimulatedNode staleContact = addNode();
+    SimulatedNode machine = addNode();
+    int removedId = findNodeId(machine);
+    cluster.waitUntil("the map", () -> staleContact.listMaps().getFirst().hasNode(removedId));
+    holdMapsTo(List.of(staleContact));
+    setNodeState(machine, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    holdFramesTo(
+        List.of(machine),
+        frame ->
+            frame.purpose() == Handshake.Purpose.BOOTSTRAP
+                && !frame.source().equals(staleContact.getMachine()));
+
+    machine.wipeDisk();
+    machine.start();
+    scheduler.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(machine.isRecovered()).isTrue();
+    assertThat(findNodeId(machine)).isGreaterThan(removedId);
+  }
+
   /** The old members are a majority of the group that the restored disk remembers. */
   @Test
   void electsNoLeaderWithDiskFromBeforeMove() {

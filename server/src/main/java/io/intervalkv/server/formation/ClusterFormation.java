@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>A node with {@link ClusterSource.Join} polls its contacts, and answers no poll until it has a
- * cluster. If the reported map lacks its address, it registers as a new member.
+ * cluster. If the metadata shard's map lacks its address, it registers as a new member.
  */
 public final class ClusterFormation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
@@ -77,7 +79,8 @@ public final class ClusterFormation {
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
 
-  private boolean isRegistering;
+  private boolean isJoinRequestPending;
+  private boolean hasWarnedOfLaterNodes;
   private long roundId;
   private List<Long> previousRoundDiskIds = List.of();
   private long nextLogNanos;
@@ -142,6 +145,19 @@ public final class ClusterFormation {
   /** Makes later reports hold {@code record}, which is durable and has a cluster. */
   public void updateRecord(NodeRecord record) {
     durableRecord = record;
+    warnOfLaterNodes(record);
+  }
+
+  /** The three rules cover only the initial nodes, since an empty disk knows no other address. */
+  private void warnOfLaterNodes(NodeRecord record) {
+    if (!hasWarnedOfLaterNodes
+        && source instanceof ClusterSettings settings
+        && record.requireCluster().map().getNodes().stream()
+            .anyMatch(node -> settings.findNodeId(node.address()) == 0)) {
+      hasWarnedOfLaterNodes = true;
+      LOGGER.warn(
+          "The cluster has nodes that --initial-nodes does not list. Replace that option with --join before the next start, or the initial nodes form a second, empty cluster if all of them lose their disks");
+    }
   }
 
   private static String describeNode(NodeInfo node) {
@@ -197,6 +213,7 @@ public final class ClusterFormation {
     verifyRecord(record, source, localNode);
     durableRecord = record;
     if (record.cluster() != null) {
+      warnOfLaterNodes(record);
       onJoined.accept(record);
       return;
     }
@@ -248,7 +265,7 @@ public final class ClusterFormation {
     if (!waitingAddresses.isEmpty() && loop.getMonotonicNanos() >= nextRotationNanos) {
       rotatePolledNodes();
     }
-    if (!isRegistering) {
+    if (!isJoinRequestPending) {
       polledNodes.forEach(PolledNode::sendPoll);
     }
     if (loop.getMonotonicNanos() >= nextLogNanos) {
@@ -279,12 +296,18 @@ public final class ClusterFormation {
 
   private void handleReport(PolledNode sender, FormationReport report) {
     NodeRecord record = durableRecord;
-    if (record == null || record.cluster() != null || isRegistering) {
+    if (record == null || record.cluster() != null || isJoinRequestPending) {
       return;
     }
     KnownCluster cluster = report.cluster();
     if (cluster != null) {
-      if (report.roundId() == roundId) {
+      if (report.roundId() != roundId) {
+        return;
+      }
+      if (source instanceof ClusterSource.Join
+          && cluster.map().findNode(localNode.address()).isPresent()) {
+        confirmMembership(record, sender, cluster);
+      } else {
         adoptCluster(record, sender, cluster);
       }
     } else if (source instanceof ClusterSettings settings) {
@@ -298,6 +321,17 @@ public final class ClusterFormation {
     } else {
       sender.obstacle = "its cluster has not formed yet";
     }
+  }
+
+  /**
+   * A contact's map may still list a removed node at this address, and a node with that id would
+   * stop at once. A timeout does not block the join, since the restart checks of the metadata shard
+   * may be waiting for this node.
+   */
+  private void confirmMembership(NodeRecord record, PolledNode sender, KnownCluster cluster) {
+    sender.obstacle = "its metadata shard has not confirmed this node's id yet";
+    Consumer<ClusterMap> adoptMap = map -> adoptCluster(record, sender, cluster.withMap(map));
+    sendJoinRequest(cluster, new Request.ListNodes(), adoptMap, (map, _) -> adoptMap.accept(map));
   }
 
   /** An empty disk at the address of a member replaces that member's disk. */
@@ -315,20 +349,32 @@ public final class ClusterFormation {
           "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
               .formatted(holder, localNode.address(), cluster.map().getClusterId()));
     }
-    isRegistering = true;
     sender.obstacle = "its metadata shard has not added this node yet";
-    NodeRegistration.registerNode(
+    sendJoinRequest(
+        cluster,
+        new Request.AddNode(localNode),
+        map -> adoptCluster(record, sender, cluster.withMap(map)),
+        (_, error) -> LOGGER.warn("The metadata shard has not added this node yet: {}", error));
+  }
+
+  private void sendJoinRequest(
+      KnownCluster cluster,
+      Request.MembershipRequest request,
+      Consumer<ClusterMap> onReply,
+      BiConsumer<ClusterMap, String> onTimeout) {
+    isJoinRequestPending = true;
+    JoinRequest.sendRequest(
         loop,
         connector,
         cluster.map(),
-        localNode,
+        request,
         map -> {
-          isRegistering = false;
-          adoptCluster(record, sender, cluster.withMap(map));
+          isJoinRequestPending = false;
+          onReply.accept(map);
         },
-        error -> {
-          isRegistering = false;
-          LOGGER.warn("The metadata shard has not added this node yet: {}", error);
+        (map, error) -> {
+          isJoinRequestPending = false;
+          onTimeout.accept(map, error);
         });
   }
 

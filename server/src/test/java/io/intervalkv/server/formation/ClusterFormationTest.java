@@ -194,7 +194,8 @@ class ClusterFormationTest {
       return createConnection(
           poll -> {
             NodeProcess target = processes.get(SETTINGS.findNodeId(address));
-            if (target != null) {
+            // No metadata shard runs, so the requests of a joining node time out.
+            if (target != null && handshake.purpose() == Handshake.Purpose.BOOTSTRAP) {
               Connection replyConnection =
                   target.createConnection(
                       report -> runAfterRandomDelay(() -> listener.handleFrame(report)));

@@ -2,7 +2,6 @@ package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -10,37 +9,42 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Asks the metadata shard to add this node to a cluster whose map lacks it. */
-final class NodeRegistration implements ShardRequester.ReplyHandler {
+/** One request of a node without an id to the metadata shard, which replies with its map. */
+final class JoinRequest implements ShardRequester.ReplyHandler {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ShardRouter router;
-  private final Consumer<ClusterMap> onAdded;
-  private final Consumer<String> onTimeout;
+  private final Consumer<ClusterMap> onReply;
+  private final BiConsumer<ClusterMap, String> onTimeout;
 
-  private NodeRegistration(
-      ShardRouter router, Consumer<ClusterMap> onAdded, Consumer<String> onTimeout) {
+  private JoinRequest(
+      ShardRouter router, Consumer<ClusterMap> onReply, BiConsumer<ClusterMap, String> onTimeout) {
     this.router = router;
-    this.onAdded = onAdded;
+    this.onReply = onReply;
     this.onTimeout = onTimeout;
   }
 
-  /** Calls one of the handlers, or throws {@link NodeStartupException} on the loop. */
-  static void registerNode(
+  /**
+   * Calls one of the handlers, or throws {@link NodeStartupException} on the loop.
+   *
+   * @param onTimeout receives the latest map that any node has reported, and the last error
+   */
+  static void sendRequest(
       EventLoop loop,
       Connector connector,
       ClusterMap map,
-      NodeInfo node,
-      Consumer<ClusterMap> onAdded,
-      Consumer<String> onTimeout) {
+      Request.MembershipRequest request,
+      Consumer<ClusterMap> onReply,
+      BiConsumer<ClusterMap, String> onTimeout) {
     ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE);
     router.sendRequest(
         ClusterMap.METADATA_SHARD_ID,
-        new Request.AddNode(node),
+        request,
         loop.getMonotonicNanos() + TIMEOUT_NANOS,
-        new NodeRegistration(router, onAdded, onTimeout));
+        new JoinRequest(router, onReply, onTimeout));
   }
 
   @Override
@@ -51,12 +55,12 @@ final class NodeRegistration implements ShardRequester.ReplyHandler {
           "the cluster refuses this node: "
               + (reply instanceof Reply.Failure failure ? failure.message() : reply));
     }
-    onAdded.accept(mapReply.map());
+    onReply.accept(mapReply.map());
   }
 
   @Override
   public void handleTimeout(String lastError) {
     router.close();
-    onTimeout.accept(lastError);
+    onTimeout.accept(router.getClusterMap(), lastError);
   }
 }
