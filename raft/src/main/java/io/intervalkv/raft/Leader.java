@@ -101,7 +101,6 @@ final class Leader {
 
   /** Returns whether this leader has lost its quorum, or is no voter and has committed that. */
   boolean isStepDownRequired() {
-
     boolean isLogCommitted = log.getCommitIndex() >= termStartIndex && log.isMembershipCommitted();
     return !log.getMembership().isQuorum(activityCheck) || (!isVoter && isLogCommitted);
   }

@@ -202,48 +202,54 @@ final class RoleMachine {
 
   /** Votes regardless of the membership, since this log may lack the entry that promoted it. */
   private void handleVoteRequest(int candidateId, VoteRequest request) {
-    EntryBuffer entries = context.log.getEntries();
     LogPosition candidatePosition = new LogPosition(request.lastIndex(), request.lastTerm());
     boolean isLogCurrent = !candidatePosition.isBehind(context.log.getLastPosition());
     hasRefusedCandidate |= !isLogCurrent;
-    boolean isAvailable =
+    boolean isVoteAvailable =
         request.isPreVote()
             ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
             : follower == null && context.termState.canVoteFor(candidateId);
     if (context.isRecovering()
         || candidatePosition.isBehind(context.voteFloor)
         || !isLogCurrent
-        || !isAvailable) {
+        || !isVoteAvailable) {
       context.host.sendMessage(
           candidateId, new VoteResponse(context.getTerm(), request.isPreVote(), false));
-      // Both have lost the leader and only this log can win, so waiting for the rank gains nothing.
-      if (request.isPreVote()
-          && isAvailable
-          && getLeaderId() != 0
-          && canCampaign()
-          && context.termState.isDurable()) {
-        startPreVote();
-      } else if (!request.isPreVote() && isAvailable && !isLogCurrent && !isLastKnownLeader) {
-        // An append arrived after the pre-vote. The new term has deposed the leader, and the
-        // candidate may be unable to win, so the shard would have no leader for a whole timeout.
-        // The deposed leader waits: its log is often the longest, but a majority has found it slow.
-        context.store.runAfterDurable(() -> startPreVoteIfLeaderless(request.term()));
+      if (isVoteAvailable) {
+        campaignAfterRefusal(request, isLogCurrent);
       }
     } else if (request.isPreVote()) {
-      context.host.sendMessage(candidateId, new VoteResponse(request.term(), true, true));
-      // Of two simultaneous pre-candidates only one may continue, or they would split the vote.
-      boolean isLogEqual =
-          request.lastTerm() == entries.getLastTerm()
-              && request.lastIndex() == entries.getLastIndex();
-      if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
-        abandonRole();
-      }
-      electionTimer.deferCampaign(candidateId);
+      grantPreVote(candidateId, request.term(), candidatePosition);
     } else {
       abandonRole();
       electionTimer.restartTimeout();
       context.termState.saveState(request.term(), candidateId);
       context.sendAfterDurable(candidateId, new VoteResponse(request.term(), false, true));
+    }
+  }
+
+  private void grantPreVote(int candidateId, long term, LogPosition candidatePosition) {
+    context.host.sendMessage(candidateId, new VoteResponse(term, true, true));
+    // Of two simultaneous pre-candidates only one may continue, or they would split the vote.
+    boolean isLogEqual = candidatePosition.equals(context.log.getLastPosition());
+    if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
+      abandonRole();
+    }
+    electionTimer.deferCampaign(candidateId);
+  }
+
+  /** May start a pre-vote before the election timer expires. */
+  private void campaignAfterRefusal(VoteRequest request, boolean isCandidateLogCurrent) {
+    if (request.isPreVote()) {
+      // Both have lost the leader and only this log can win, so waiting for the rank gains nothing.
+      if (getLeaderId() != 0 && canCampaign() && context.termState.isDurable()) {
+        startPreVote();
+      }
+    } else if (!isCandidateLogCurrent && !isLastKnownLeader) {
+      // An append arrived after the pre-vote. The new term has deposed the leader, and the
+      // candidate may be unable to win, so the shard would have no leader for a whole timeout.
+      // The deposed leader waits: its log is often the longest, but a majority has found it slow.
+      context.store.runAfterDurable(() -> startPreVoteIfLeaderless(request.term()));
     }
   }
 
