@@ -1,8 +1,6 @@
 package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.message.Request;
@@ -11,10 +9,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +26,8 @@ import org.slf4j.LoggerFactory;
  * 0.
  *
  * <p>An unformatted node polls other initial nodes, and adopts a cluster that any of them reports.
- * Only the <em>founder</em>, node 1, polls all of them and creates a cluster. Each other node polls
- * its parent in a tree below the founder, and a few nodes in rotation. Three rules prevent a second
- * cluster while any node holds the first, also if the founder has lost its disk:
+ * Only the <em>founder</em>, node 1, polls all of them and creates a cluster. Three rules prevent a
+ * second cluster while any node holds the first, also if the founder has lost its disk:
  *
  * <ol>
  *   <li>A node reports only durable state, and does not answer while it stores a cluster.
@@ -47,23 +41,12 @@ import org.slf4j.LoggerFactory;
  * cluster. If the metadata shard's map lacks its address, it registers as a new member.
  */
 public final class ClusterFormation {
+  static final int FOUNDER_NODE_ID = 1;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
-  private static final int FOUNDER_NODE_ID = 1;
-  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long POLL_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final int TREE_CHILD_COUNT = 16;
-  private static final int ROTATING_NODE_COUNT = 3;
-  private static final long ROTATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** The size of a report grows with the node count. */
-  private static final long POLL_INTERVAL_PER_ADDRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long FIRST_LOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_QUEUED_BYTES = 1 << 20;
-  private static final Handshake HANDSHAKE =
-      new Handshake(Handshake.Purpose.BOOTSTRAP, 0, Endpoints.NONE, Endpoints.NONE);
 
   private final EventLoop loop;
   private final Connector connector;
@@ -71,10 +54,7 @@ public final class ClusterFormation {
   private final ClusterSource source;
   private final NodeInfo localNode;
   private final Consumer<NodeRecord> onJoined;
-  private final List<PolledNode> polledNodes = new ArrayList<>();
-
-  /** The initial nodes that are not polled at present, in the order of their turns. */
-  private final Deque<NodeAddress> waitingAddresses = new ArrayDeque<>();
+  private final PollSchedule schedule;
 
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
@@ -84,7 +64,6 @@ public final class ClusterFormation {
   private long roundId;
   private List<Long> previousRoundDiskIds = List.of();
   private long nextLogNanos;
-  private long nextRotationNanos;
 
   /**
    * @param onJoined receives the durable record once it holds a cluster
@@ -102,6 +81,9 @@ public final class ClusterFormation {
     this.source = source;
     this.localNode = localNode;
     this.onJoined = onJoined;
+    this.schedule =
+        new PollSchedule(
+            loop, address -> new PolledNode(loop, connector, address, this::handleReport));
   }
 
   /** Starts formation. A contradiction throws {@link NodeStartupException} on the loop. */
@@ -111,35 +93,6 @@ public final class ClusterFormation {
             storedRecord.ifPresentOrElse(
                 this::resumeFrom,
                 () -> storeRecord(NodeRecord.createUnformatted(loop.getRandom().nextLong()))));
-  }
-
-  /**
-   * Checks that a node with these settings may use the directory that holds {@code record}.
-   *
-   * @throws NodeStartupException if they contradict the record
-   */
-  public static void verifyRecord(NodeRecord record, ClusterSource source, NodeInfo localNode) {
-    if (record.cluster() != null) {
-      verifySettings("the data directory", record.cluster(), source);
-      verifyMember("the data directory", record.requireMember(), localNode);
-    }
-  }
-
-  private static void verifySettings(String holder, KnownCluster cluster, ClusterSource source) {
-    ClusterSettings foundingSettings = cluster.founding().settings();
-    if (source instanceof ClusterSettings settings && !settings.equals(foundingSettings)) {
-      throw new NodeStartupException(
-          "%s belongs to cluster %016x with %s, but this node was started with %s. A node that was added later needs --join"
-              .formatted(holder, cluster.map().getClusterId(), foundingSettings, settings));
-    }
-  }
-
-  private static void verifyMember(String holder, NodeInfo member, NodeInfo localNode) {
-    if (!member.withNodeId(0).equals(localNode.withNodeId(0))) {
-      throw new NodeStartupException(
-          "%s records node %d with %s, but this node was started with %s"
-              .formatted(holder, member.nodeId(), describeNode(member), describeNode(localNode)));
-    }
   }
 
   /** Makes later reports hold {@code record}, which is durable and has a cluster. */
@@ -158,15 +111,6 @@ public final class ClusterFormation {
       LOGGER.warn(
           "The cluster has nodes that --initial-nodes does not list. Replace that option with --join before the next start, or the initial nodes form a second, empty cluster if all of them lose their disks");
     }
-  }
-
-  private static String describeNode(NodeInfo node) {
-    return "address %s, zone \"%s\", loop count %d%s"
-        .formatted(
-            node.address(),
-            node.zone(),
-            node.loopCount(),
-            node.avoidsLeadership() ? ", --avoid-leadership" : "");
   }
 
   /** Serves the polls of a {@link Handshake.Purpose#BOOTSTRAP} connection. */
@@ -204,27 +148,20 @@ public final class ClusterFormation {
 
   private void storeRecord(NodeRecord record) {
     durableRecord = null;
-    polledNodes.forEach(PolledNode::disconnect);
-    polledNodes.clear();
+    schedule.disconnectNodes();
     store.saveRecord(record, () -> resumeFrom(record));
   }
 
   private void resumeFrom(NodeRecord record) {
-    verifyRecord(record, source, localNode);
+    SettingsCheck.verifyRecord(record, source, localNode);
     durableRecord = record;
     if (record.cluster() != null) {
       warnOfLaterNodes(record);
       onJoined.accept(record);
       return;
     }
-    switch (source) {
-      case ClusterSettings settings -> selectPolledNodes(settings);
-      case ClusterSource.Join join ->
-          join.contacts().stream()
-              .filter(address -> !address.equals(localNode.address()))
-              .forEach(address -> polledNodes.add(new PolledNode(address)));
-    }
-    if (polledNodes.isEmpty() && source instanceof ClusterSettings settings) {
+    schedule.selectNodes(source, localNode);
+    if (schedule.getPolledNodes().isEmpty() && source instanceof ClusterSettings settings) {
       createCluster(settings, record, List.of(localNode), List.of(record.diskId()));
       return;
     }
@@ -233,40 +170,13 @@ public final class ClusterFormation {
     pollPeriodically();
   }
 
-  private void selectPolledNodes(ClusterSettings settings) {
-    List<NodeAddress> addresses = new ArrayList<>(settings.initialNodes());
-    addresses.remove(localNode.address());
-    if (localNode.nodeId() == FOUNDER_NODE_ID) {
-      addresses.forEach(address -> polledNodes.add(new PolledNode(address)));
-      return;
-    }
-    polledNodes.add(new PolledNode(addresses.remove((localNode.nodeId() - 2) / TREE_CHILD_COUNT)));
-    Collections.shuffle(addresses, loop.getRandom());
-    waitingAddresses.addAll(addresses);
-    while (polledNodes.size() <= ROTATING_NODE_COUNT && !waitingAddresses.isEmpty()) {
-      polledNodes.add(new PolledNode(waitingAddresses.remove()));
-    }
-    nextRotationNanos = loop.getMonotonicNanos() + ROTATING_NODE_COUNT * ROTATION_INTERVAL_NANOS;
-  }
-
-  /** Replaces the oldest polled node after the parent, so that any holder of a cluster is found. */
-  private void rotatePolledNodes() {
-    nextRotationNanos = loop.getMonotonicNanos() + ROTATION_INTERVAL_NANOS;
-    PolledNode oldest = polledNodes.remove(1);
-    oldest.disconnect();
-    waitingAddresses.add(oldest.address);
-    polledNodes.add(new PolledNode(waitingAddresses.remove()));
-  }
-
   private void pollPeriodically() {
-    if (polledNodes.isEmpty()) {
+    if (schedule.getPolledNodes().isEmpty()) {
       return;
     }
-    if (!waitingAddresses.isEmpty() && loop.getMonotonicNanos() >= nextRotationNanos) {
-      rotatePolledNodes();
-    }
+    schedule.rotateNodesIfDue();
     if (!isJoinRequestPending) {
-      polledNodes.forEach(PolledNode::sendPoll);
+      sendPolls();
     }
     if (loop.getMonotonicNanos() >= nextLogNanos) {
       nextLogNanos = loop.getMonotonicNanos() + LOG_INTERVAL_NANOS;
@@ -275,17 +185,17 @@ public final class ClusterFormation {
           source instanceof ClusterSettings ? "Cluster formation" : "The join",
           describeObstacles());
     }
-    int addressCount = 1 + polledNodes.size() + waitingAddresses.size();
-    long intervalNanos =
-        Math.max(
-            polledNodes.size() * POLL_INTERVAL_PER_NODE_NANOS,
-            addressCount * POLL_INTERVAL_PER_ADDRESS_NANOS);
-    loop.schedule(Math.max(MIN_POLL_INTERVAL_NANOS, intervalNanos), this::pollPeriodically);
+    loop.schedule(schedule.computeIntervalNanos(), this::pollPeriodically);
+  }
+
+  private void sendPolls() {
+    FormationPoll poll = new FormationPoll(roundId, localNode.address());
+    schedule.getPolledNodes().forEach(node -> node.sendPoll(poll));
   }
 
   private String describeObstacles() {
     String obstacles =
-        polledNodes.stream()
+        schedule.getPolledNodes().stream()
             .filter(node -> node.obstacle != null)
             .map(node -> node.address + " (" + node.obstacle + ")")
             .collect(Collectors.joining(", "));
@@ -311,7 +221,7 @@ public final class ClusterFormation {
         adoptCluster(record, sender, cluster);
       }
     } else if (source instanceof ClusterSettings settings) {
-      sender.obstacle = findMismatch(settings, sender.address, report);
+      sender.obstacle = SettingsCheck.findMismatch(settings, sender.address, report);
       if (report.roundId() == roundId
           && localNode.nodeId() == FOUNDER_NODE_ID
           && !record.isLostMember()) {
@@ -337,10 +247,10 @@ public final class ClusterFormation {
   /** An empty disk at the address of a member replaces that member's disk. */
   private void adoptCluster(NodeRecord record, PolledNode sender, KnownCluster cluster) {
     String holder = "the node at " + sender.address;
-    verifySettings(holder, cluster, source);
+    SettingsCheck.verifySettings(holder, cluster, source);
     Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
     if (member.isPresent()) {
-      verifyMember(holder, member.get(), localNode);
+      SettingsCheck.verifyMember(holder, member.get(), localNode);
       storeRecord(record.joinCluster(cluster, member.get().nodeId()));
       return;
     }
@@ -378,23 +288,11 @@ public final class ClusterFormation {
         });
   }
 
-  private @Nullable String findMismatch(
-      ClusterSettings settings, NodeAddress address, FormationReport report) {
-    if (!report.settings().equals(settings)) {
-      return "it has " + report.settings() + ", but this node has " + settings;
-    }
-    if (!report.node().address().equals(address)
-        || report.node().nodeId() != settings.findNodeId(address)) {
-      return "it advertises the address " + report.node().address();
-    }
-    return null;
-  }
-
   /** Ends the founder's round if all nodes have reported that they are unformatted. */
   private void completeRound(ClusterSettings settings, NodeRecord record) {
     List<NodeInfo> nodes = new ArrayList<>(List.of(localNode));
     List<Long> diskIds = new ArrayList<>(List.of(record.diskId()));
-    for (PolledNode node : polledNodes) {
+    for (PolledNode node : schedule.getPolledNodes()) {
       if (node.roundReport == null) {
         return;
       }
@@ -407,10 +305,8 @@ public final class ClusterFormation {
     }
     previousRoundDiskIds = diskIds;
     roundId = loop.getRandom().nextLong();
-    for (PolledNode node : polledNodes) {
-      node.roundReport = null;
-      node.sendPoll();
-    }
+    schedule.getPolledNodes().forEach(node -> node.roundReport = null);
+    sendPolls();
   }
 
   private void createCluster(
@@ -422,48 +318,5 @@ public final class ClusterFormation {
     storeRecord(
         record.joinCluster(
             new KnownCluster(new FoundingRecord(settings, map, diskIds), map), FOUNDER_NODE_ID));
-  }
-
-  /** The connection to another node, and what it has reported. */
-  private final class PolledNode implements ConnectionListener {
-    private final NodeAddress address;
-    private @Nullable Connection connection;
-    private long lastActivityNanos;
-    private @Nullable FormationReport roundReport;
-    private @Nullable String obstacle = "no answer";
-
-    PolledNode(NodeAddress address) {
-      this.address = address;
-    }
-
-    void sendPoll() {
-      if (loop.getMonotonicNanos() - lastActivityNanos > RECONNECT_TIMEOUT_NANOS) {
-        disconnect();
-      }
-      if (connection == null) {
-        connection = connector.connect(address, HANDSHAKE, this);
-        lastActivityNanos = loop.getMonotonicNanos();
-      }
-      connection.send(new FormationPoll(roundId, localNode.address()));
-    }
-
-    void disconnect() {
-      if (connection != null) {
-        connection.close();
-        connection = null;
-      }
-    }
-
-    @Override
-    public void handleFrame(BinaryReader frame) {
-      lastActivityNanos = loop.getMonotonicNanos();
-      handleReport(this, FormationReport.decode(frame));
-    }
-
-    @Override
-    public void handleClose(String reason, boolean isRefused) {
-      connection = null;
-      obstacle = reason;
-    }
   }
 }

@@ -19,7 +19,6 @@ import java.util.List;
  */
 final class MetadataService implements LeaderService {
   private final WatermarkTree tree;
-
   private final LoopContext context;
   private final MapEditor editor;
 

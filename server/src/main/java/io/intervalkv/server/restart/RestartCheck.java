@@ -128,7 +128,6 @@ public final class RestartCheck {
           "The log of {} is a copy. Its replicas vote once all other members have answered, or once they have caught up",
           Endpoints.formatEndpoint(endpoint));
     }
-
     saveState();
   }
 
@@ -190,11 +189,11 @@ public final class RestartCheck {
   /** Returns whether further reports can help a replica. */
   private boolean evaluateReplicas(long nowNanos) {
     for (ReplicaCheck replica : List.copyOf(uncheckedReplicas)) {
-      if (!replica.finishIfCurrent()) {
+      if (replica.finishIfCurrent()) {
+        finishCheck(replica);
+      } else {
         replica.evaluateReports(
             replica.listOtherMembers().stream().map(this::getWitness).toList(), quorum, nowNanos);
-      } else {
-        finishCheck(replica);
       }
     }
     return areReportsRequired();

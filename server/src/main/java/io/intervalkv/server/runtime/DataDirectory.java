@@ -1,9 +1,9 @@
 package io.intervalkv.server.runtime;
 
-import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.server.formation.SettingsCheck;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
@@ -110,7 +110,7 @@ final class DataDirectory implements AutoCloseable {
     NodeRecord record = joinedRecord.get();
     int storedLoopCount = record.requireMember().loopCount();
     int loopCount = isAutomatic ? storedLoopCount : config.loopCount();
-    ClusterFormation.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
+    SettingsCheck.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       for (Path requiredPath : List.of(getLogPath(loopIndex), getStatePath(loopIndex))) {
         if (!Files.isDirectory(requiredPath)) {

@@ -1,0 +1,61 @@
+package io.intervalkv.server.formation;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the settings of a node with those that its disk or another node holds. */
+public final class SettingsCheck {
+  private SettingsCheck() {}
+
+  /**
+   * Checks that a node with these settings may use the directory that holds {@code record}.
+   *
+   * @throws NodeStartupException if they contradict the record
+   */
+  public static void verifyRecord(NodeRecord record, ClusterSource source, NodeInfo localNode) {
+    if (record.cluster() != null) {
+      verifySettings("the data directory", record.cluster(), source);
+      verifyMember("the data directory", record.requireMember(), localNode);
+    }
+  }
+
+  static void verifySettings(String holder, KnownCluster cluster, ClusterSource source) {
+    ClusterSettings foundingSettings = cluster.founding().settings();
+    if (source instanceof ClusterSettings settings && !settings.equals(foundingSettings)) {
+      throw new NodeStartupException(
+          "%s belongs to cluster %016x with %s, but this node was started with %s. A node that was added later needs --join"
+              .formatted(holder, cluster.map().getClusterId(), foundingSettings, settings));
+    }
+  }
+
+  static void verifyMember(String holder, NodeInfo member, NodeInfo localNode) {
+    if (!member.withNodeId(0).equals(localNode.withNodeId(0))) {
+      throw new NodeStartupException(
+          "%s records node %d with %s, but this node was started with %s"
+              .formatted(holder, member.nodeId(), describeNode(member), describeNode(localNode)));
+    }
+  }
+
+  /** Returns why the unformatted node at {@code address} cannot be an initial node, or null. */
+  static @Nullable String findMismatch(
+      ClusterSettings settings, NodeAddress address, FormationReport report) {
+    if (!report.settings().equals(settings)) {
+      return "it has " + report.settings() + ", but this node has " + settings;
+    }
+    if (!report.node().address().equals(address)
+        || report.node().nodeId() != settings.findNodeId(address)) {
+      return "it advertises the address " + report.node().address();
+    }
+    return null;
+  }
+
+  private static String describeNode(NodeInfo node) {
+    return "address %s, zone \"%s\", loop count %d%s"
+        .formatted(
+            node.address(),
+            node.zone(),
+            node.loopCount(),
+            node.avoidsLeadership() ? ", --avoid-leadership" : "");
+  }
+}
