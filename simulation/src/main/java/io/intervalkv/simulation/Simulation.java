@@ -6,6 +6,7 @@ import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.fault.FaultInjector;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
@@ -63,7 +64,7 @@ public final class Simulation {
    * majority, the clients must commit before the operator acts.
    */
   private static void restartMembersPeriodically(SimulatedCluster cluster) {
-    cluster.findLatestMap().ifPresent(map -> PlacementConvergence.restartMembers(cluster, map));
+    cluster.findLatestMap().ifPresent(new SimulatedOperator(cluster)::restartMembers);
     cluster
         .getScheduler()
         .schedule(MAP_CHECK_INTERVAL_NANOS, () -> restartMembersPeriodically(cluster));

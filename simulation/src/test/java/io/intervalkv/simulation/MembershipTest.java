@@ -526,7 +526,7 @@ class MembershipTest {
   }
 
   private int findNodeId(SimulatedNode node) {
-    return getMap().findNode(node.getConfig().advertisedAddress()).orElseThrow().nodeId();
+    return node.findMember(getMap()).orElseThrow().nodeId();
   }
 
   private void setNodeState(SimulatedNode node, NodeState state) {

@@ -1,7 +1,6 @@
 package io.intervalkv.simulation.check;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -10,36 +9,30 @@ import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.PlacementPlanner;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Waits until no replica has to move, and all nodes host exactly what the latest map demands. */
 public final class PlacementConvergence {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-  private final SimulatedCluster cluster;
-  private final Set<NodeAddress> replacedAddresses = new HashSet<>();
+  private PlacementConvergence() {}
 
-  private PlacementConvergence(SimulatedCluster cluster) {
-    this.cluster = cluster;
-  }
-
-  /** Like an operator, it adds a node for each one whose replicas have no other node to go to. */
+  /** A {@link SimulatedOperator} acts meanwhile. */
   public static ClusterMap waitForConvergence(SimulatedCluster cluster) {
-    PlacementConvergence convergence = new PlacementConvergence(cluster);
+    SimulatedOperator operator = new SimulatedOperator(cluster);
     Scheduler scheduler = cluster.getScheduler();
     long deadlineNanos = scheduler.getNowNanos() + SimulatedCluster.PROGRESS_TIMEOUT.toNanos();
     while (true) {
       ClusterMap map = cluster.findLatestMap().orElseThrow();
-      boolean isFinal = convergence.isPlanFinal(map);
+      boolean isFinal = isPlanFinal(cluster, map);
       if (isFinal) {
-        convergence.replaceStuckNodes(map);
+        operator.addReplacementNodes(map);
       }
-      restartMembers(cluster, map);
+      operator.restartMembers(map);
       if (isFinal && cluster.getNodes().stream().allMatch(node -> hasConverged(node, map))) {
         return map;
       }
@@ -53,7 +46,7 @@ public final class PlacementConvergence {
     }
   }
 
-  private boolean isPlanFinal(ClusterMap map) {
+  private static boolean isPlanFinal(SimulatedCluster cluster, ClusterMap map) {
     MapDraft draft = new MapDraft(map);
     PlacementPlanner.planChanges(
         draft, cluster.getConfiguration().tuning().membership().maxMovesPerNode());
@@ -61,34 +54,8 @@ public final class PlacementConvergence {
         && map.listAllShards().stream().allMatch(shard -> shard.move() == null);
   }
 
-  private void replaceStuckNodes(ClusterMap map) {
-    for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
-      NodeInfo member = map.findNode(node.getConfig().advertisedAddress()).orElse(null);
-      if (member != null
-          && (node.isLost() ? member.isDown() : member.state() != NodeState.ACTIVE)
-          && !map.listHostedShards(member.nodeId()).isEmpty()
-          && replacedAddresses.add(member.address())) {
-        cluster.addNode(member.zone(), member.loopCount());
-      }
-    }
-  }
-
-  /** A machine that was removed and added again may have started with its earlier node id. */
-  public static void restartMembers(SimulatedCluster cluster, ClusterMap map) {
-    for (SimulatedNode node : cluster.getNodes()) {
-      NodeInfo member = map.findNode(node.getConfig().advertisedAddress()).orElse(null);
-      if (node.isRemoved()
-          && member != null
-          && member.nodeId() > cluster.getConfiguration().loopCounts().size()
-          && member.state() != NodeState.REMOVING) {
-        node.wipeDisk();
-        node.start();
-      }
-    }
-  }
-
   private static boolean hasConverged(SimulatedNode node, ClusterMap map) {
-    NodeInfo member = map.findNode(node.getConfig().advertisedAddress()).orElse(null);
+    NodeInfo member = node.findMember(map).orElse(null);
     if (member == null) {
       return !node.isRunning();
     }

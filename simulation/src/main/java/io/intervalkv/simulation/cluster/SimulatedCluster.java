@@ -8,6 +8,7 @@ import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.simulation.check.MapChecker;
 import io.intervalkv.simulation.check.ProtocolObserver;
 import io.intervalkv.simulation.network.SimulatedNetwork;
+import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The nodes, clients and network of one run, under the watch of a {@link ProtocolObserver}. Random
@@ -122,6 +124,14 @@ public final class SimulatedCluster {
     return clients.stream().filter(SimulatedClient::isRunning).toList();
   }
 
+  /** Returns the machines of all nodes, and then those of the running clients. */
+  public List<Machine> listMachines() {
+    return Stream.concat(
+            nodes.stream().map(SimulatedNode::getMachine),
+            getRunningClients().stream().map(SimulatedClient::getMachine))
+        .toList();
+  }
+
   /** Starts a client process on a machine of its own. */
   public SimulatedClient startClient() {
     SimulatedClient client =
@@ -197,7 +207,7 @@ public final class SimulatedCluster {
     return findLatestMap()
         .map(
             map ->
-                map.findNode(node.getConfig().advertisedAddress())
+                node.findMember(map)
                     .filter(member -> !map.listHostedShards(member.nodeId()).isEmpty())
                     .isPresent())
         .orElse(true);

@@ -1,6 +1,7 @@
 package io.intervalkv.simulation.cluster;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -35,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production {@link Node}, with a disk that survives its processes. */
 public final class SimulatedNode {
-
   private final Machine machine;
   private final SimulatedNetwork network;
   private final Trace trace;
@@ -61,7 +62,6 @@ public final class SimulatedNode {
       ClusterConfiguration configuration,
       Scheduler scheduler,
       SimulatedNetwork network) {
-
     this.config = config;
     this.machine = new Machine(config.advertisedAddress().host(), scheduler);
     this.network = network;
@@ -77,6 +77,11 @@ public final class SimulatedNode {
 
   public NodeConfig getConfig() {
     return config;
+  }
+
+  /** Returns the entry of {@code map} that has the address of this machine. */
+  public Optional<NodeInfo> findMember(ClusterMap map) {
+    return map.findNode(config.advertisedAddress());
   }
 
   /** Takes effect at the next start. */
@@ -199,7 +204,7 @@ public final class SimulatedNode {
 
   /** Returns whether all loops have started, and no replica waits for its data. */
   public boolean isRecovered() {
-    NodeStatus status = createEmptyStatus();
+    NodeStatus status = NodeStatus.createEmpty(0);
     boolean isRecovered =
         addLoopStatuses(status)
             && listMaps().stream().allMatch(map -> map.getEpoch() >= lastEpoch)
@@ -235,13 +240,9 @@ public final class SimulatedNode {
   }
 
   private NodeStatus getStatus() {
-    NodeStatus status = createEmptyStatus();
+    NodeStatus status = NodeStatus.createEmpty(0);
     addLoopStatuses(status);
     return status;
-  }
-
-  private NodeStatus createEmptyStatus() {
-    return NodeStatus.createEmpty(0);
   }
 
   /** Returns whether all loops have started. */

@@ -161,7 +161,7 @@ final class MembershipFaults {
 
   private void setNodeState(SimulatedNode node, NodeState state) {
     ClusterMap map = cluster.findLatestMap().orElseThrow();
-    NodeInfo member = map.findNode(node.getConfig().advertisedAddress()).orElse(null);
+    NodeInfo member = node.findMember(map).orElse(null);
     if (member != null && !isStopped && operator.isRunning()) {
       CompletableFuture<?> _ =
           operator

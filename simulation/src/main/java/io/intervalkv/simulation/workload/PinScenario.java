@@ -46,18 +46,22 @@ final class PinScenario {
   void start(WorkloadSession session) {
     long startTime = recorder.advanceTime();
     long startNanos = scheduler.getNowNanos();
-    session.trackCall(
-        "pin",
-        session
-            .getDatabase()
-            .pinSnapshotAsync(duration)
-            .thenAccept(
-                snapshot -> {
-                  token = SnapshotToken.parse(snapshot.getToken().toString());
-                  recorder.getHistory().addPin(session.getSessionId(), startTime, token.version());
-                  extendMinExpiry(startNanos);
-                }),
-        this::scheduleStep);
+    session
+        .getCalls()
+        .trackCall(
+            "pin",
+            session
+                .getDatabase()
+                .pinSnapshotAsync(duration)
+                .thenAccept(
+                    snapshot -> {
+                      token = SnapshotToken.parse(snapshot.getToken().toString());
+                      recorder
+                          .getHistory()
+                          .addPin(session.getSessionId(), startTime, token.version());
+                      extendMinExpiry(startNanos);
+                    }),
+            this::scheduleStep);
   }
 
   private void extendMinExpiry(long callStartNanos) {
@@ -73,14 +77,17 @@ final class PinScenario {
         .drawSession(random)
         .ifPresent(
             session ->
-                session.scheduleCall(
-                    "pinnedCall",
-                    drawDuration(random, 1, 4000),
-                    () ->
-                        WorkloadSession.forbidAborts(
-                                runStep(session, session.getDatabase().openSnapshot(knownToken)))
-                            .exceptionallyCompose(this::checkExpiry),
-                    this::scheduleStep));
+                session
+                    .getCalls()
+                    .scheduleCall(
+                        "pinnedCall",
+                        drawDuration(random, 1, 4000),
+                        () ->
+                            CallTracker.forbidAborts(
+                                    runStep(
+                                        session, session.getDatabase().openSnapshot(knownToken)))
+                                .exceptionallyCompose(this::checkExpiry),
+                        this::scheduleStep));
   }
 
   private CompletableFuture<?> runStep(WorkloadSession session, PinnedSnapshot snapshot) {
@@ -140,7 +147,7 @@ final class PinScenario {
 
   private <T> CompletableFuture<T> checkExpiry(Throwable error) {
     boolean isEarly =
-        WorkloadSession.unwrapError(error) instanceof SnapshotTooOldException
+        CallTracker.unwrapError(error) instanceof SnapshotTooOldException
             && scheduler.getNowNanos() < minExpiryNanos;
     return CompletableFuture.failedFuture(
         isEarly

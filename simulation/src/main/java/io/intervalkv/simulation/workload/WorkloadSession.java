@@ -2,6 +2,8 @@ package io.intervalkv.simulation.workload;
 
 import static io.intervalkv.simulation.runtime.Draws.drawChance;
 import static io.intervalkv.simulation.runtime.Draws.drawDuration;
+import static io.intervalkv.simulation.workload.CallTracker.forbidAborts;
+import static io.intervalkv.simulation.workload.CallTracker.unwrapError;
 
 import io.intervalkv.bench.history.TransactionRecord;
 import io.intervalkv.bench.history.TransactionRecord.Outcome;
@@ -9,18 +11,13 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
-import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.IdempotencyMismatchException;
-import io.intervalkv.client.KeyOverloadedException;
-import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
-import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
-import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
@@ -28,7 +25,6 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.runtime.Scheduler;
-import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,16 +34,12 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The application in one client process: runs transactions and outcome queries, and records them.
  */
-@SuppressWarnings(
-    "FutureReturnValueIgnored") // Each chain ends in trackCall, which sees all errors.
 final class WorkloadSession {
   private static final Set<AbortReason> ADD_FAILURES =
       EnumSet.of(AbortReason.BOUND_VIOLATED, AbortReason.COUNTER_ABSENT, AbortReason.NOT_A_COUNTER);
@@ -61,8 +53,8 @@ final class WorkloadSession {
   private final HistoryRecorder recorder;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final CallTracker calls;
   private @Nullable Database database;
-  private int pendingCallCount;
   private long lastCommitStartNanos = -1;
 
   /** The options of one transaction, and where its session token came from. */
@@ -74,6 +66,7 @@ final class WorkloadSession {
     this.recorder = workload.getRecorder();
     this.scheduler = client.getMachine().getScheduler();
     this.random = scheduler.createRandom();
+    this.calls = new CallTracker(client);
   }
 
   boolean isRunning() {
@@ -85,7 +78,7 @@ final class WorkloadSession {
   }
 
   boolean isIdle() {
-    return pendingCallCount == 0 || !isRunning();
+    return !calls.hasPendingCall() || !isRunning();
   }
 
   boolean hasCommitSince(long timeNanos) {
@@ -94,7 +87,7 @@ final class WorkloadSession {
 
   /** Connects, with retries, and then runs {@code workerCount} concurrent transaction loops. */
   void start(Duration timeout, int workerCount) {
-    trackCall(
+    calls.trackCall(
         "connect",
         client
             .connect(DatabaseOptions.DEFAULT.withConnectTimeout(timeout).withTimeout(timeout))
@@ -110,22 +103,9 @@ final class WorkloadSession {
         });
   }
 
-  /** Starts {@code call} after {@code delay}, and tracks it from now on. */
-  void scheduleCall(
-      String callName, Duration delay, Supplier<CompletableFuture<?>> call, Runnable continuation) {
-    pendingCallCount++;
-    getLoop()
-        .schedule(
-            delay.toNanos(),
-            () -> {
-              pendingCallCount--;
-              trackCall(callName, call.get(), continuation);
-            });
-  }
-
   /** Asks for the outcome of any session's attempt after {@code delay}. */
   void queryOutcome(RecordedAttempt attempt, TransactionId id, Duration delay) {
-    scheduleCall(
+    calls.scheduleCall(
         "getOutcome",
         delay,
         () ->
@@ -147,7 +127,7 @@ final class WorkloadSession {
     RecordedAttempt attempt =
         recorder.recordAttempt(transaction, client.getClientId(), recorder.advanceTime());
     CompletableFuture<Void> reads = attempt.readKeys(List.of(), recorder.getDataSet().getKeys());
-    trackCall("finalRead", reads, () -> attempt.finish(Outcome.NOT_COMMITTED, 0));
+    calls.trackCall("finalRead", reads, () -> attempt.finish(Outcome.NOT_COMMITTED, 0));
     return reads.handle((_, error) -> error == null);
   }
 
@@ -172,6 +152,10 @@ final class WorkloadSession {
 
   int getSessionId() {
     return client.getClientId();
+  }
+
+  CallTracker getCalls() {
+    return calls;
   }
 
   EventLoop getLoop() {
@@ -237,7 +221,7 @@ final class WorkloadSession {
                       .commitAsync()
                       .thenAccept(commitResult -> finishAttempt(attempt, commitResult, startNanos));
                 });
-    trackCall(
+    calls.trackCall(
         "transaction",
         result.exceptionallyCompose(error -> recordError(attempt, error)),
         () -> {
@@ -252,7 +236,7 @@ final class WorkloadSession {
     SnapshotTransaction snapshot = getDatabase().beginSnapshotTransaction(origin.options);
     RecordedAttempt attempt = recordAttempt(snapshot, origin, startTime);
     recorder.getHistory().markSnapshotTransaction(attempt.getNumber());
-    trackCall(
+    calls.trackCall(
         "snapshot",
         forbidAborts(plan.runSteps(attempt, client.getLoop())),
         () -> {
@@ -264,15 +248,6 @@ final class WorkloadSession {
           attempt.finish(Outcome.NOT_COMMITTED, 0);
           scheduleTransaction();
         });
-  }
-
-  static CompletableFuture<?> forbidAborts(CompletableFuture<?> snapshotReads) {
-    return snapshotReads.exceptionallyCompose(
-        error ->
-            CompletableFuture.failedFuture(
-                unwrapError(error) instanceof TransactionAbortedException abort
-                    ? new SimulationFailure("a snapshot read aborted: " + abort.getMessage())
-                    : error));
   }
 
   /** The result of the body is the number of its attempt, so that a replay names its origin. */
@@ -304,7 +279,7 @@ final class WorkloadSession {
                             return attempt.getNumber();
                           });
                 });
-    trackCall(
+    calls.trackCall(
         "runTransaction",
         result
             .thenAccept(success -> finishRun(success, attempts, request, startNanos))
@@ -401,50 +376,6 @@ final class WorkloadSession {
         workload.drawOutcomeQueries(attempt, 0.5);
       }
     }
-  }
-
-  /** Counts a documented error of {@code call}, and fails the run on any other. */
-  void trackCall(String callName, CompletableFuture<?> call, Runnable continuation) {
-    pendingCallCount++;
-    // A separate task, because a future would swallow an exception from its callback.
-    call.whenComplete(
-        (_, error) ->
-            client
-                .getLoop()
-                .execute(
-                    () -> {
-                      pendingCallCount--;
-                      if (error != null) {
-                        countError(callName, unwrapError(error));
-                      }
-                      continuation.run();
-                    }));
-  }
-
-  private void countError(String callName, Throwable error) {
-    String description =
-        switch (error) {
-          case TransactionAbortedException abort -> abort.getReason().name();
-          case CounterException failure -> failure.getReason().name();
-          case DatabaseUnavailableException _,
-              KeyOverloadedException _,
-              IdempotencyMismatchException _,
-              SnapshotTooOldException _,
-              OutcomeUnknownException _,
-              OutcomeExpiredException _ ->
-              error.getClass().getSimpleName();
-          case SimulationFailure failure -> throw failure;
-          default ->
-              throw new SimulationFailure(
-                  callName + " on " + client.getMachine() + " failed with " + error, error);
-        };
-    scheduler.getTrace().recordEvent("client." + callName + ".error." + description, error);
-  }
-
-  static Throwable unwrapError(Throwable error) {
-    return error instanceof CompletionException && error.getCause() != null
-        ? error.getCause()
-        : error;
   }
 
   @Override

@@ -1,0 +1,53 @@
+package io.intervalkv.simulation.cluster;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Performs the repairs that docs/operations.md leaves to an operator. */
+public final class SimulatedOperator {
+  private final SimulatedCluster cluster;
+  private final Set<NodeAddress> replacedAddresses = new HashSet<>();
+
+  public SimulatedOperator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Adds one node for each lost or leaving node that still has replicas.
+   *
+   * @param map has no move, and the planner would start none
+   */
+  public void addReplacementNodes(ClusterMap map) {
+    for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
+      NodeInfo member = node.findMember(map).orElse(null);
+      if (member != null
+          && (node.isLost() ? member.isDown() : member.state() != NodeState.ACTIVE)
+          && !map.listHostedShards(member.nodeId()).isEmpty()
+          && replacedAddresses.add(member.address())) {
+        cluster.addNode(member.zone(), member.loopCount());
+      }
+    }
+  }
+
+  /**
+   * Restarts on an empty disk each machine that was removed and added again, and has then stopped
+   * because it started with its earlier node id.
+   */
+  public void restartMembers(ClusterMap map) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      NodeInfo member = node.findMember(map).orElse(null);
+      if (node.isRemoved()
+          && member != null
+          && member.nodeId() > cluster.getConfiguration().loopCounts().size()
+          && member.state() != NodeState.REMOVING) {
+        node.wipeDisk();
+        node.start();
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.intervalkv.simulation.fault;
+
+import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
+
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Trace;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sets the wall clocks of machines forward and backward. */
+final class ClockFaults {
+  private static final long SMALL_JUMP_MICROS = TimeUnit.SECONDS.toMicros(1);
+  private static final long LARGE_JUMP_MICROS = TimeUnit.HOURS.toMicros(8);
+
+  private final Trace trace;
+  private final RandomGenerator random;
+  private final RepairScheduler repairs;
+  private @Nullable Machine machineWithWrongClock;
+
+  ClockFaults(Trace trace, RandomGenerator random, RepairScheduler repairs) {
+    this.trace = trace;
+    this.random = random;
+    this.repairs = repairs;
+  }
+
+  void injectSmallJump(SimulatedNode node) {
+    if (!node.getMachine().equals(machineWithWrongClock)) {
+      node.getMachine()
+          .setClockOffsetMicros(drawClockOffsetMicros(SMALL_JUMP_MICROS / 50, SMALL_JUMP_MICROS));
+    }
+  }
+
+  /** The cluster time is a median, so only a minority of the clocks may be far off. */
+  void injectLargeJump(Machine machine, Duration duration) {
+    if (machineWithWrongClock == null) {
+      machineWithWrongClock = machine;
+      machine.setClockOffsetMicros(drawClockOffsetMicros(SMALL_JUMP_MICROS, LARGE_JUMP_MICROS));
+      repairs.scheduleRepair(
+          duration,
+          () -> {
+            machine.setClockOffsetMicros(0);
+            machineWithWrongClock = null;
+          });
+    }
+  }
+
+  private long drawClockOffsetMicros(long minMicros, long maxMicros) {
+    long offsetMicros =
+        (random.nextBoolean() ? 1 : -1) * drawLogUniform(random, minMicros, maxMicros);
+    trace.printLine(() -> "clock offset " + offsetMicros + " microseconds");
+    return offsetMicros;
+  }
+}
