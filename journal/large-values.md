@@ -127,7 +127,7 @@ the size of the database, and the new one does not.
 
 ## 13 GB per node, on separate machines
 
-The set-up and the commands are in `docs/large-values.md`. The load of 26.5 GB took 129 s. All runs are listed in their order, with
+The set-up and the commands are in `docs/measurements.md`. The load of 26.5 GB took 129 s. All runs are listed in their order, with
 2,000 reservations/s. Steal is the approximate share of CPU time that the host withheld from the worst server. Latencies are in ms.
 
 | Run | Documents/s | Commit p50 / p99 | End-to-end p99 | Steal | Limits |

@@ -1,6 +1,6 @@
 # Storage layout of the applied state
 
-The resulting format is in [docs/state-format.md](../docs/state-format.md).
+The resulting format is in [docs/storage.md](../docs/storage.md).
 
 The first layout comes first. [Write buffers and version chains](#write-buffers-and-version-chains) then replaced its 50 ms batches.
 

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Holds back a session's new transactions while the window of one of their endpoints, or the {@link
- * ByteWindow}, is full. Confined to the session's loop. See docs/overload.md.
+ * ByteWindow}, is full. Confined to the session's loop. See docs/flow-control.md.
  *
  * <p>The newest transaction starts first, because it has the most time left. Transactions are
  * refused only if the backlog keeps growing, so a bulk load of fixed concurrency merely slows down.

@@ -2,7 +2,7 @@ package io.intervalkv.server.node;
 
 /**
  * Divides the bound on the resident memory of a node's process. The JVM enforces the heap, RocksDB
- * its cache, and request admission the buffers. See docs/memory.md.
+ * its cache, and request admission the buffers. See docs/flow-control.md.
  */
 public record MemoryLimit(long limitBytes, long heapBytes) {
   private static final long MIN_LIMIT_BYTES = 1L << 30;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Packs outcome records into entries of {@link KeySpace#OUTCOMES}. An entry holds the records of
- * one shard, class, creation-time bucket and batch, as described in docs/state-format.md.
+ * one shard, class, creation-time bucket and batch, as described in docs/storage.md.
  */
 final class OutcomeFormat {
   /** A bucket spans 65.536 ms, so that the time within it fits into two bytes. */

@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * Encodes the keys of {@link KeySpace#ROWS}, as described in docs/state-format.md. A row key is an
+ * Encodes the keys of {@link KeySpace#ROWS}, as described in docs/storage.md. A row key is an
  * encoded user key followed by the descending version of the head of its {@link VersionChain}. No
  * encoded user key is a prefix of another.
  */

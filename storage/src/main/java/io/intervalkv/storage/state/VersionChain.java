@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates over the consecutive versions of one key that share an engine entry, newest first. The
  * first, the head, is stored whole. Each later one is stored as its difference from the nearest
- * newer value. See docs/state-format.md.
+ * newer value. See docs/storage.md.
  */
 final class VersionChain {
   private static final byte[] EMPTY = new byte[0];

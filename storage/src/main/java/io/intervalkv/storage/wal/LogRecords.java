@@ -8,7 +8,7 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.Checksums;
 
-/** The encoding and the replay of the records inside a batch. See docs/log-format.md. */
+/** The encoding and the replay of the records inside a batch. See docs/storage.md. */
 final class LogRecords {
   /** The ordinals are part of the log format. */
   private enum RecordType {

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The number of attempts that a session may run at a time on one endpoint. It is unlimited unless
- * the endpoint was congested lately. See docs/overload.md.
+ * the endpoint was congested lately. See docs/flow-control.md.
  *
  * <p>A permit expires after one to two generations. So attempts that wait for a hot key, a stalled
  * node or application code cannot exhaust the window, and an abandoned attempt leaks nothing.
