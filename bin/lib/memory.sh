@@ -25,16 +25,27 @@ find_memory_mebibytes() {
   if [[ "$value" =~ ^[1-9][0-9]{2,6}$ ]]; then printf '%s\n' "$value"; fi
 }
 
+# Prints the usable cores: those of the CPU affinity, or the CPU quota of a container, rounded up as
+# the JVM does. $1 is the mount point of the control groups, of version 2 or 1.
+count_cores() {
+  local core_count quota="" period=""
+  # nproc respects the CPU affinity, but also these variables.
+  core_count=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+  read -r quota period < <(cat "$1/cpu.max" "$1"/cpu/cpu.cfs_{quota,period}_us 2>/dev/null | tr '\n' ' ') || true
+  if [[ "$quota $period" =~ ^[1-9][0-9]*\ [1-9][0-9]*$ ]] && ((quota < core_count * period)); then
+    core_count=$(((quota + period - 1) / period))
+  fi
+  echo "$core_count"
+}
+
 # Prints the JVM option that limits the heap, for the arguments of the server command. The node
 # listens only after its cores have mapped the whole heap, so the default is limited per core.
 format_heap_option() {
-  local memory_mebibytes core_count
+  local memory_mebibytes
   memory_mebibytes=$(find_memory_mebibytes "$@")
   if [[ -n "$memory_mebibytes" ]]; then
     echo "-Xmx$((memory_mebibytes / 2))m"
   else
-    # nproc respects the CPU affinity, but also these variables.
-    core_count=$(env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-    echo "-XX:ErgoHeapSizeLimit=$((2 * core_count))g"
+    echo "-XX:ErgoHeapSizeLimit=$((2 * $(count_cores /sys/fs/cgroup)))g"
   fi
 }

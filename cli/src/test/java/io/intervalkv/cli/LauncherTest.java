@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests a copy of the scripts, in a project whose Maven and JDK are shell scripts. */
 class LauncherTest {
@@ -100,19 +102,45 @@ class LauncherTest {
   @Test
   void limitsTheDefaultHeapByCoreCountAndMapsItOnlyToServe() throws IOException {
     Path launcher = project.resolve("bin/intervalkv");
-    writeExecutable(jdk.resolve("bin/nproc"), "#!/bin/sh\necho 3");
+    writeExecutable(jdk.resolve("bin/nproc"), "#!/bin/sh\necho 1");
     Path wrapper = directory.resolve("wrapper");
     writeExecutable(
         wrapper,
         "#!/bin/sh\nPATH='%s':$PATH exec '%s' \"$@\"".formatted(jdk.resolve("bin"), launcher));
 
     assertThat(runLauncher(wrapper, "server").getStdout())
-        .contains("[-XX:ErgoHeapSizeLimit=6g]", "pretouched-heap");
+        .contains("[-XX:ErgoHeapSizeLimit=2g]", "pretouched-heap");
     assertThat(runLauncher(wrapper, "server", "--memory-mib=65536").getStdout())
         .contains("[-Xmx32768m]", "pretouched-heap")
         .doesNotContain("ErgoHeapSizeLimit");
     assertThat(runLauncher(wrapper, "server", "--check").getStdout())
         .doesNotContain("pretouched-heap");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cpu.max, 150000 100000, 2",
+    "cpu.max, max 100000, 3",
+    "cpu.max, 800000 100000, 3",
+    "cpu/cpu.cfs_quota_us, 50000, 1",
+    "cpu/cpu.cfs_quota_us, -1, 3"
+  })
+  void limitsTheCoreCountByTheCpuQuota(String fileName, String content, String expectedCount)
+      throws IOException {
+    Path controlGroup = directory.resolve("control group");
+    writeExecutable(controlGroup.resolve(fileName), content + "\n");
+    if (!fileName.equals("cpu.max")) {
+      writeExecutable(controlGroup.resolve("cpu/cpu.cfs_period_us"), "100000\n");
+    }
+    writeExecutable(jdk.resolve("bin/nproc"), "#!/bin/sh\necho 3");
+    Path wrapper = directory.resolve("wrapper");
+    writeExecutable(
+        wrapper,
+        "#!/usr/bin/env bash\nset -euo pipefail\nPATH='%s':$PATH\nsource '%s'\ncount_cores \"$1\""
+            .formatted(jdk.resolve("bin"), project.resolve("bin/lib/memory.sh")));
+
+    assertThat(runLauncher(wrapper, controlGroup.toString()).assertSuccess().strip())
+        .isEqualTo(expectedCount);
   }
 
   @Test
