@@ -1,5 +1,8 @@
 package io.intervalkv.server.peer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.server.testing.DecoderCheck;
@@ -18,6 +21,15 @@ public class FrameFuzzTest {
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "/fuzz/Frame.csv", maxCharsPerColumn = -1)
   void acceptsCorpusInput(String description, String hexInput) {
-    fuzzerTestOneInput(HexFormat.of().parseHex(hexInput));
+    byte[] input = HexFormat.of().parseHex(hexInput);
+    fuzzerTestOneInput(input);
+    // A malformed input passes the target, so these detect a corpus that a format change outdated.
+    if (description.startsWith("request ")) {
+      assertThat(RequestFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+    } else if (description.startsWith("reply ")) {
+      assertThat(ReplyFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+    } else if (description.startsWith("peer ")) {
+      assertThat(PeerFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+    }
   }
 }
