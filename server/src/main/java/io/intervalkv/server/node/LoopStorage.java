@@ -81,7 +81,7 @@ final class LoopStorage {
             new TimedExecutor(resources.eventLoop(), executors.writeExecutor()),
             new TimedExecutor(resources.eventLoop(), executors.readExecutor()));
     StateStore stateStore =
-        StateStore.open(
+        StateStore.openStore(
             resources.eventLoop(),
             resources.engine(),
             new StateExecutors(

@@ -192,7 +192,7 @@ final class DataDirectory implements AutoCloseable {
 
   RocksDbEngine openEngine(int loopIndex, RocksDbResources resources) {
     LocalDirectory.openDirectory(getStatePath(loopIndex));
-    return RocksDbEngine.open(getStatePath(loopIndex), resources);
+    return RocksDbEngine.openEngine(getStatePath(loopIndex), resources);
   }
 
   private Path getLogPath(int loopIndex) {

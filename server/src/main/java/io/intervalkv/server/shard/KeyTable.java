@@ -91,7 +91,7 @@ final class KeyTable {
                 && value.length
                     > Math.max(context.settings.maxCachedValueBytes(), TaggedValues.COUNTER_BYTES)
             ? new StoredRow(version, value.length, null)
-            : StoredRow.create(version, value);
+            : StoredRow.createRow(version, value);
     state.addLatestRow(row);
     state.unwrittenBatch = batch;
     state.pinCount++;

@@ -55,7 +55,7 @@ final class RowPreloader {
         // A key with a write that is not applied yet is pinned, and so loaded.
         KeyState state = context.keys.pinState(row.key());
         if (!state.isLoaded()) {
-          state.addLatestRow(StoredRow.create(row.writeVersion(), row.value()));
+          state.addLatestRow(StoredRow.createRow(row.writeVersion(), row.value()));
         }
         context.keys.unpinState(state);
       }

@@ -41,9 +41,9 @@ class RowCacheTest {
       random.nextBytes(value);
       expected.addLatestRow(
           switch (random.nextInt(5)) {
-            case 0 -> StoredRow.create(version, null);
+            case 0 -> StoredRow.createRow(version, null);
             case 1 -> new StoredRow(version, 1 << 20, null);
-            default -> StoredRow.create(version, value);
+            default -> StoredRow.createRow(version, value);
           });
       cache.storeState(ownerId, expected);
     }
@@ -69,7 +69,7 @@ class RowCacheTest {
 
   private static KeyState createState(Key key) {
     KeyState state = new KeyState(key, 0);
-    state.addLatestRow(StoredRow.create(1, new byte[500]));
+    state.addLatestRow(StoredRow.createRow(1, new byte[500]));
     return state;
   }
 }

@@ -167,7 +167,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   private void startFromStore() {
     store =
-        StateStore.open(
+        StateStore.openStore(
             loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT);
     RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();

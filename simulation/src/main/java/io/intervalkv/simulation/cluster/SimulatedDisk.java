@@ -34,7 +34,7 @@ public record SimulatedDisk(
     return new SimulatedDisk(
         copier.apply(nodeDirectory),
         logDirectories.stream().map(copier).toList(),
-        engines.stream().map(MemoryEngine::copy).toList());
+        engines.stream().map(MemoryEngine::copyEngine).toList());
   }
 
   public List<Integer> listStoredShardIds() {

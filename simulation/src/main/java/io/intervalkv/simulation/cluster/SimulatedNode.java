@@ -155,7 +155,7 @@ public final class SimulatedNode {
     listMaps().forEach(map -> lastEpoch = Math.max(lastEpoch, map.getEpoch()));
     running.process.stop();
     running = null;
-    disk.engines().forEach(engine -> engine.crash(random));
+    disk.engines().forEach(engine -> engine.simulateCrash(random));
   }
 
   /** Ends the process without closing its connections, and loses or tears unsynced writes. */
@@ -187,7 +187,7 @@ public final class SimulatedNode {
   public void replaceDisk(SimulatedDisk damagedDisk) {
     kill();
     disk = damagedDisk;
-    disk.engines().forEach(engine -> engine.crash(random));
+    disk.engines().forEach(engine -> engine.simulateCrash(random));
     isDamaged = true;
   }
 

@@ -22,19 +22,19 @@ public final class MemoryEngine implements StorageEngine {
   private long cachedSeekCount;
 
   /** Keeps a random prefix of the unflushed batches. The engine remains usable. */
-  public synchronized void crash(RandomGenerator random) {
+  public synchronized void simulateCrash(RandomGenerator random) {
     int retainedCount = random.nextInt(unflushedBatches.size() + 1);
     unflushedBatches.subList(retainedCount, unflushedBatches.size()).clear();
     flush();
-    currentContent = flushedContent.copy();
+    currentContent = flushedContent.copyContent();
   }
 
   /** Returns an independent engine with the same flushed and unflushed batches. */
-  public synchronized MemoryEngine copy() {
+  public synchronized MemoryEngine copyEngine() {
     MemoryEngine copy = new MemoryEngine();
     copy.unflushedBatches.addAll(unflushedBatches);
-    copy.flushedContent = flushedContent.copy();
-    copy.currentContent = currentContent.copy();
+    copy.flushedContent = flushedContent.copyContent();
+    copy.currentContent = currentContent.copyContent();
     return copy;
   }
 
@@ -76,7 +76,7 @@ public final class MemoryEngine implements StorageEngine {
 
   @Override
   public synchronized EngineSnapshot openSnapshot() {
-    return currentContent.copy();
+    return currentContent.copyContent();
   }
 
   @Override
@@ -103,7 +103,7 @@ public final class MemoryEngine implements StorageEngine {
           keySpace, _ -> new TreeMap<>(Arrays::compareUnsigned));
     }
 
-    Content copy() {
+    Content copyContent() {
       Content copy = new Content();
       entriesByKeySpace.forEach((keySpace, entries) -> copy.getEntries(keySpace).putAll(entries));
       return copy;

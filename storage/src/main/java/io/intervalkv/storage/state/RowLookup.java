@@ -154,7 +154,7 @@ final class RowLookup {
     }
     byte[] value = chain.getValue();
     return value == null || reserveValue(value.length)
-        ? StoredRow.create(chain.getVersion(), value)
+        ? StoredRow.createRow(chain.getVersion(), value)
         : new StoredRow(chain.getVersion(), value.length, null);
   }
 

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The applied state of all replicas of one event loop, in one engine. Apart from {@link #open} and
- * {@link #openReplica}, calls are confined to the loop and do not block. The owner closes the
+ * The applied state of all replicas of one event loop, in one engine. Apart from {@link #openStore}
+ * and {@link #openReplica}, calls are confined to the loop and do not block. The owner closes the
  * engine after it has stopped the loop and the executors.
  */
 public final class StateStore {
@@ -50,7 +50,7 @@ public final class StateStore {
   }
 
   /** Checks the format version of a newly opened engine, or stores it in an empty one. Blocks. */
-  public static StateStore open(
+  public static StateStore openStore(
       EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
     byte[] storedVersion = engine.get(KeySpace.METADATA, FORMAT_VERSION_KEY);
     if (storedVersion == null) {

@@ -14,7 +14,7 @@ public record StoredRow(long version, int valueLength, byte @Nullable [] value) 
   public static final StoredRow NONE = new StoredRow(0, ABSENT, null);
 
   /** Creates a row with its value, or a tombstone if {@code value} is null. */
-  public static StoredRow create(long version, byte @Nullable [] value) {
+  public static StoredRow createRow(long version, byte @Nullable [] value) {
     return new StoredRow(version, value == null ? ABSENT : value.length, value);
   }
 

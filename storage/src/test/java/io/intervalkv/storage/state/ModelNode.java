@@ -146,7 +146,7 @@ final class ModelNode {
     runtime.setTimerPeriod(1 + random.nextInt(100));
     StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
     store =
-        StateStore.open(
+        StateStore.openStore(
             runtime,
             engine,
             executors,

@@ -83,7 +83,7 @@ class RangeReadModelTest {
   @ValueSource(ints = {100, 101, 102, 103, 104, 105})
   void matchesModelOnRocksDb(int seed, @TempDir Path directory) {
     try (RocksDbResources resources = new RocksDbResources(32L << 20);
-        RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       runScenario(engine, seed);
     }
   }
@@ -93,7 +93,7 @@ class RangeReadModelTest {
     runtime = new SeededRuntime(random);
     runtime.setTimerPeriod(20);
     StateStore store =
-        StateStore.open(
+        StateStore.openStore(
             runtime,
             engine,
             new StateExecutors(runtime, runtime, runtime),

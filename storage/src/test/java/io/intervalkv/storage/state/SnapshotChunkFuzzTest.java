@@ -19,7 +19,7 @@ public class SnapshotChunkFuzzTest {
     MemoryEngine engine = new MemoryEngine();
     StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
     ReplicaState state =
-        StateStore.open(runtime, engine, executors, StateStoreSettings.DEFAULT)
+        StateStore.openStore(runtime, engine, executors, StateStoreSettings.DEFAULT)
             .openReplica(1, new HashRange(0, HashRange.SPACE_SIZE / 2))
             .state();
     state.beginInstall();

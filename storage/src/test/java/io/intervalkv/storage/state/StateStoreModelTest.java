@@ -44,10 +44,10 @@ class StateStoreModelTest {
     try (RocksDbResources resources = new RocksDbResources(32L << 20)) {
       ModelNode node =
           new ModelNode(
-              RocksDbEngine.open(directory, resources),
+              RocksDbEngine.openEngine(directory, resources),
               engine -> {
                 engine.close();
-                return RocksDbEngine.open(directory, resources);
+                return RocksDbEngine.openEngine(directory, resources);
               },
               models,
               random);
@@ -71,8 +71,8 @@ class StateStoreModelTest {
     return new ModelNode(
         new MemoryEngine(),
         engine -> {
-          MemoryEngine copy = ((MemoryEngine) engine).copy();
-          copy.crash(random);
+          MemoryEngine copy = ((MemoryEngine) engine).copyEngine();
+          copy.simulateCrash(random);
           return copy;
         },
         models,

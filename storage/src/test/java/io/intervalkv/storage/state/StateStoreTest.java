@@ -47,7 +47,8 @@ class StateStoreTest {
     runtime = new SeededRuntime(random);
     StateExecutors executors =
         new StateExecutors(runtime, readExecutor == null ? runtime : readExecutor, runtime);
-    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
+    store =
+        StateStore.openStore(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
     RecoveredReplica recovered = store.openReplica(1, ALL_POSITIONS);
     state = recovered.state();
     return recovered;
@@ -133,7 +134,8 @@ class StateStoreTest {
           }
         };
     StateExecutors executors = new StateExecutors(writeExecutor, runtime, runtime);
-    store = StateStore.open(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
+    store =
+        StateStore.openStore(runtime, engine, executors, new StateStoreSettings(1, 1000, 10_000));
     state = store.openReplica(1, ALL_POSITIONS).state();
     for (int index = 1; index <= 50; index++) {
       writeEntry();
@@ -150,7 +152,7 @@ class StateStoreTest {
   @Test
   void readsOldVersionBehindManyBufferedOnes() {
     store =
-        StateStore.open(
+        StateStore.openStore(
             runtime,
             engine,
             new StateExecutors(runtime, runtime, runtime),
@@ -321,7 +323,7 @@ class StateStoreTest {
     runtime.awaitCompletion(store::flush);
     runtime.runUntilIdle();
     assertThat(callbackNames).isEmpty();
-    engine.crash(random);
+    engine.simulateCrash(random);
 
     RecoveredReplica recovered = openReplica(null);
     assertThat(recovered.isInstallInterrupted()).isTrue();

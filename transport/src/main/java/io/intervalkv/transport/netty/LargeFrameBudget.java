@@ -83,7 +83,8 @@ final class LargeFrameBudget {
         waitingFrames.isEmpty() ? List.of() : List.copyOf(silentConnections);
     silentConnections.clear();
     for (NettyConnection connection : connections) {
-      connection.fail("no further bytes of a large frame while other connections wait for memory");
+      connection.failWithReason(
+          "no further bytes of a large frame while other connections wait for memory");
     }
     isCheckScheduled = false;
     grantFrames();

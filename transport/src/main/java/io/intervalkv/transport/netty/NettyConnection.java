@@ -84,7 +84,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     handshakeTimer =
         loop.schedule(
             TimeUnit.MILLISECONDS.toNanos(WireFormat.HANDSHAKE_TIMEOUT_MILLIS),
-            () -> fail("no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
+            () ->
+                failWithReason(
+                    "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
     Sockets.resolveAddress(address, loop, socketAddress -> openChannel(socketAddress, handshake));
   }
 
@@ -104,7 +106,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       listener = newListener;
     } catch (ConnectionRefusedException exception) {
       LOGGER.debug("Refused the connection from {}: {}", peerName, exception.getMessage());
-      terminate(WireFormat.encodeReason(ControlType.REFUSED, describeError(exception)));
+      closeChannel(WireFormat.encodeReason(ControlType.REFUSED, describeError(exception)));
       return;
     } catch (Throwable error) {
       close();
@@ -146,7 +148,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void close() {
     listener = null;
     flushFrames();
-    terminate(Unpooled.EMPTY_BUFFER);
+    closeChannel(Unpooled.EMPTY_BUFFER);
   }
 
   void flushFrames() {
@@ -188,7 +190,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       String reason = WireFormat.sanitizeReason("malformed frame: " + exception.getMessage());
       LOGGER.warn("Closing the connection with {}: {}", peerName, reason);
       flushFrames();
-      notifyAndTerminate(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
+      closeAndNotifyListener(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
     } catch (Throwable error) {
       failWithInternalError(error);
     } finally {
@@ -221,7 +223,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail("connection closed by the other side");
+    failWithReason("connection closed by the other side");
   }
 
   @Override
@@ -235,14 +237,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     if (address.isUnresolved()) {
-      fail("cannot resolve the host name " + address.getHostString());
+      failWithReason("cannot resolve the host name " + address.getHostString());
       return;
     }
     SocketChannel opened;
     try {
       opened = Sockets.createChannel();
     } catch (ChannelException exception) {
-      fail("cannot create a socket: " + describeError(exception));
+      failWithReason("cannot create a socket: " + describeError(exception));
       return;
     }
     if (loop.tlsHandshaker != null) {
@@ -259,7 +261,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
               if (result.isSuccess()) {
                 opened.writeAndFlush(WireFormat.encodeHandshake(handshake));
               } else {
-                fail(describeError(result.cause()));
+                failWithReason(describeError(result.cause()));
               }
             });
   }
@@ -285,7 +287,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     while (state != State.CLOSED && decoder.hasHeader()) {
       boolean isControlFrame = decoder.isControlFrame();
       if (state == State.HANDSHAKING && !isControlFrame) {
-        fail("the other side is not an IntervalKV node");
+        failWithReason("the other side is not an IntervalKV node");
         return;
       }
       BinaryReader frame = decoder.pollFrame();
@@ -330,7 +332,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       if (type == ControlType.UNAUTHENTICATED) {
         failAuthentication(reason);
       } else {
-        notifyAndTerminate(reason, type == ControlType.REFUSED, Unpooled.EMPTY_BUFFER);
+        closeAndNotifyListener(reason, type == ControlType.REFUSED, Unpooled.EMPTY_BUFFER);
       }
       return;
     }
@@ -356,12 +358,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void fail(String reason) {
-    notifyAndTerminate(reason, false, Unpooled.EMPTY_BUFFER);
+  void failWithReason(String reason) {
+    closeAndNotifyListener(reason, false, Unpooled.EMPTY_BUFFER);
   }
 
   private void failWithInternalError(Throwable error) {
-    fail("internal error: " + error);
+    failWithReason("internal error: " + error);
     loop.reportFatalError(error);
   }
 
@@ -371,26 +373,27 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             ? TlsHandshaker.describeFailure(error)
             : null;
     if (tlsFailure == null) {
-      fail(describeError(error));
+      failWithReason(describeError(error));
     } else {
       failAuthentication(tlsFailure);
     }
   }
 
   private void failAuthentication(String reason) {
-    notifyAndTerminate(
+    closeAndNotifyListener(
         notified -> notified.handleAuthenticationFailure(reason), Unpooled.EMPTY_BUFFER);
   }
 
-  private void notifyAndTerminate(String reason, boolean isRefused, ByteBuf lastBytes) {
-    notifyAndTerminate(notified -> notified.handleClose(reason, isRefused), lastBytes);
+  private void closeAndNotifyListener(String reason, boolean isRefused, ByteBuf lastBytes) {
+    closeAndNotifyListener(notified -> notified.handleClose(reason, isRefused), lastBytes);
   }
 
-  private void notifyAndTerminate(Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
+  private void closeAndNotifyListener(
+      Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
     if (state == State.CLOSED) {
       return;
     }
-    terminate(lastBytes);
+    closeChannel(lastBytes);
     // A task, because a write can fail during a call from the listener's owner.
     loop.execute(
         () -> {
@@ -402,7 +405,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         });
   }
 
-  private void terminate(ByteBuf lastBytes) {
+  private void closeChannel(ByteBuf lastBytes) {
     if (state == State.CLOSED) {
       return;
     }

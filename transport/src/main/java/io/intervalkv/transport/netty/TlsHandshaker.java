@@ -179,7 +179,7 @@ final class TlsHandshaker {
               channel.pipeline().remove(this);
               completion.run();
             } else {
-              connection.fail("connection closed by the other side");
+              connection.failWithReason("connection closed by the other side");
             }
           });
     }
@@ -194,7 +194,7 @@ final class TlsHandshaker {
       loop.execute(
           () -> {
             if (error instanceof ClosedChannelException) {
-              connection.fail("connection closed during the TLS handshake");
+              connection.failWithReason("connection closed during the TLS handshake");
             } else {
               connection.failWithError(error);
             }

@@ -35,7 +35,7 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     return isActive;
   }
 
-  void start() {
+  void startProbing() {
     recordUse();
     sendProbe();
   }

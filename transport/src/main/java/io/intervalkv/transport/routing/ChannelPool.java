@@ -60,7 +60,7 @@ final class ChannelPool {
     for (RequestChannel channel : List.copyOf(channelsByEndpoint.values())) {
       if (!channel.getAddress().equals(findAddress(map, channel.getEndpoint()))) {
         channelsByEndpoint.remove(channel.getEndpoint());
-        channel.disable();
+        channel.disableChannel();
       }
     }
   }

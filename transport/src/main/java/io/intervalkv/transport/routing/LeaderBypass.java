@@ -59,7 +59,7 @@ final class LeaderBypass {
     leader.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
   }
 
-  void stop() {
+  void stopRelaying() {
     unreachableLeader = null;
   }
 
@@ -67,7 +67,7 @@ final class LeaderBypass {
   int probeUnreachableEndpoint(long nowNanos) {
     RequestChannel leader = unreachableLeader;
     if (leader == null || leader.isDisabled() || leader.getUnansweredNanos(nowNanos) == 0) {
-      stop();
+      stopRelaying();
       return Endpoints.NONE;
     }
     if (nowNanos - lastProbeNanos >= PROBE_INTERVAL_NANOS) {

@@ -144,7 +144,7 @@ final class RequestChannel {
   }
 
   /** Closes the connection, and never opens another one. */
-  void disable() {
+  void disableChannel() {
     close();
     isDisabled = true;
     reconnectNanos = Long.MAX_VALUE;

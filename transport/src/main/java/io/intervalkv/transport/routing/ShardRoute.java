@@ -131,7 +131,7 @@ final class ShardRoute implements ShardCapacity {
     replicas = newReplicas;
     canFollowHint = true;
     if (!replicas.contains(lastLeader)) {
-      bypass.stop();
+      bypass.stopRelaying();
       changeLeader(replicas.get(0), nowNanos);
     } else if (leader == null) {
       lastSearchNanos = 0;
@@ -215,20 +215,17 @@ final class ShardRoute implements ShardCapacity {
       return; // The hint may be older than what is known about the presumed leader.
     }
     RequestChannel hinted = findReplica(failure.leaderHint());
-    if (canFollowHint
-        && hinted != null
-        && hinted != source
+    if (!canFollowHint || hinted == source) {
+      hinted = null;
+    }
+    if (hinted != null
         && bypass.startIfUnreachable(
             hinted, getExpectedDelayNanos(), requests.getSize(), nowNanos)) {
       canFollowHint = false;
       changeLeader(source, nowNanos);
-    } else if (canFollowHint
-        && hinted != null
-        && hinted != source
-        && hinted != leader
-        && !hinted.isBackingOff(nowNanos)) {
+    } else if (hinted != null && hinted != leader && !hinted.isBackingOff(nowNanos)) {
       canFollowHint = false;
-      bypass.stop();
+      bypass.stopRelaying();
       changeLeader(hinted, nowNanos);
     } else if (leader == null) {
       searchIfDue(nowNanos);

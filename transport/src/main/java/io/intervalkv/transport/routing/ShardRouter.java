@@ -323,7 +323,7 @@ public final class ShardRouter implements ShardRequester {
     AvailabilityProbe probe =
         probesByShardId.computeIfAbsent(shardId, id -> new AvailabilityProbe(loop, this, id));
     if (!probe.isActive()) {
-      probe.start();
+      probe.startProbing();
     }
   }
 

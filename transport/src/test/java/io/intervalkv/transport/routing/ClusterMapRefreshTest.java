@@ -29,20 +29,9 @@ class ClusterMapRefreshTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final ManualEventLoop loop = cluster.loop;
-  private final List<Reply> replies = new ArrayList<>();
-  private final List<String> timeouts = new ArrayList<>();
-  private final ShardRequester.ReplyHandler handler =
-      new ShardRequester.ReplyHandler() {
-        @Override
-        public void handleReply(Reply reply) {
-          replies.add(reply);
-        }
-
-        @Override
-        public void handleTimeout(String lastError) {
-          timeouts.add(lastError);
-        }
-      };
+  private final RecordingReplyHandler handler = new RecordingReplyHandler();
+  private final List<Reply> replies = handler.replies;
+  private final List<String> timeouts = handler.timeouts;
 
   @Test
   void movesPendingRequestsToUnknownNodesWithOneFetch() {

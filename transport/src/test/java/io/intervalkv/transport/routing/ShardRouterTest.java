@@ -24,21 +24,10 @@ class ShardRouterTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final ManualEventLoop loop = cluster.loop;
-  private final List<Reply> replies = new ArrayList<>();
-  private final List<String> timeouts = new ArrayList<>();
+  private final RecordingReplyHandler handler = new RecordingReplyHandler();
+  private final List<Reply> replies = handler.replies;
+  private final List<String> timeouts = handler.timeouts;
   private final ShardRouter router = new ShardRouter(loop, cluster, cluster.map, Endpoints.NONE);
-  private final ShardRequester.ReplyHandler handler =
-      new ShardRequester.ReplyHandler() {
-        @Override
-        public void handleReply(Reply reply) {
-          replies.add(reply);
-        }
-
-        @Override
-        public void handleTimeout(String lastError) {
-          timeouts.add(lastError);
-        }
-      };
 
   @Test
   void usesOneConnectionAndOneTimerForAHealthyLeader() {

@@ -59,7 +59,7 @@ final class BlobCollector implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // runCheck logs its failures.
-  void start() {
+  void startChecks() {
     executor.scheduleWithFixedDelay(
         this::runCheck, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }

@@ -89,10 +89,10 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
-  public static RocksDbEngine open(Path directory, RocksDbResources resources) {
+  public static RocksDbEngine openEngine(Path directory, RocksDbResources resources) {
     RocksDbEngine engine = new RocksDbEngine(directory, resources);
     resources.registerDatabase();
-    engine.blobCollector.start();
+    engine.blobCollector.startChecks();
     return engine;
   }
 
@@ -256,6 +256,12 @@ public final class RocksDbEngine implements StorageEngine {
       if (openSnapshots.remove(this)) {
         database.releaseSnapshot(snapshot);
       }
+    }
+
+    /** Returns the directory, for error messages. */
+    @Override
+    public String toString() {
+      return directory.toString();
     }
   }
 }

@@ -69,12 +69,12 @@ class RocksDbEngineTest {
   @Test
   void recoversOneBatchPrefixInAllKeySpacesAfterAutomaticFlushes() {
     int batchCount = 201;
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
         writeBatch(engine, batchIndex, 100_000);
       }
     }
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       int rowCount = countEntries(engine, KeySpace.ROWS);
       assertThat(rowCount).isBetween(1, batchCount - 1);
       assertThat(countEntries(engine, KeySpace.METADATA)).isEqualTo(rowCount);
@@ -85,7 +85,7 @@ class RocksDbEngineTest {
 
   @Test
   void appliesNewUpperBoundAtEachSeekAcrossBlocksAndFiles() {
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       int keyCount = 30_000;
       for (int fileIndex = 0; fileIndex < 5; fileIndex++) {
         EngineBatch batch = new EngineBatch();
@@ -110,7 +110,7 @@ class RocksDbEngineTest {
 
   @Test
   void reportsCacheMissInsteadOfAbsentKeyUntilBlockIsCached() {
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       writeBatch(engine, 1, 1000);
       writeBatch(engine, 2, 100_000);
       assertThat(engine.refreshCachedCursor().seek(createKey(1, 0), createKey(1, 1))).isTrue();
@@ -129,7 +129,7 @@ class RocksDbEngineTest {
   @Test
   void reclaimsDeletedLargeValuesWithoutFurtherWrites() throws Exception {
     int valueBytes = 256 << 10;
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       for (int index = 0; index < 160; index++) {
         byte[] key = createKey(index, 0);
         engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, key, new byte[valueBytes]));
@@ -149,7 +149,7 @@ class RocksDbEngineTest {
       engine.blobCollector.submitCollection().get();
     }
     // Opening deletes the obsolete files that the background purge has not reached.
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isEqualTo(40);
       assertThat(countEntries(engine, KeySpace.METADATA)).as("flushed with the deletions").isOne();
     }
@@ -161,7 +161,7 @@ class RocksDbEngineTest {
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
   void deletesCompactedTablesWithoutFurtherWrites() throws Exception {
     int rowBytes = 1 << 20;
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       // The eighth table starts the compaction. Tables with one key would only change their level.
       for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
         writeBatch(engine, 2, 1);
@@ -181,7 +181,7 @@ class RocksDbEngineTest {
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
   void deletesTrashFilesOfClosedDatabase() throws Exception {
     int valueBytes = 48 << 20;
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       writeBatch(engine, 1, 1000);
       engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, createKey(2, 0), new byte[valueBytes]));
       engine.flush();
@@ -194,7 +194,7 @@ class RocksDbEngineTest {
     RocksDbEngine.deleteTrashFiles(directory);
 
     assertThat(sumFileBytes()).isLessThan(1 << 20);
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       assertThat(engine.get(KeySpace.ROWS, createKey(1, 0))).hasSize(1000);
       assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isOne();
     }
@@ -205,7 +205,7 @@ class RocksDbEngineTest {
   void closesWithoutFinishingTheCompactionThatACollectionWaitsFor() throws Exception {
     List<Path> inputTables;
     try (RocksDbResources largeResources = new RocksDbResources(1L << 30);
-        RocksDbEngine engine = RocksDbEngine.open(directory, largeResources)) {
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, largeResources)) {
       for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
         EngineBatch batch = new EngineBatch();
         for (int keyIndex = 0; keyIndex < 2000; keyIndex++) {
@@ -229,7 +229,7 @@ class RocksDbEngineTest {
     List<RocksDbEngine> engines = new ArrayList<>();
     try {
       for (int index = 0; index < databaseCount; index++) {
-        engines.add(RocksDbEngine.open(directory.resolve("state-" + index), resources));
+        engines.add(RocksDbEngine.openEngine(directory.resolve("state-" + index), resources));
       }
       assertThat(Env.getDefault().getBackgroundThreads(Priority.LOW))
           .isGreaterThanOrEqualTo(databaseCount);
@@ -252,7 +252,7 @@ class RocksDbEngineTest {
 
   @Test
   void reportsDamagedTableInsteadOfAbsentKey() throws IOException {
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       writeBatch(engine, 1, 1000);
       engine.flush();
     }
@@ -261,7 +261,7 @@ class RocksDbEngineTest {
       content[10] ^= 1;
       Files.write(table, content);
     }
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources);
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources);
         EngineCursor cursor = engine.openRowLookupCursor()) {
       assertThatThrownBy(() -> cursor.seek(createKey(1, 0), createKey(1, 1)))
           .isInstanceOf(CorruptStorageException.class);
@@ -274,7 +274,7 @@ class RocksDbEngineTest {
   void reportsMissingOrTruncatedFileAsCorruption(String pattern) throws IOException {
     for (boolean isDeleted : new boolean[] {true, false}) {
       Path path = directory.resolve("deleted-" + isDeleted);
-      try (RocksDbEngine engine = RocksDbEngine.open(path, resources)) {
+      try (RocksDbEngine engine = RocksDbEngine.openEngine(path, resources)) {
         writeBatch(engine, 1, 100_000);
         engine.flush();
       }
@@ -289,7 +289,7 @@ class RocksDbEngineTest {
       }
       assertThatThrownBy(
               () -> {
-                try (RocksDbEngine engine = RocksDbEngine.open(path, resources)) {
+                try (RocksDbEngine engine = RocksDbEngine.openEngine(path, resources)) {
                   engine.get(KeySpace.LARGE_ROWS, createKey(1, 0));
                 }
               })
@@ -300,9 +300,9 @@ class RocksDbEngineTest {
 
   @Test
   void rejectsDirectoryInUseAndClosesWithOpenSnapshot() {
-    try (RocksDbEngine engine = RocksDbEngine.open(directory, resources)) {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
       engine.openSnapshot();
-      assertThatThrownBy(() -> RocksDbEngine.open(directory, resources))
+      assertThatThrownBy(() -> RocksDbEngine.openEngine(directory, resources))
           .isInstanceOf(StorageIoException.class)
           .hasMessageContaining("LOCK");
     }
