@@ -43,6 +43,7 @@ quorum. The record now counts only for a new log, and the end of a recovery is l
 **Found by seed 152,965.** A wiped node had recovered while one former peer never answered. A move then gave it a new replica, and the
 check logged its startup position again, the empty one. After a restart, that peer's answer marked all replicas as old, also the current
 ones, and with two other damaged nodes the shards never had a leader again. The position is now logged only while a replica awaits reports.
+A second reading found that safe: each other replica is either checked or logged as old, and neither verdict needs that position.
 
 **Seed 105,793 was an error of the simulator.** An old disk made a member stop as a removed node, and the simulated operator restarted such
 a machine only after all clients had committed. With the restart quorum `all`, a dead member and a restart stop a shard by design. The
@@ -97,7 +98,7 @@ A second reading found no fault in this order: a chunk moves only forward, and n
 
 **Found by seeds 30,232, 38,570 and 148,015.** Silence was sampled every 250 ms. An empty target was declared down, lost its moves and
 its connections, reported back, and was being connected again at the next sample. It so looked silent forever, through more than 900
-epochs. An answer at any tick now resets the count.
+epochs. An answer at any tick now resets the count. A second reading found no fault; a node that answers once per rebuild delay stays up.
 
 A removal first moves the replicas and only then drops the node. Fencing at once would let two commands on two briefly unreachable
 nodes destroy a shard's majority.

@@ -40,7 +40,8 @@ final class FollowerProgress {
   /**
    * Starts to track a restart in recovery mode.
    *
-   * @param index an entry appended after the restart, which no earlier life can have acknowledged
+   * @param index an entry appended after the restart, which no earlier process can have
+   *     acknowledged
    */
   void startRecovery(long token, long index) {
     recoveryToken = token;

@@ -183,7 +183,7 @@ public final class ClusterFormation {
       LOGGER.info(
           "{} is waiting for {}",
           source instanceof ClusterSettings ? "Cluster formation" : "The join",
-          describeObstacles());
+          describeWaitReasons());
     }
     loop.schedule(schedule.computeIntervalNanos(), this::pollPeriodically);
   }
@@ -193,15 +193,15 @@ public final class ClusterFormation {
     schedule.getPolledNodes().forEach(node -> node.sendPoll(poll));
   }
 
-  private String describeObstacles() {
-    String obstacles =
+  private String describeWaitReasons() {
+    String waitReasons =
         schedule.getPolledNodes().stream()
-            .filter(node -> node.obstacle != null)
-            .map(node -> node.address + " (" + node.obstacle + ")")
+            .filter(node -> node.waitReason != null)
+            .map(node -> node.address + " (" + node.waitReason + ")")
             .collect(Collectors.joining(", "));
-    return obstacles.isEmpty() && source instanceof ClusterSettings settings
+    return waitReasons.isEmpty() && source instanceof ClusterSettings settings
         ? settings.initialNodes().getFirst() + " to create the cluster"
-        : obstacles;
+        : waitReasons;
   }
 
   private void handleReport(PolledNode sender, FormationReport report) {
@@ -221,15 +221,15 @@ public final class ClusterFormation {
         adoptCluster(record, sender, cluster);
       }
     } else if (source instanceof ClusterSettings settings) {
-      sender.obstacle = SettingsCheck.findMismatch(settings, sender.address, report);
+      sender.waitReason = SettingsCheck.findMismatch(settings, sender.address, report);
       if (report.roundId() == roundId
           && localNode.nodeId() == FOUNDER_NODE_ID
           && !record.isLostMember()) {
-        sender.roundReport = sender.obstacle == null ? report : null;
+        sender.roundReport = sender.waitReason == null ? report : null;
         completeRound(settings, record);
       }
     } else {
-      sender.obstacle = "its cluster has not formed yet";
+      sender.waitReason = "its cluster has not formed yet";
     }
   }
 
@@ -239,7 +239,7 @@ public final class ClusterFormation {
    * may be waiting for this node.
    */
   private void confirmMembership(NodeRecord record, PolledNode sender, KnownCluster cluster) {
-    sender.obstacle = "its metadata shard has not confirmed this node's id yet";
+    sender.waitReason = "its metadata shard has not confirmed this node's id yet";
     Consumer<ClusterMap> adoptMap = map -> adoptCluster(record, sender, cluster.withMap(map));
     sendJoinRequest(cluster, new Request.ListNodes(), adoptMap, (map, _) -> adoptMap.accept(map));
   }
@@ -259,7 +259,7 @@ public final class ClusterFormation {
           "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
               .formatted(holder, localNode.address(), cluster.map().getClusterId()));
     }
-    sender.obstacle = "its metadata shard has not added this node yet";
+    sender.waitReason = "its metadata shard has not added this node yet";
     sendJoinRequest(
         cluster,
         new Request.AddNode(localNode),

@@ -24,7 +24,7 @@ final class PolledNode implements ConnectionListener {
   @Nullable FormationReport roundReport;
 
   /** Why this node delays the formation or the join, for the log. */
-  @Nullable String obstacle = "no answer";
+  @Nullable String waitReason = "no answer";
 
   private final EventLoop loop;
   private final Connector connector;
@@ -70,6 +70,6 @@ final class PolledNode implements ConnectionListener {
   @Override
   public void handleClose(String reason, boolean isRefused) {
     connection = null;
-    obstacle = reason;
+    waitReason = reason;
   }
 }

@@ -286,7 +286,7 @@ public final class RestartCheck {
   private void saveState() {
     CheckState state = CheckState.createEmpty();
     replicas.forEach(replica -> state.suspicions().put(replica.shardId, replica.suspicion));
-    // After a restart, a position that no replica awaits now would discredit the checked ones.
+    // After a restart, a position that no replica awaits would mark the checked ones as old.
     boolean arePositionsRequired = areReportsRequired();
     for (Witness witness : witnesses) {
       if (witness.uncheckedPosition != null && arePositionsRequired) {
