@@ -24,6 +24,9 @@ class VerificationRunTest {
     assertThat(report.statistics().get("attempts_during_outage_count")).isPositive();
     assertThat(report.statistics().get("gateway_committed_count")).isPositive();
     assertThat(report.statistics().get("backup_count")).isPositive();
+    assertThat(report.statistics())
+        .containsEntry("restore_count", 1L)
+        .containsEntry("import_count", 1L);
     assertThat(Verification.checkRecord(recordFile)).isEqualTo(report);
   }
 }

@@ -9,6 +9,7 @@ import io.intervalkv.verification.check.Report;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.RecordFormat;
+import io.intervalkv.verification.load.ChildProcesses;
 import io.intervalkv.verification.load.Load;
 import io.intervalkv.verification.load.Recorder;
 import io.intervalkv.verification.load.Threads;
@@ -59,7 +60,8 @@ public record Verification(
   /**
    * Loads a cluster into which someone else injects faults.
    *
-   * @param hasBackups whether to check backups, which copy all rows of the cluster
+   * @param hasBackups whether to run the checks that read all rows of the cluster: backup, restore,
+   *     export, import and the comparison of replicas
    */
   public Report verifyRunningCluster(String connectString, boolean hasBackups) throws IOException {
     return recordAndCheck(connectString, null, hasBackups);
@@ -120,10 +122,23 @@ public record Verification(
         isClusterIntact = isClusterIntact && injector.restartAllNodes();
       }
       load.runFinalPhase(isClusterIntact ? FINAL_PHASE_TIMEOUT : PROGRESS_PERIOD, timedProgress);
+      if (hasBackups && isClusterIntact) {
+        timedProgress.accept("final phase: comparing replicas");
+        recorder.record(compareReplicas(connectString));
+        load.loadLastCopies(timedProgress);
+      }
       recorder.record(new Event.RunEnd(cluster != null));
     }
     progress.accept("checking the record");
     return checkRecord(recordFile);
+  }
+
+  private static Event.ReplicaComparison compareReplicas(String connectString) {
+    ChildProcesses.CommandResult result =
+        ChildProcesses.runCommand(
+            List.of("status", "--verify-replicas", "--connect", connectString),
+            FINAL_PHASE_TIMEOUT);
+    return new Event.ReplicaComparison(result.exitCode(), result.output());
   }
 
   private static void reportProgressUntil(

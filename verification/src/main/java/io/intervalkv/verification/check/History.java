@@ -36,6 +36,10 @@ final class History {
     return attemptsById.get(attemptId);
   }
 
+  boolean isTemporaryCluster() {
+    return getEvents(Event.RunEnd.class).stream().anyMatch(Event.RunEnd::isTemporaryCluster);
+  }
+
   /** Returns the events of {@code type}, which is not {@link Attempt}, in recorded order. */
   <T extends Event> List<T> getEvents(Class<T> type) {
     return otherEvents.stream().filter(type::isInstance).map(type::cast).toList();

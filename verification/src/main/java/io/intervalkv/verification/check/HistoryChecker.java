@@ -16,13 +16,15 @@ public final class HistoryChecker {
   /** The warm-up, which has no faults and no concurrency, contributes up to half of these. */
   private static final int MIN_COMMIT_COUNT = 200;
 
+  private static final Set<String> COPY_WORKLOADS =
+      Set.of(Attempt.BACKUP, Attempt.RESTORE, Attempt.EXPORT, Attempt.IMPORT);
+
   private HistoryChecker() {}
 
   public static Report checkEvents(List<Event> events) {
     History history = new History(events);
     Findings findings = new Findings();
-    boolean hasSteadyClocks =
-        history.getEvents(Event.RunEnd.class).stream().anyMatch(Event.RunEnd::hasSteadyClocks);
+    boolean hasSteadyClocks = history.isTemporaryCluster();
     for (Event.Anomaly anomaly : history.getEvents(Event.Anomaly.class)) {
       if (anomaly.kind() == ViolationKind.SNAPSHOT_EXPIRED && !hasSteadyClocks) {
         // Retention is measured by the nodes' clocks, which may affect availability.
@@ -38,6 +40,8 @@ public final class HistoryChecker {
     InvariantChecker.checkInvariants(history, findings);
     AvailabilityChecker.checkOutages(history, findings);
     AvailabilityChecker.checkTimeLimits(history, findings);
+    ReplicaChecker.checkPlacements(history, findings);
+    ReplicaChecker.checkComparisons(history, findings);
     checkCoverage(history, findings);
     return findings.createReport();
   }
@@ -66,9 +70,9 @@ public final class HistoryChecker {
       if (attempt.workload().equals(Attempt.FINAL_READ)) {
         attempt.reads().forEach(read -> finalKeys.add(read.key()));
       }
-      if (attempt.workload().equals(Attempt.BACKUP)) {
+      if (COPY_WORKLOADS.contains(attempt.workload())) {
         findings.addCount(
-            attempt.snapshot() == null ? "abandoned_backup_count" : "backup_count", 1);
+            (attempt.snapshot() == null ? "abandoned_" : "") + attempt.workload() + "_count", 1);
       } else if (attempt.workload().startsWith(Attempt.GATEWAY_PREFIX)) {
         findings.addCount(
             "gateway_" + attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);

@@ -63,6 +63,24 @@ final class KeyHistory {
       earliestNanos = Math.min(earliestNanos, getWriter(position).confirmedNanos);
       confirmedNanos[position] = earliestNanos;
     }
+    checkReadsOfOwnAdds(findings);
+  }
+
+  /** Such a read returns the attempt's delta plus the counter just below its commit version. */
+  private void checkReadsOfOwnAdds(Findings findings) {
+    for (ResolvedAttempt writer : writers) {
+      Attempt.Write write = writer.getWrite(key);
+      Long readAmount = write.readAmount();
+      if (readAmount != null) {
+        findings.addCount("own_add_read_count", 1);
+        long previousAmount = amounts[findPosition(writer.version - 1)];
+        if (readAmount != previousAmount + write.amount()) {
+          findings.addViolation(
+              ViolationKind.WRONG_COUNTER,
+              writer + " made " + write + ", but the counter was " + previousAmount);
+        }
+      }
+    }
   }
 
   /**
@@ -101,10 +119,13 @@ final class KeyHistory {
     return writers.stream()
         .sorted(
             Comparator.<ResolvedAttempt>comparingLong(writer -> writer.version)
-                .thenComparing(
-                    writer ->
-                        writer.attempt.reads().stream().noneMatch(read -> read.key().equals(key))))
+                .thenComparing(writer -> !hasRead(writer, key)))
         .toList();
+  }
+
+  private static boolean hasRead(ResolvedAttempt writer, String key) {
+    return writer.getWrite(key).readAmount() != null
+        || writer.attempt.reads().stream().anyMatch(read -> read.key().equals(key));
   }
 
   private static boolean isDelete(ResolvedAttempt writer, String key) {

@@ -74,5 +74,15 @@ final class OutcomeChecker {
             ViolationKind.WRONG_REPLAY, response + " differs from the request's commit: " + commit);
       }
     }
+    for (Event.RestoredResponse response : history.getEvents(Event.RestoredResponse.class)) {
+      findings.addCount("restored_replay_count", response.attemptId() == 0 ? 0 : 1);
+      ResolvedAttempt commit = commitsByRequest.get(response.requestId());
+      long expectedAttemptId =
+          commit != null && commit.version <= response.backupVersion() ? commit.attempt.id() : 0;
+      if (response.attemptId() != expectedAttemptId) {
+        findings.addViolation(
+            ViolationKind.WRONG_REPLAY, response + " contradicts the request's commit: " + commit);
+      }
+    }
   }
 }

@@ -262,6 +262,7 @@ final class ReadChecker {
                 > reader.version)) {
       kind = ViolationKind.WRONG_VERSION;
     } else if (snapshot != null
+        && snapshot.version() != Read.NO_VERSION
         && (snapshot.version() >= overwriteVersion
             || findCommonAbsence(
                     absentKeys,

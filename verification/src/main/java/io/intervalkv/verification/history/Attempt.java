@@ -37,6 +37,15 @@ public record Attempt(
   /** The workload whose reads are the content of a backup. */
   public static final String BACKUP = "backup";
 
+  /** The workload whose reads are the content of an export. */
+  public static final String EXPORT = "export";
+
+  /** The workload whose reads are the rows of a new cluster after the restore of a backup. */
+  public static final String RESTORE = "restore";
+
+  /** The workload whose reads are the rows of a new cluster after the import of an export. */
+  public static final String IMPORT = "import";
+
   /** Starts the name of a workload that runs through a gateway. */
   public static final String GATEWAY_PREFIX = "gateway-";
 
@@ -99,6 +108,7 @@ public record Attempt(
   /**
    * The version of a snapshot.
    *
+   * @param version {@link Read#NO_VERSION} through a gateway, which does not report it
    * @param freshReadCount how many of the first reads selected the version; 0 if it is pinned
    */
   public record Snapshot(long version, boolean isPinned, int freshReadCount) {}
@@ -106,10 +116,24 @@ public record Attempt(
   /** The counter at {@code key} was said to be absent, or else too near its bound. */
   public record Rejection(String key, boolean isAbsent) {}
 
-  /** A buffered write. The amount of an add is its delta. */
-  public record Write(String key, int shardId, WriteKind kind, long amount) {
+  /**
+   * A buffered write.
+   *
+   * @param amount for {@code ADD}, the sum of the attempt's deltas
+   * @param readAmount for {@code ADD}, the counter that the attempt read after its adds, if it did
+   */
+  public record Write(
+      String key, int shardId, WriteKind kind, long amount, @Nullable Long readAmount) {
     public Write {
       key = key.intern();
+    }
+
+    public Write(String key, int shardId, WriteKind kind, long amount) {
+      this(key, shardId, kind, amount, null);
+    }
+
+    public Write withReadAmount(long newReadAmount) {
+      return new Write(key, shardId, kind, amount, newReadAmount);
     }
 
     public boolean isDelete() {

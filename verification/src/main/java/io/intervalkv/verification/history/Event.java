@@ -1,5 +1,7 @@
 package io.intervalkv.verification.history;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,6 +12,9 @@ public sealed interface Event
     permits Attempt,
         Event.OutcomeQuery,
         Event.Response,
+        Event.RestoredResponse,
+        Event.Placement,
+        Event.ReplicaComparison,
         Event.Fault,
         Event.Outage,
         Event.ClientDeath,
@@ -26,6 +31,19 @@ public sealed interface Event
   /** What a call with an idempotency key returned: the id and the version of an attempt. */
   record Response(long requestId, long attemptId, long version, boolean isReplayed)
       implements Event {}
+
+  /**
+   * What a call with an idempotency key returned in a cluster that was restored from a backup.
+   *
+   * @param attemptId the replayed result, or 0 if the body ran
+   */
+  record RestoredResponse(long requestId, long attemptId, long backupVersion) implements Event {}
+
+  /** From a cluster map: for each shard, the zone of each node that holds one of its replicas. */
+  record Placement(long epoch, Map<Integer, List<String>> zonesByShardId) implements Event {}
+
+  /** The result of {@code status --verify-replicas}. */
+  record ReplicaComparison(int exitCode, String output) implements Event {}
 
   /** The start of an injected fault. */
   record Fault(long beginNanos, String description) implements Event {}
@@ -61,7 +79,7 @@ public sealed interface Event
   /**
    * The last event of a record that is not truncated.
    *
-   * @param hasSteadyClocks whether it is known that no node's clock jumped
+   * @param isTemporaryCluster if so, no node's clock jumped, and each zone always had a live node
    */
-  record RunEnd(boolean hasSteadyClocks) implements Event {}
+  record RunEnd(boolean isTemporaryCluster) implements Event {}
 }

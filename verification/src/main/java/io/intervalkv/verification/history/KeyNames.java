@@ -17,6 +17,9 @@ public final class KeyNames {
   /** Like accounts, and each counter is at most {@link #COUNTER_BOUND} in absolute value. */
   public static final String COUNTER_PREFIX = "counter/";
 
+  /** These keys have values of up to the size limit. */
+  public static final String LARGE_PREFIX = "large/";
+
   public static final long COUNTER_BOUND = 6;
   public static final int GROUP_SIZE = 5;
   public static final int BOOKING_CAPACITY = 2;

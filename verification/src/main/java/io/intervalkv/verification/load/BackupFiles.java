@@ -6,6 +6,7 @@ import com.google.gson.JsonParser;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.verification.history.Attempt;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -13,22 +14,46 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 
 /** Parses a backup as docs/backup.md specifies it, without the product's own parser. */
-record BackupFiles(Path directory) {
+record BackupFiles(Path path) implements ClusterCopy {
   private static final int FORMAT_VERSION = 1;
 
-  long readVersion() throws IOException {
-    return SnapshotToken.parse(readManifest().get("snapshot_token").getAsString()).version();
+  @Override
+  public String getCreateCommand() {
+    return Attempt.BACKUP;
+  }
+
+  @Override
+  public String getLoadCommand() {
+    return Attempt.RESTORE;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return Files.exists(path.resolve("manifest.json"));
+  }
+
+  @Override
+  public boolean hasCheckpoint() {
+    return Files.exists(path.resolve("incomplete"));
+  }
+
+  @Override
+  public OptionalLong readVersion(String commandOutput) throws IOException {
+    return OptionalLong.of(
+        SnapshotToken.parse(readManifest().get("snapshot_token").getAsString()).version());
   }
 
   /** Throws {@link IOException} if a checksum or a row count differs from the recorded one. */
-  void visitRows(BiConsumer<Key, Value> visitor) throws IOException {
+  @Override
+  public void visitRows(BiConsumer<Key, Value> visitor) throws IOException {
     JsonArray files = readManifest().getAsJsonArray("files");
     for (int index = 0; index < files.size(); index++) {
-      Path file = directory.resolve("rows-%05d.bin".formatted(index));
+      Path file = path.resolve("rows-%05d.bin".formatted(index));
       long rowCount = visitFile(file, visitor);
       if (rowCount != files.get(index).getAsJsonObject().get("row_count").getAsLong()) {
         throw new IOException(file + " has " + rowCount + " rows, not " + files.get(index));
@@ -37,7 +62,7 @@ record BackupFiles(Path directory) {
   }
 
   private JsonObject readManifest() throws IOException {
-    return JsonParser.parseString(Files.readString(directory.resolve("manifest.json")))
+    return JsonParser.parseString(Files.readString(path.resolve("manifest.json")))
         .getAsJsonObject()
         .getAsJsonObject("content");
   }

@@ -10,14 +10,16 @@ import java.util.List;
 final class ClientTransaction extends ClientReads implements TransactionCalls {
   private final Transaction transaction;
 
-  ClientTransaction(Transaction transaction) {
-    super(transaction);
+  ClientTransaction(Transaction transaction, boolean isAsync) {
+    super(transaction, isAsync);
     this.transaction = transaction;
   }
 
   @Override
   public List<VersionedValue> readValuesForUpdate(List<Key> keys) {
-    return transaction.getAllVersionedForUpdate(keys, List.of());
+    return isAsync
+        ? awaitResult(transaction.getAllVersionedForUpdateAsync(keys, List.of()))
+        : transaction.getAllVersionedForUpdate(keys, List.of());
   }
 
   @Override
@@ -47,7 +49,7 @@ final class ClientTransaction extends ClientReads implements TransactionCalls {
 
   @Override
   public CommitResult commit() {
-    return transaction.commit();
+    return isAsync ? awaitResult(transaction.commitAsync()) : transaction.commit();
   }
 
   @Override

@@ -1,24 +1,46 @@
 package io.intervalkv.verification.load;
 
+import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
+import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.GatewayGrpc;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
 import io.intervalkv.gateway.v1.GetOutcomeResponse;
+import io.intervalkv.gateway.v1.IdempotencyKey;
+import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Attempt.Read;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 
 /** One session of gateway calls, which pass on the greatest token so far. Thread-safe. */
-final class GatewayCaller implements AutoCloseable {
+final class GatewayCaller implements IdempotentCaller, AutoCloseable {
   /** Covers the class loading of a gateway that has just started. */
   private static final Duration TIMEOUT_SLACK = Duration.ofSeconds(15);
+
+  /** An open stream. All its attempts began after {@code beginNanos}. */
+  private record Call(Session.Invocation invocation, long beginNanos, GatewayStream stream)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+
+  /** {@code abortResponse} has no result unless a response of the gateway aborted the attempt. */
+  private record AttemptResult(Attempt attempt, TransactResponse abortResponse) {}
 
   private final Session session;
   private final Recorder recorder;
@@ -32,7 +54,69 @@ final class GatewayCaller implements AutoCloseable {
     this.gateway = gateway;
   }
 
-  void runTransaction(Request<RecordedTransaction> request) {
+  boolean isRunning() {
+    return gateway.isRunning();
+  }
+
+  /** Runs attempts until one gets no {@code retry}. {@code finisher} ends those that write. */
+  void runTransaction(
+      Request<RecordedTransaction> request, Function<RecordedTransaction, CommitResult> finisher) {
+    try (Call call = startCall(request, session.createId(), TransactionOptions.newBuilder())) {
+      runAttempts(call, request, finisher);
+    }
+  }
+
+  @Override
+  public Result callWithKey(
+      Request<RecordedTransaction> request, long requestId, String keyName, byte[] content) {
+    IdempotencyKey.Builder key =
+        IdempotencyKey.newBuilder().setName(keyName).setRequest(ByteString.copyFrom(content));
+    List<AttemptResult> results;
+    try (Call call =
+        startCall(request, requestId, TransactionOptions.newBuilder().setIdempotencyKey(key))) {
+      results = runAttempts(call, request, RecordedTransaction::commit);
+    }
+    Attempt attempt = results.getLast().attempt();
+    TransactResponse abortResponse = results.getLast().abortResponse();
+    Event.Response response = null;
+    if (abortResponse.hasCommitted()) {
+      Committed replay = abortResponse.getCommitted();
+      long attemptId = Long.parseLong(replay.getResult().toStringUtf8());
+      response = new Event.Response(requestId, attemptId, replay.getVersion(), true);
+    } else if (attempt.status() == Status.COMMITTED) {
+      response = new Event.Response(requestId, attempt.id(), attempt.version(), false);
+    }
+    return new Result(
+        response,
+        results.stream().anyMatch(result -> !result.attempt().reads().isEmpty()),
+        abortResponse.getError().getCode() == Code.IDEMPOTENCY_MISMATCH);
+  }
+
+  void runSnapshot(Request<RecordedView> request) {
+    try (Call call =
+        startCall(request, session.createId(), TransactionOptions.newBuilder().setSnapshot(true))) {
+      RecordedView view =
+          new RecordedView(session, call.invocation(), call.stream(), call.beginNanos());
+      Status status = Status.NO_WRITES;
+      try {
+        request.body().accept(view);
+      } catch (GatewayStream.AttemptAbortedException abort) {
+        status = Status.ABORTED;
+        if (abort.response.hasRetry()) {
+          view.recordAnomaly(ViolationKind.SNAPSHOT_ABORTED, abort.response.getRetry().getReason());
+        } else if (abort.response.getError().getCode() == Code.SNAPSHOT_TOO_OLD) {
+          view.recordAnomaly(
+              ViolationKind.SNAPSHOT_EXPIRED, abort.response.getError().getMessage());
+        }
+      }
+      Attempt.Snapshot snapshot =
+          new Attempt.Snapshot(Read.NO_VERSION, false, view.getFirstCallReadCount());
+      session.recordAttempt(view.createAttempt(status, 0, snapshot, null));
+    }
+  }
+
+  private <T extends RecordedView> Call startCall(
+      Request<T> request, long requestId, TransactionOptions.Builder options) {
     Session.Invocation invocation =
         session.createInvocation(
             new Request<>(
@@ -40,44 +124,54 @@ final class GatewayCaller implements AutoCloseable {
                 request.timeout().plus(TIMEOUT_SLACK),
                 request.tokenSource(),
                 request.body()),
-            session.createId());
+            requestId);
     long beginNanos = recorder.getNanos();
     Session tokenSource = request.tokenSource();
     if (tokenSource != null) {
       raiseToken(tokenSource.getDatabase().getSessionToken().toString());
     }
-    TransactionOptions options =
-        TransactionOptions.newBuilder()
-            .setTimeoutMs((int) request.timeout().toMillis())
-            .setSessionToken(sessionToken.get())
-            .build();
-    try (GatewayStream stream =
-        new GatewayStream(createStub(invocation.timeout()).transact(), options, this::raiseToken)) {
-      boolean isRetried = true;
-      while (isRetried) {
-        isRetried =
-            runAttempt(new RecordedTransaction(session, invocation, stream, beginNanos), request);
-      }
-    }
+    options.setTimeoutMs((int) request.timeout().toMillis()).setSessionToken(sessionToken.get());
+    return new Call(
+        invocation,
+        beginNanos,
+        new GatewayStream(
+            createStub(invocation.timeout()).transact(), options.build(), this::raiseToken));
   }
 
-  /** Returns whether the gateway asks for another attempt. */
-  private boolean runAttempt(
-      RecordedTransaction transaction, Request<RecordedTransaction> request) {
+  private List<AttemptResult> runAttempts(
+      Call call,
+      Request<RecordedTransaction> request,
+      Function<RecordedTransaction, CommitResult> finisher) {
+    List<AttemptResult> results = new ArrayList<>();
+    do {
+      results.add(runAttempt(call, request, finisher));
+    } while (results.getLast().abortResponse().hasRetry());
+    return results;
+  }
+
+  private AttemptResult runAttempt(
+      Call call,
+      Request<RecordedTransaction> request,
+      Function<RecordedTransaction, CommitResult> finisher) {
+    RecordedTransaction transaction =
+        new RecordedTransaction(session, call.invocation(), call.stream(), call.beginNanos());
+    call.stream().setCommitResult(Long.toString(transaction.getId()));
     try {
       transaction.runBody(request);
-      if (transaction.writes.isEmpty()) {
-        session.recordAttempt(transaction.createAttempt(Status.NO_WRITES, 0));
-        return false;
-      }
-      Attempt attempt = session.recordAttempt(transaction.createAttempt(transaction.commit()));
+      CommitResult result =
+          transaction.writes.isEmpty() ? new CommitResult.NoWrites() : finisher.apply(transaction);
+      Attempt attempt = session.recordAttempt(transaction.createAttempt(result));
       if (attempt.status() == Status.UNKNOWN && attempt.transactionId() != null) {
         queryOutcome(attempt.id(), attempt.transactionId());
       }
-      return false;
+      return new AttemptResult(attempt, TransactResponse.getDefaultInstance());
     } catch (GatewayStream.AttemptAbortedException abort) {
-      session.recordAttempt(transaction.createAttempt(Status.ABORTED, 0));
-      return abort.isRetried;
+      return new AttemptResult(
+          session.recordAttempt(transaction.createAttempt(Status.ABORTED, 0)), abort.response);
+    } catch (CounterException rejection) {
+      return new AttemptResult(
+          session.recordAttempt(transaction.createAttempt(rejection.getResult())),
+          TransactResponse.getDefaultInstance());
     }
   }
 

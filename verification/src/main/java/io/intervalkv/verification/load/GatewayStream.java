@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
@@ -39,17 +40,19 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
 
   /** The attempt wrote nothing. */
   static final class AttemptAbortedException extends RuntimeException {
-    /** Whether the stream continues with another attempt. */
-    final boolean isRetried;
+    /** A {@code retry}, a replay or an error. It has no result if the stream broke. */
+    final TransactResponse response;
 
-    AttemptAbortedException(boolean isRetried) {
-      this.isRetried = isRetried;
+    AttemptAbortedException(TransactResponse response) {
+      this.response = response;
     }
   }
 
   private final BlockingClientCall<TransactRequest, TransactResponse> call;
   private final Consumer<String> tokenListener;
+  private final TransactionOptions options;
   private TransactRequest.Builder nextRequest;
+  private String commitResult = "";
   private int retryCount;
   private String transactionId = "";
 
@@ -58,8 +61,14 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
       TransactionOptions options,
       Consumer<String> tokenListener) {
     this.call = call;
+    this.options = options;
     this.tokenListener = tokenListener;
     this.nextRequest = TransactRequest.newBuilder().setOptions(options);
+  }
+
+  /** Sets what a commit stores with the stream's idempotency key, if it has one. */
+  void setCommitResult(String result) {
+    commitResult = options.hasIdempotencyKey() ? result : "";
   }
 
   @Override
@@ -81,15 +90,9 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
   }
 
   @Override
-  public Iterator<List<VersionedValue>> scanPages(
-      Key partition, int pageRowCount, boolean isReverse) {
+  public Iterator<List<VersionedValue>> scanPages(Key partition, ScanOptions scanOptions) {
     return new Iterator<>() {
-      private @Nullable Scan nextScan =
-          Scan.newBuilder()
-              .setPartition(encodeKey(partition))
-              .setLimit(pageRowCount)
-              .setReverse(isReverse)
-              .build();
+      private @Nullable Scan nextScan = encodeScan(partition, scanOptions);
 
       @Override
       public boolean hasNext() {
@@ -140,18 +143,10 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
   @Override
   public CommitResult commit() {
     TransactionId id = TransactionId.parse(getTransactionId());
-    nextRequest.setCommit(Commit.getDefaultInstance());
+    nextRequest.setCommit(Commit.newBuilder().setResult(ByteString.copyFromUtf8(commitResult)));
     TransactResponse response = sendRequest();
     if (response == null || response.getError().getCode() == Code.OUTCOME_UNKNOWN) {
       return new CommitResult.Unknown(id, "no outcome from the gateway");
-    }
-    var error = response.getError();
-    if (error.getCode() == Code.BOUND_VIOLATED || error.getCode() == Code.COUNTER_ABSENT) {
-      Key key =
-          Key.of(
-              error.getKey().getPartition().toByteArray(), error.getKey().getSort().toByteArray());
-      return new CommitResult.Aborted(
-          AbortReason.valueOf(error.getCode().name()), key, error.getMessage());
     }
     if (!checkResponse(response).hasCommitted()) {
       throw new IllegalStateException("a commit got " + response.getResultCase().name());
@@ -190,12 +185,26 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
   }
 
   private TransactResponse checkResponse(@Nullable TransactResponse response) {
-    if (response == null || TRANSIENT_ERROR_CODES.contains(response.getError().getCode())) {
-      throw new AttemptAbortedException(false);
+    if (response == null) {
+      throw new AttemptAbortedException(TransactResponse.getDefaultInstance());
     }
     if (response.hasRetry()) {
       retryCount++;
-      throw new AttemptAbortedException(true);
+    }
+    Code code = response.getError().getCode();
+    if (response.hasRetry()
+        || TRANSIENT_ERROR_CODES.contains(code)
+        || (options.getSnapshot() && code == Code.SNAPSHOT_TOO_OLD)
+        || (options.hasIdempotencyKey()
+            && (code == Code.IDEMPOTENCY_MISMATCH || response.getCommitted().getReplayed()))) {
+      throw new AttemptAbortedException(response);
+    }
+    if (code == Code.BOUND_VIOLATED || code == Code.COUNTER_ABSENT) {
+      var errorKey = response.getError().getKey();
+      Key key = Key.of(errorKey.getPartition().toByteArray(), errorKey.getSort().toByteArray());
+      throw new CounterException(
+          new CommitResult.Aborted(
+              AbortReason.valueOf(code.name()), key, response.getError().getMessage()));
     }
     if (response.hasError()) {
       throw new IllegalStateException(
@@ -217,6 +226,18 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
         };
     long version = value == null ? Attempt.Read.NO_VERSION : row.getWriteVersion();
     return new VersionedValue(key, value, version, version, version);
+  }
+
+  private static Scan encodeScan(Key partition, ScanOptions scanOptions) {
+    Scan.Builder scan =
+        Scan.newBuilder()
+            .setPartition(encodeKey(partition))
+            .setStartSort(ByteString.copyFromUtf8(scanOptions.start()))
+            .setPrefix(ByteString.copyFromUtf8(scanOptions.prefix()))
+            .setLimit(scanOptions.pageRowCount())
+            .setReverse(scanOptions.isReverse());
+    String end = scanOptions.end();
+    return (end == null ? scan : scan.setEndSort(ByteString.copyFromUtf8(end))).build();
   }
 
   private static Write.Builder createWrite(Key key) {

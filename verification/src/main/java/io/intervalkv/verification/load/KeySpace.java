@@ -13,6 +13,9 @@ import java.util.SplittableRandom;
 
 /** Converts the key names and amounts of a record to the keys and values of one run, and back. */
 record KeySpace(String namespace, ClusterMap clusterMap) {
+  static final int MAX_KEY_BYTES = 4096;
+  static final int MAX_VALUE_BYTES = 4 << 20;
+
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
   Key createKey(String name) {
@@ -42,11 +45,18 @@ record KeySpace(String namespace, ClusterMap clusterMap) {
   /** Returns the header and a padding that depends on all arguments, so that any change shows. */
   static byte[] encodeValue(String name, long writerId, long amount) {
     SplittableRandom random = new SplittableRandom((writerId * 31 + amount) * 31 + name.hashCode());
-    int maxPaddingBytes = random.nextInt(200) == 0 ? 40_000 : 200;
-    byte[] value = new byte[HEADER_BYTES + random.nextInt(Long.BYTES, maxPaddingBytes)];
+    byte[] value = new byte[pickValueSize(name, random)];
     random.nextBytes(value);
     ByteBuffer.wrap(value).putLong(writerId).putLong(amount);
     return value;
+  }
+
+  private static int pickValueSize(String name, SplittableRandom random) {
+    if (name.startsWith(KeyNames.LARGE_PREFIX)) {
+      return random.nextInt(4) == 0 ? MAX_VALUE_BYTES : random.nextInt(40_000, MAX_VALUE_BYTES / 4);
+    }
+    int maxPaddingBytes = random.nextInt(200) == 0 ? 40_000 : 200;
+    return HEADER_BYTES + random.nextInt(Long.BYTES, maxPaddingBytes);
   }
 
   Read decodeRead(String name, VersionedValue versioned) {

@@ -1,10 +1,7 @@
 package io.intervalkv.verification.load;
 
 import io.intervalkv.client.ClusterStatus;
-import io.intervalkv.client.CommitResult;
-import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.verification.history.Attempt;
-import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.KeyNames;
 import java.time.Duration;
@@ -24,11 +21,9 @@ public final class Load implements AutoCloseable {
   private static final int WARM_UP_REQUEST_COUNT = 100;
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(10);
   private static final Duration MIN_BACKUP_PERIOD = Duration.ofSeconds(10);
+  private static final Duration LARGE_UPDATE_PERIOD = Duration.ofSeconds(3);
+  private static final Duration PLACEMENT_POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofMillis(400);
-
-  /** The long hold outlasts the versions that shards keep without a pin. */
-  private static final List<Duration> PIN_HOLD_DURATIONS =
-      List.of(Duration.ZERO, Duration.ofSeconds(100));
 
   private final String connectString;
   private final String namespace;
@@ -40,6 +35,9 @@ public final class Load implements AutoCloseable {
   private final List<PinnedSnapshotReader> pinnedSnapshotReaders = new ArrayList<>();
   private final GatewayProcess gateway;
   private final GatewayCaller gatewayCaller;
+  private final IdempotentRequests idempotentRequests;
+  private final RequestMix requestMix;
+  private final List<CopyReader> copyReaders = new ArrayList<>();
   private volatile boolean isStopped;
 
   /** Connects the sessions. {@code namespace} must be empty in the cluster. */
@@ -58,6 +56,9 @@ public final class Load implements AutoCloseable {
       sessions.forEach(Session::close);
       throw exception;
     }
+    this.idempotentRequests = new IdempotentRequests(namespace, recorder);
+    this.requestMix =
+        new RequestMix(sessions, gatewayCaller, idempotentRequests, resolver, recorder);
   }
 
   /** Starts at most {@code requestsPerSecond} on average. A blocked worker skips its requests. */
@@ -73,18 +74,20 @@ public final class Load implements AutoCloseable {
           () -> {
             long nextNanos =
                 recorder.getNanos() + (long) workerRandom.nextDouble(2 * meanPeriodNanos);
-            runRandomRequest(session, workerRandom);
+            requestMix.runRandomRequest(session, workerRandom);
             sleepUntil(nextNanos);
           });
     }
     sessions.forEach(session -> startLoop(() -> resolver.queryNextOutcome(session)));
     startLoop(new ClientDeaths(this, recorder, random.split())::causeNextDeath);
-    for (Duration holdDuration : PIN_HOLD_DURATIONS) {
-      PinnedSnapshotReader reader =
-          new PinnedSnapshotReader(this, recorder, random.split(), holdDuration);
+    for (PinnedSnapshotReader.Mode mode : PinnedSnapshotReader.Mode.values()) {
+      PinnedSnapshotReader reader = new PinnedSnapshotReader(this, recorder, random.split(), mode);
       pinnedSnapshotReaders.add(reader);
       startLoop(reader::readNextSnapshot);
     }
+    SplittableRandom largeUpdateRandom = random.split();
+    startLoop(() -> requestMix.runLargeUpdate(largeUpdateRandom), LARGE_UPDATE_PERIOD);
+    startLoop(new PlacementObserver(this, recorder)::recordNewPlacement, PLACEMENT_POLL_PERIOD);
     SplittableRandom gatewayRandom = random.split();
     startLoop(
         () -> {
@@ -96,16 +99,16 @@ public final class Load implements AutoCloseable {
         });
   }
 
-  /** Backs up the whole cluster into temporary directories until the load stops. */
+  /** Backs up and exports the whole cluster into temporary directories until the load stops. */
   public void startBackups(SplittableRandom random) {
-    BackupReader reader = new BackupReader(this, recorder, random);
+    copyReaders.add(new CopyReader(this, recorder, random, BackupFiles::new));
+    copyReaders.add(new CopyReader(this, recorder, random, ExportFile::new));
     startLoop(
         () -> {
-          reader.readNextBackup();
-          // Each backup adds all keys to the record, so the period grows with their count.
+          copyReaders.forEach(CopyReader::readNextCopy);
+          // Each copy adds all keys to the record, so the period grows with their count.
           sleepUntil(
-              recorder.getNanos()
-                  + Math.max(MIN_BACKUP_PERIOD.toNanos(), recorder.getNanos() / 10));
+              recorder.getNanos() + Math.max(MIN_BACKUP_PERIOD.toNanos(), recorder.getNanos() / 7));
         });
   }
 
@@ -132,7 +135,7 @@ public final class Load implements AutoCloseable {
           for (int count = 0;
               count < WARM_UP_REQUEST_COUNT && recorder.getNanos() < endNanos;
               count++) {
-            runRandomRequest(pickSession(random), random);
+            requestMix.runRandomRequest(pickSession(random), random);
           }
         };
     Threads.joinAll(List.of(Threads.startThread(recorder, requests)), STOP_TIMEOUT);
@@ -149,83 +152,12 @@ public final class Load implements AutoCloseable {
             }));
   }
 
-  private void runRandomRequest(Session session, SplittableRandom random) {
-    int percentile = random.nextInt(100);
-    if (percentile < 8) {
-      SnapshotReader.runSnapshot(session, createRequest(Workloads.SNAPSHOT, random));
-    } else if (percentile < 10) {
-      repeatRequest(
-          createRequest(Workloads.IDEMPOTENT, random),
-          session,
-          pickSession(random),
-          pickSession(random));
-    } else {
-      Request<RecordedTransaction> request = createRequest(Workloads.pickWorkload(random), random);
-      if (percentile < 36) {
-        new RetriedCall(session, request, session.createId()).run();
-      } else if (percentile < 38) {
-        session.runOnce(request, Load::rollBack);
-      } else if (percentile < 41) {
-        session.runOnce(
-            request, transaction -> commitDuringQuery(transaction, pickSession(random)));
-      } else if (percentile < 56 && gateway.isRunning()) {
-        gatewayCaller.runTransaction(request);
-      } else {
-        session.runOnce(request);
-      }
-    }
-  }
-
-  private <T extends RecordedView> Request<T> createRequest(
-      Workloads.Workload<T> workload, SplittableRandom random) {
-    long bodySeed = random.nextLong();
-    long timeNanos = recorder.getNanos();
-    return new Request<>(
-        workload.name(),
-        pickTimeout(random),
-        random.nextInt(5) == 0 ? pickSession(random) : null,
-        view -> workload.body().run(view, new SplittableRandom(bodySeed), timeNanos));
-  }
-
-  /** Sends one idempotent request from two sessions at once, and then from a third. */
-  private void repeatRequest(
-      Request<RecordedTransaction> request, Session first, Session second, Session third) {
-    long requestId = first.createId();
-    Thread duplicate =
-        Threads.startThread(
-            recorder, () -> new RetriedCall(second, request, requestId).runIdempotent(false));
-    boolean isCommitted = new RetriedCall(first, request, requestId).runIdempotent(false);
-    if (new RetriedCall(third, request, requestId).runIdempotent(isCommitted)) {
-      new RetriedCall(first, request, requestId).runWithOtherContent();
-    }
-    Threads.joinAll(List.of(duplicate), STOP_TIMEOUT);
-  }
-
-  /** Some timeouts are near the commit latency, which yields unknown outcomes without any fault. */
-  private static Duration pickTimeout(SplittableRandom random) {
-    int percentile = random.nextInt(100);
-    if (percentile < 8) {
-      return Duration.ofMillis(random.nextInt(1, 12));
-    }
-    return percentile < 70 ? Duration.ofMillis(500) : Session.DEFAULT_TIMEOUT;
-  }
-
-  private static CommitResult rollBack(RecordedTransaction transaction) {
-    transaction.rollback();
-    return new CommitResult.Aborted(AbortReason.UNSPECIFIED, null, "rollback");
-  }
-
-  /** An outcome query aborts a transaction that it overtakes. Both must report the same outcome. */
-  private CommitResult commitDuringQuery(RecordedTransaction transaction, Session querySession) {
-    String transactionId = transaction.createAttempt(Status.UNKNOWN, 0).transactionId();
-    if (transactionId == null) {
-      return transaction.commit();
-    }
-    OutcomeResolver.Target target = new OutcomeResolver.Target(transaction.getId(), transactionId);
-    Thread query = Threads.startThread(recorder, () -> resolver.queryOutcome(querySession, target));
-    CommitResult result = transaction.commit();
-    Threads.joinAll(List.of(query), STOP_TIMEOUT);
-    return result;
+  private void startLoop(Runnable step, Duration delay) {
+    startLoop(
+        () -> {
+          step.run();
+          sleepUntil(recorder.getNanos() + delay.toNanos());
+        });
   }
 
   /** Reads and writes each data shard once. During an outage, the workers are mostly blocked. */
@@ -268,8 +200,24 @@ public final class Load implements AutoCloseable {
     new FinalPhase(this, recorder, timeout, progress).run();
   }
 
+  /** Restores the last backup and imports the last export, each into a new temporary cluster. */
+  public void loadLastCopies(Consumer<String> progress) {
+    CopyLoader loader = new CopyLoader(this, recorder, idempotentRequests, progress);
+    copyReaders.forEach(reader -> reader.findLastCopy().ifPresent(loader::loadCopy));
+  }
+
   Session connectSession(Consumer<Attempt> attemptListener) {
-    return new Session(createSessionNumber(), connectString, namespace, recorder, attemptListener);
+    return new Session(
+        createSessionNumber(),
+        Session.connectDatabase(connectString, recorder),
+        namespace,
+        recorder,
+        attemptListener);
+  }
+
+  CopyRecorder createCopyRecorder(String workload, long beginNanos) {
+    return new CopyRecorder(
+        recorder, sessions.getFirst().getKeySpace(), createSessionNumber(), workload, beginNanos);
   }
 
   int createSessionNumber() {
@@ -296,6 +244,7 @@ public final class Load implements AutoCloseable {
   public void close() {
     stop();
     pinnedSnapshotReaders.forEach(PinnedSnapshotReader::close);
+    copyReaders.forEach(CopyReader::close);
     gatewayCaller.close();
     gateway.close();
     sessions.forEach(Session::close);

@@ -10,5 +10,5 @@ interface ReadCalls {
   List<VersionedValue> readValues(List<Key> keys);
 
   /** Returns the pages of a partition. Each call of {@code next} makes one request. */
-  Iterator<List<VersionedValue>> scanPages(Key partition, int pageRowCount, boolean isReverse);
+  Iterator<List<VersionedValue>> scanPages(Key partition, ScanOptions options);
 }

@@ -3,6 +3,7 @@ package io.intervalkv.verification.load;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Attempt.Write;
@@ -11,7 +12,10 @@ import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.List;
 
-/** One attempt of a transaction. A counter must not be read or written again after its write. */
+/**
+ * One attempt of a transaction. A counter must not be accessed after its put, nor added to after a
+ * read that followed an add.
+ */
 final class RecordedTransaction extends RecordedView {
   private final TransactionCalls transaction;
   private boolean isForUpdate;
@@ -56,11 +60,25 @@ final class RecordedTransaction extends RecordedView {
   }
 
   void add(String name, long delta) {
+    Write earlierAdd = writes.get(name);
     transaction.add(
-        noteWrite(name, WriteKind.ADD, delta),
+        noteWrite(name, WriteKind.ADD, delta + (earlierAdd == null ? 0 : earlierAdd.amount())),
         delta,
         -KeyNames.COUNTER_BOUND,
         KeyNames.COUNTER_BOUND);
+  }
+
+  /** Makes a put that exceeds a size limit. It must be refused, and leave the attempt unchanged. */
+  void putOversized(String name, int valueBytes) {
+    try {
+      transaction.put(keySpace.createKey(name), new byte[valueBytes]);
+    } catch (LimitExceededException expected) {
+      return;
+    }
+    recordAnomaly(
+        ViolationKind.LIMIT_NOT_ENFORCED,
+        "no exception for a name of %d bytes and a value of %d bytes"
+            .formatted(name.length(), valueBytes));
   }
 
   private Key noteWrite(String name, WriteKind kind, long amount) {

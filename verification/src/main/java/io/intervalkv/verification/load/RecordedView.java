@@ -6,6 +6,7 @@ import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Read;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Attempt.Write;
+import io.intervalkv.verification.history.Attempt.WriteKind;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,10 +69,14 @@ class RecordedView {
     return view.readValues(keys);
   }
 
-  /** Scans the partition whose only possible keys are {@code names}. Returns a read for each. */
-  List<Read> scanPartition(List<String> names, int pageRowCount, boolean isReverse) {
+  /**
+   * Scans the partition whose only possible keys are {@code names}. Returns a read for each name
+   * that {@code options} selects.
+   */
+  List<Read> scanPartition(List<String> names, ScanOptions options) {
+    int pageRowCount = options.pageRowCount();
     Key partition = keySpace.createKey(names.getFirst()).withSort(new byte[0]);
-    Iterator<List<VersionedValue>> pages = view.scanPages(partition, pageRowCount, isReverse);
+    Iterator<List<VersionedValue>> pages = view.scanPages(partition, options);
     List<VersionedValue> rows = new ArrayList<>();
     int pageCount = 0;
     for (; pages.hasNext(); pageCount++) {
@@ -82,11 +87,11 @@ class RecordedView {
       rows.addAll(page);
     }
     List<Key> keys =
-        (isReverse ? rows.reversed() : rows).stream().map(VersionedValue::key).toList();
+        (options.isReverse() ? rows.reversed() : rows).stream().map(VersionedValue::key).toList();
     if (!keys.equals(keys.stream().sorted().toList())) {
       recordAnomaly(ViolationKind.WRONG_ROWS, "the unordered rows " + keys);
     }
-    List<Read> results = noteRows(names, rows);
+    List<Read> results = noteRows(names.stream().filter(options::isSelected).toList(), rows);
     noteCall(pageCount);
     return results;
   }
@@ -115,6 +120,8 @@ class RecordedView {
     Write write = writes.get(read.key());
     if (write == null) {
       reads.add(read);
+    } else if (write.kind() == WriteKind.ADD && read.writerId() == Read.COUNTER) {
+      writes.put(read.key(), write.withReadAmount(read.amount()));
     } else if (read.writerId() != (write.isDelete() ? Read.ABSENT : id)
         || read.amount() != write.amount()) {
       recordAnomaly(ViolationKind.OWN_WRITE_MISSED, read + " after " + write);

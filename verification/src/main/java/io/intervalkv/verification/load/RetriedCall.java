@@ -8,6 +8,7 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@code runTransaction}, which claims that every attempt but the last one aborted. */
 final class RetriedCall {
-  private static final byte[] CONTENT = {1};
-  private static final byte[] OTHER_CONTENT = {2};
-
   private final Session session;
   private final Recorder recorder;
   private final Request<RecordedTransaction> request;
@@ -56,50 +54,29 @@ final class RetriedCall {
     }
   }
 
-  /**
-   * Runs with an idempotency key, and returns whether it got a result.
-   *
-   * @param isCommitted whether an earlier call for the request has returned a result
-   */
-  boolean runIdempotent(boolean isCommitted) {
-    TransactionResult<String> result = recordCall(() -> callWithKey(CONTENT));
-    if (result != null) {
-      recorder.record(
-          new Event.Response(
-              invocation.requestId(),
-              Long.parseLong(result.value()),
-              result.commitVersion().orElse(0),
-              result.isReplayed()));
-    }
-    if (isCommitted && bodyRunCount > 0) {
-      recorder.recordAnomaly(
-          ViolationKind.WRONG_REPLAY,
-          "the body of request " + invocation.requestId() + " ran after its commit");
-    }
-    return result != null;
-  }
-
-  /** Reuses the idempotency key of a committed request for other content, which must be refused. */
-  void runWithOtherContent() {
+  /** Runs with the idempotency key {@code keyName}. */
+  IdempotentCaller.Result runWithKey(String keyName, byte[] content) {
+    TransactionOptions options = invocation.options().withIdempotencyKey(keyName, content);
     try {
-      if (recordCall(() -> callWithKey(OTHER_CONTENT)) != null || bodyRunCount > 0) {
-        recorder.recordAnomaly(
-            ViolationKind.WRONG_REPLAY,
-            "the key of request " + invocation.requestId() + " accepted other content");
-      }
-    } catch (IdempotencyMismatchException expected) {
+      TransactionResult<String> result =
+          recordCall(
+              () ->
+                  session
+                      .getDatabase()
+                      .runTransactionForResult(options, ResultCodec.STRING, this::runBody));
+      Event.Response response =
+          result == null
+              ? null
+              : new Event.Response(
+                  invocation.requestId(),
+                  Long.parseLong(result.value()),
+                  result.commitVersion().orElse(0),
+                  result.isReplayed());
+      return new IdempotentCaller.Result(response, bodyRunCount > 0, false);
+    } catch (IdempotencyMismatchException mismatch) {
       finishAttempt(Status.ABORTED, 0);
+      return new IdempotentCaller.Result(null, bodyRunCount > 0, true);
     }
-  }
-
-  private TransactionResult<String> callWithKey(byte[] content) {
-    String name = session.getKeySpace().namespace() + "/" + invocation.requestId();
-    return session
-        .getDatabase()
-        .runTransactionForResult(
-            invocation.options().withIdempotencyKey(name, content),
-            ResultCodec.STRING,
-            this::runBody);
   }
 
   /** Makes the call and records its last attempt. Returns null after a documented failure. */
@@ -133,7 +110,10 @@ final class RetriedCall {
     finishAttempt(Status.ABORTED, 0);
     RecordedTransaction attempt =
         new RecordedTransaction(
-            session, invocation, new ClientTransaction(transaction), previousEndNanos);
+            session,
+            invocation,
+            new ClientTransaction(transaction, session.isAsync()),
+            previousEndNanos);
     lastAttempt = attempt;
     bodyRunCount++;
     try {

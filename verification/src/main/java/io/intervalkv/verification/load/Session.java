@@ -1,6 +1,7 @@
 package io.intervalkv.verification.load;
 
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -42,21 +43,29 @@ final class Session implements AutoCloseable {
   private final Consumer<Attempt> attemptListener;
   private final AtomicLong lastId;
 
-  /** Connects. {@code number} is positive and unique in the run. */
+  /** {@code number} is positive and unique in the run. */
   Session(
       int number,
-      String connectString,
+      Database database,
       String namespace,
       Recorder recorder,
       Consumer<Attempt> attemptListener) {
     this.number = number;
-    this.database =
-        recorder.timeCall(
-            "connect", OPTIONS.connectTimeout(), () -> Database.connect(connectString, OPTIONS));
+    this.database = database;
     this.keySpace = new KeySpace(namespace, database.getClusterMap());
     this.recorder = recorder;
     this.attemptListener = attemptListener;
     this.lastId = new AtomicLong(number * IDS_PER_SESSION);
+  }
+
+  static Database connectDatabase(String connectString, Recorder recorder) {
+    return recorder.timeCall(
+        "connect", OPTIONS.connectTimeout(), () -> Database.connect(connectString, OPTIONS));
+  }
+
+  /** Returns whether reads, scans and {@code commit} use their asynchronous forms. */
+  boolean isAsync() {
+    return number % 2 == 0;
   }
 
   int getNumber() {
@@ -102,7 +111,7 @@ final class Session implements AutoCloseable {
     return new RecordedTransaction(
         this,
         invocation,
-        new ClientTransaction(database.beginTransaction(invocation.options())),
+        new ClientTransaction(database.beginTransaction(invocation.options()), isAsync()),
         beginNanos);
   }
 
@@ -121,6 +130,9 @@ final class Session implements AutoCloseable {
         | KeyOverloadedException readFailure) {
       transaction.rollback();
       return recordAttempt(transaction.createAttempt(Status.ABORTED, 0));
+    } catch (CounterException rejection) {
+      transaction.rollback();
+      return recordAttempt(transaction.createAttempt(rejection.getResult()));
     }
     return recordAttempt(transaction.createAttempt(finisher.apply(transaction)));
   }

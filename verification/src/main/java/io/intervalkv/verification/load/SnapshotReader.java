@@ -19,7 +19,8 @@ final class SnapshotReader {
     SnapshotTransaction transaction =
         session.getDatabase().beginSnapshotTransaction(invocation.options());
     RecordedView view =
-        new RecordedView(session, invocation, new ClientReads(transaction), beginNanos);
+        new RecordedView(
+            session, invocation, new ClientReads(transaction, session.isAsync()), beginNanos);
     Status status = runReads(view, () -> request.body().accept(view));
     OptionalLong version = transaction.getVersion();
     Attempt.Snapshot snapshot =

@@ -41,7 +41,13 @@ final class VictimProcess {
   public static void main(String[] arguments) throws IOException {
     int sessionNumber = Integer.parseInt(arguments[0]);
     Recorder recorder = new Recorder(new OutputStreamWriter(System.out, StandardCharsets.UTF_8));
-    Session session = new Session(sessionNumber, arguments[1], arguments[2], recorder, _ -> {});
+    Session session =
+        new Session(
+            sessionNumber,
+            Session.connectDatabase(arguments[1], recorder),
+            arguments[2],
+            recorder,
+            _ -> {});
     for (int index = 0; index < THREAD_COUNT; index++) {
       List<String> keys =
           listKeys(sessionNumber).subList(index * KEYS_PER_THREAD, (index + 1) * KEYS_PER_THREAD);

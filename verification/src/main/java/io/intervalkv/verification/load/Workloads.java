@@ -17,6 +17,11 @@ final class Workloads {
   private static final int CHAIN_WINDOW_KEY_COUNT = 40;
   private static final long CHAIN_ROTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int REGISTER_COUNT = 16;
+  private static final int LARGE_KEY_COUNT = 3;
+  private static final List<String> RANGE_SORT_KEYS =
+      List.of("a", "aa", "ab", "b", "ba", "bb", "c");
+  private static final List<String> RANGE_BOUNDS =
+      List.of("", "a", "aa", "ab", "ac", "b", "ba", "bb", "c", "d");
 
   /** A transaction body. It must take all its choices from {@code random}. */
   interface Body<T> {
@@ -54,6 +59,8 @@ final class Workloads {
               new Workload<>("counter", 4, Workloads::addToCounters),
               new Workload<>(
                   "register", 3, (transaction, random, _) -> accessRegisters(transaction, random)),
+              new Workload<>(
+                  "range", 2, (transaction, random, _) -> accessRanges(transaction, random)),
               new Workload<>("insert", 1, (transaction, _, _) -> insertUniqueKeys(transaction)))
           .flatMap(workload -> Collections.nCopies(workload.weight(), workload).stream())
           .toList();
@@ -62,6 +69,11 @@ final class Workloads {
       new Workload<>("snapshot", 1, Workloads::readSnapshot);
   static final Workload<RecordedTransaction> IDEMPOTENT =
       new Workload<>("idempotent", 1, Workloads::updateChains);
+
+  /** Only for the Java client, because an exceeded limit ends a gateway's stream. */
+  static final Workload<RecordedTransaction> SIZE_LIMITS =
+      new Workload<>(
+          "size-limits", 1, (transaction, random, _) -> updateLargeKey(transaction, random));
 
   private Workloads() {}
 
@@ -117,15 +129,17 @@ final class Workloads {
       RecordedView view, SplittableRandom random, List<String> slots) {
     return slots.getFirst().indexOf(KeyNames.SORT_SEPARATOR) < 0
         ? readKeys(view, random, slots)
-        : view.scanPartition(slots, random.nextInt(1, 5), random.nextBoolean());
+        : view.scanPartition(
+            slots, new ScanOptions("", null, "", random.nextInt(1, 5), random.nextBoolean()));
   }
 
   private static void readSnapshot(RecordedView view, SplittableRandom random, long timeNanos) {
     for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(5)) {
         case 0 -> readKeys(view, random, pickChainKeys(random, timeNanos));
         case 1 -> readKeys(view, random, pickAccounts(random));
         case 2 -> readKeys(view, random, pickCounters(random));
+        case 3 -> scanRange(view, random, pickRangeKeys(random));
         default -> readSlots(view, random, pickSlots(random, KeyNames.SORT_SEPARATOR));
       }
       if (random.nextInt(100) == 0) {
@@ -147,7 +161,15 @@ final class Workloads {
       }
       long delta = random.nextLong(1, 4);
       transaction.add(counters.get(0), -delta);
-      transaction.add(counters.get(1), delta);
+      // Only the sum of an attempt's adds to one key has to keep the bounds.
+      long offset = variant == 4 ? 3 * KeyNames.COUNTER_BOUND : 0;
+      transaction.add(counters.get(1), delta + offset);
+      if (offset != 0) {
+        transaction.add(counters.get(1), -offset);
+      }
+      if (random.nextInt(6) == 0) {
+        transaction.readAll(counters.subList(0, random.nextInt(1, 4)));
+      }
     }
   }
 
@@ -223,6 +245,51 @@ final class Workloads {
         default -> transaction.read(key);
       }
     }
+  }
+
+  /** Mixes bounded scans of one partition with blind puts and blind deletes, in any order. */
+  private static void accessRanges(RecordedTransaction transaction, SplittableRandom random) {
+    List<String> keys = pickRangeKeys(random);
+    for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+      switch (random.nextInt(5)) {
+        case 0 -> transaction.delete(pickElement(random, keys));
+        case 1, 2 -> transaction.put(pickElement(random, keys), random.nextInt(1000));
+        default -> scanRange(transaction, random, keys);
+      }
+    }
+  }
+
+  private static List<String> pickRangeKeys(SplittableRandom random) {
+    String group = "range/" + random.nextInt(GROUP_COUNT) + KeyNames.SORT_SEPARATOR;
+    return RANGE_SORT_KEYS.stream().map(group::concat).toList();
+  }
+
+  private static void scanRange(RecordedView view, SplittableRandom random, List<String> keys) {
+    int startIndex = random.nextBoolean() ? 0 : random.nextInt(RANGE_BOUNDS.size());
+    int endIndex = random.nextInt(startIndex, RANGE_BOUNDS.size());
+    view.scanPartition(
+        keys,
+        new ScanOptions(
+            RANGE_BOUNDS.get(startIndex),
+            random.nextBoolean() ? null : RANGE_BOUNDS.get(endIndex),
+            random.nextInt(3) == 0 ? pickElement(random, RANGE_BOUNDS) : "",
+            random.nextInt(1, 6),
+            random.nextBoolean()));
+  }
+
+  /**
+   * Updates a key of the maximum size with a large value, and then exceeds each limit by 1 byte.
+   */
+  private static void updateLargeKey(RecordedTransaction transaction, SplittableRandom random) {
+    String group = KeyNames.LARGE_PREFIX + random.nextInt(LARGE_KEY_COUNT);
+    int sortBytes =
+        KeySpace.MAX_KEY_BYTES - transaction.keySpace.namespace().length() - group.length();
+    String key = group + KeyNames.SORT_SEPARATOR + "k".repeat(sortBytes);
+    transaction.incrementAll(List.of(key));
+    transaction.incrementAll(List.of("large-update-count"));
+    transaction.putOversized(key, KeySpace.MAX_VALUE_BYTES + 1);
+    transaction.putOversized(key + "k", 1);
+    transaction.read(key);
   }
 
   /** Nothing reads these keys before the final phase, so no reader helps to finish the commit. */

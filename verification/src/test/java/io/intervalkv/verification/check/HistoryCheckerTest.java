@@ -13,6 +13,7 @@ import static io.intervalkv.verification.history.ViolationKind.NODE_FAILURE;
 import static io.intervalkv.verification.history.ViolationKind.OUTCOME_CHANGED;
 import static io.intervalkv.verification.history.ViolationKind.OUTCOME_EXPIRED;
 import static io.intervalkv.verification.history.ViolationKind.OWN_WRITE_MISSED;
+import static io.intervalkv.verification.history.ViolationKind.REPLICA_MISMATCH;
 import static io.intervalkv.verification.history.ViolationKind.SERVED_WITHOUT_MAJORITY;
 import static io.intervalkv.verification.history.ViolationKind.SESSION_ORDER;
 import static io.intervalkv.verification.history.ViolationKind.SLOW_RECOVERY;
@@ -23,6 +24,7 @@ import static io.intervalkv.verification.history.ViolationKind.TIMEOUT_EXCEEDED;
 import static io.intervalkv.verification.history.ViolationKind.UNDOCUMENTED_BEHAVIOR;
 import static io.intervalkv.verification.history.ViolationKind.UNJUSTIFIED_REJECTION;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_COUNTER;
+import static io.intervalkv.verification.history.ViolationKind.WRONG_PLACEMENT;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_REPLAY;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_ROWS;
 import static io.intervalkv.verification.history.ViolationKind.WRONG_TOTAL;
@@ -42,6 +44,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,7 @@ class HistoryCheckerTest {
   void acceptsCompleteRecordAfterRoundTripThroughFile(@TempDir Path directory) throws IOException {
     AttemptBuilder last = addSerialUpdates();
     addFinalReader().addRead("x", last).setToken(1, 8000);
+    addPlacement(1, "a", "b", "c");
     record.addEvent(new Event.RunEnd(true));
     Path file = directory.resolve("record.jsonl.gz");
     try (var writer = RecordFormat.createWriter(file)) {
@@ -428,6 +432,85 @@ class HistoryCheckerTest {
     assertViolations();
     record.addEvent(new Event.Response(7, duplicate.id, 10, true));
     assertViolations(WRONG_REPLAY);
+  }
+
+  @Test
+  void rejectsReadOfOwnAddThatMissesConcurrentAdd() {
+    record.addCommit(10).addCounterPut("x", 1);
+    record.addCommit(20).addDelta("x", -1);
+    record.addCommit(20).addDelta("x", 2).addReadOfOwnAdd("x", 3);
+    assertViolations();
+    record.addCommit(15).addDelta("x", 1);
+    assertViolations(WRONG_COUNTER);
+  }
+
+  @Test
+  void rejectsReadThatOmitsOwnAdd() {
+    record.addCommit(10).addCounterPut("x", 1);
+    record.addCommit(20).addDelta("x", 2).addReadOfOwnAdd("x", 1);
+    assertViolations(WRONG_COUNTER);
+  }
+
+  @Test
+  void rejectsGatewaySnapshotWithTwoVersions() {
+    AttemptBuilder first = record.addCommit(10).addPut("x", 1).addPut("y", 1);
+    AttemptBuilder second = record.addCommit(20).addPut("x", 2).addPut("y", 2);
+    record
+        .addReader()
+        .addRead("x", first)
+        .addRead("y", first)
+        .setSnapshot(Read.NO_VERSION, false, 1);
+    assertViolations();
+    record
+        .addReader()
+        .addRead("x", first)
+        .addRead("y", second)
+        .setSnapshot(Read.NO_VERSION, false, 1);
+    assertViolations(INCONSISTENT_READ, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void requiresExactlyTheIdempotencyKeysOfTheBackupAfterRestore() {
+    AttemptBuilder commit = record.addCommit(10).addPut("x", 1).setRequestId(7);
+    record.addEvent(new Event.RestoredResponse(7, commit.id, 10));
+    record.addEvent(new Event.RestoredResponse(7, 0, 9));
+    record.addEvent(new Event.RestoredResponse(8, 0, 10));
+    assertViolations();
+    record.addEvent(new Event.RestoredResponse(7, 0, 10));
+    record.addEvent(new Event.RestoredResponse(7, commit.id, 9));
+    assertThat(record.checkRecord().violationCounts()).isEqualTo(Map.of(WRONG_REPLAY, 2L));
+  }
+
+  private void addPlacement(long epoch, String... zones) {
+    record.addEvent(new Event.Placement(epoch, Map.of(RecordBuilder.SHARD_ID, List.of(zones))));
+  }
+
+  @Test
+  void rejectsPlacementWithFewerReplicas() {
+    addPlacement(1, "a", "a", "b");
+    addPlacement(2, "a", "b", "b");
+    assertViolations();
+    addPlacement(3, "a", "b");
+    assertViolations(WRONG_PLACEMENT);
+  }
+
+  @Test
+  void rejectsPlacementWithFewerZonesOnlyInTemporaryCluster() {
+    addPlacement(1, "a", "b", "c");
+    addPlacement(2, "a", "b", "b");
+    assertViolations();
+    assertThat(record.checkRecord().statistics()).containsEntry("shared_zone_count", 1L);
+    record.addEvent(new Event.RunEnd(true));
+    assertViolations(WRONG_PLACEMENT);
+  }
+
+  @Test
+  void rejectsReplicasThatDiffer() {
+    record.addEvent(new Event.ReplicaComparison(0, "equal"));
+    record.addEvent(new Event.ReplicaComparison(4, "unreachable"));
+    assertViolations();
+    record.addEvent(new Event.ReplicaComparison(6, "mismatch"));
+    assertViolations(REPLICA_MISMATCH);
   }
 
   @Test

@@ -120,6 +120,12 @@ final class RecordBuilder {
       return this;
     }
 
+    /** Requires {@link #addDelta} for {@code key}. */
+    AttemptBuilder addReadOfOwnAdd(String key, long amount) {
+      writes.put(key, writes.get(key).withReadAmount(amount));
+      return this;
+    }
+
     AttemptBuilder addDelete(String key) {
       writes.put(key, new Write(key, SHARD_ID, Attempt.WriteKind.DELETE, 0));
       return this;

@@ -1,0 +1,95 @@
+package io.intervalkv.verification.load;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.verification.history.Event;
+import io.intervalkv.verification.history.ViolationKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Repeats requests that have an idempotency key, and records the responses. Thread-safe. */
+final class IdempotentRequests {
+  private static final byte[] CONTENT = {1};
+  private static final byte[] OTHER_CONTENT = {2};
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_RESTORED_REQUEST_COUNT = 500;
+
+  private final String namespace;
+  private final Recorder recorder;
+  private final Queue<Long> requestIds = new ConcurrentLinkedQueue<>();
+
+  IdempotentRequests(String namespace, Recorder recorder) {
+    this.namespace = namespace;
+    this.recorder = recorder;
+  }
+
+  /** Sends one request from two callers at once, then from a third, and then with other content. */
+  void repeatRequest(
+      Request<RecordedTransaction> request,
+      long requestId,
+      IdempotentCaller first,
+      IdempotentCaller second,
+      IdempotentCaller third) {
+    requestIds.add(requestId);
+    Thread duplicate =
+        Threads.startThread(recorder, () -> sendRequest(second, request, requestId, false));
+    boolean isCommitted = sendRequest(first, request, requestId, false);
+    if (sendRequest(third, request, requestId, isCommitted)) {
+      IdempotentCaller.Result result =
+          first.callWithKey(request, requestId, getKeyName(requestId), OTHER_CONTENT);
+      if (result.response() != null || result.hasRunBody()) {
+        recordViolation(requestId, "accepted other content");
+      }
+    }
+    Threads.joinAll(List.of(duplicate), JOIN_TIMEOUT);
+  }
+
+  /**
+   * Returns whether the call got a result.
+   *
+   * @param isCommitted whether an earlier call for the request has returned a result
+   */
+  private boolean sendRequest(
+      IdempotentCaller caller,
+      Request<RecordedTransaction> request,
+      long requestId,
+      boolean isCommitted) {
+    IdempotentCaller.Result result =
+        caller.callWithKey(request, requestId, getKeyName(requestId), CONTENT);
+    if (result.isMismatch()) {
+      recordViolation(requestId, "refused its own content");
+    }
+    if (isCommitted && result.hasRunBody()) {
+      recordViolation(requestId, "ran its body after its commit");
+    }
+    Event.Response response = result.response();
+    if (response != null) {
+      recorder.record(response);
+    }
+    return response != null;
+  }
+
+  /** Repeats a sample of all requests in a cluster that holds the backup of {@code version}. */
+  void repeatAfterRestore(Database restoredDatabase, long version) {
+    List<Long> allIds = List.copyOf(requestIds);
+    int stride = allIds.size() / MAX_RESTORED_REQUEST_COUNT + 1;
+    for (int index = 0; index < allIds.size(); index += stride) {
+      long requestId = allIds.get(index);
+      TransactionOptions options =
+          TransactionOptions.DEFAULT.withIdempotencyKey(getKeyName(requestId), CONTENT);
+      String result = restoredDatabase.runTransaction(options, ResultCodec.STRING, _ -> "0");
+      recorder.record(new Event.RestoredResponse(requestId, Long.parseLong(result), version));
+    }
+  }
+
+  private String getKeyName(long requestId) {
+    return namespace + "/" + requestId;
+  }
+
+  private void recordViolation(long requestId, String behavior) {
+    recorder.recordAnomaly(ViolationKind.WRONG_REPLAY, "request " + requestId + " " + behavior);
+  }
+}
