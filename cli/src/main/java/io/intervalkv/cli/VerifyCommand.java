@@ -38,7 +38,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--backups",
-      description = "With --connect: also check backups, which copy all rows to temporary files.")
+      description = "With --connect: also check backups and exports, which copy all rows.")
   boolean hasBackups;
 
   @Mixin TlsOptions tlsOptions;
