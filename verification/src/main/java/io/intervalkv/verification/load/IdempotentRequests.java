@@ -5,7 +5,6 @@ import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class IdempotentRequests {
   private static final byte[] CONTENT = {1};
   private static final byte[] OTHER_CONTENT = {2};
-  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_RESTORED_REQUEST_COUNT = 500;
 
   private final String namespace;
@@ -44,7 +42,7 @@ final class IdempotentRequests {
         recordViolation(requestId, "accepted other content");
       }
     }
-    Threads.joinAll(List.of(duplicate), JOIN_TIMEOUT);
+    Threads.joinAll(List.of(duplicate));
   }
 
   /**

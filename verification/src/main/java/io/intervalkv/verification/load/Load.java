@@ -3,12 +3,9 @@ package io.intervalkv.verification.load;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Event;
-import io.intervalkv.verification.history.KeyNames;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -17,13 +14,11 @@ import java.util.function.Consumer;
 public final class Load implements AutoCloseable {
   private static final int SESSION_COUNT = 8;
   private static final int WORKER_COUNT = 64;
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final int WARM_UP_REQUEST_COUNT = 100;
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(10);
   private static final Duration MIN_BACKUP_PERIOD = Duration.ofSeconds(10);
   private static final Duration LARGE_UPDATE_PERIOD = Duration.ofSeconds(3);
   private static final Duration PLACEMENT_POLL_PERIOD = Duration.ofMillis(500);
-  private static final Duration OUTAGE_PROBE_TIMEOUT = Duration.ofMillis(400);
 
   private final String connectString;
   private final String namespace;
@@ -138,7 +133,7 @@ public final class Load implements AutoCloseable {
             requestMix.runRandomRequest(pickSession(random), random);
           }
         };
-    Threads.joinAll(List.of(Threads.startThread(recorder, requests)), STOP_TIMEOUT);
+    Threads.joinAll(List.of(Threads.startThread(recorder, requests)));
   }
 
   private void startLoop(Runnable step) {
@@ -162,27 +157,7 @@ public final class Load implements AutoCloseable {
 
   /** Reads and writes each data shard once. During an outage, the workers are mostly blocked. */
   public void probeShards() {
-    KeySpace keySpace = sessions.getFirst().getKeySpace();
-    Map<Integer, String> keysByShard = new HashMap<>();
-    for (int index = 0;
-        keysByShard.size() < keySpace.clusterMap().getDataShards().size();
-        index++) {
-      keysByShard.putIfAbsent(keySpace.getShardId("outage/" + index), "outage/" + index);
-    }
-    List<Thread> probes = new ArrayList<>();
-    for (String key : keysByShard.values()) {
-      List<Consumer<RecordedTransaction>> bodies =
-          List.of(
-              transaction -> transaction.read(key + KeyNames.SORT_SEPARATOR + "read"),
-              transaction -> transaction.put(key, 0));
-      for (Consumer<RecordedTransaction> body : bodies) {
-        Session session = sessions.get(probes.size() % SESSION_COUNT);
-        Request<RecordedTransaction> request =
-            new Request<>("outage" + Attempt.PROBE_SUFFIX, OUTAGE_PROBE_TIMEOUT, body);
-        probes.add(Threads.startThread(recorder, () -> session.runOnce(request)));
-      }
-    }
-    Threads.joinAll(probes, STOP_TIMEOUT);
+    OutageProbes.probeShards(sessions, recorder);
   }
 
   public ClusterStatus getClusterStatus() {
@@ -192,7 +167,7 @@ public final class Load implements AutoCloseable {
   /** Waits for the requests in progress. */
   public void stop() {
     isStopped = true;
-    Threads.joinAll(threads, STOP_TIMEOUT);
+    Threads.joinAll(threads);
   }
 
   /** Queries the outcomes again and reads all keys. Gives up after {@code timeout}. */

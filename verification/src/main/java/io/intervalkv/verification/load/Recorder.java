@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
@@ -20,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Owns the clock of a run, and appends events to its record. Thread-safe. */
 public final class Recorder implements AutoCloseable {
   private static final Duration STALL_PROBE_PERIOD = Duration.ofMillis(20);
+  private static final Duration WRITE_PERIOD = Duration.ofMillis(20);
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final long originNanos = System.nanoTime();
   private final Writer writer;
+  private final Queue<String> pendingLines = new ConcurrentLinkedQueue<>();
   private final Set<String> writtenKeys = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray statusCounts = new AtomicLongArray(Attempt.Status.values().length);
   private final Map<Thread, Event.LateCall> pendingCalls = new ConcurrentHashMap<>();
@@ -34,28 +38,43 @@ public final class Recorder implements AutoCloseable {
     this.writer = writer;
     // The client cannot delay a platform thread, so it cannot cause a stall that excuses its calls.
     Thread.ofPlatform().daemon().name("stall-detector").start(this::recordStalls);
+    Thread.ofPlatform().daemon().name("record-writer").start(this::writeLinesUntilClosed);
   }
 
   public long getNanos() {
     return System.nanoTime() - originNanos;
   }
 
-  /** Appends {@code event}. {@link #flush} and {@link #close} report a failure to write it. */
+  /**
+   * Appends {@code event} without blocking, because a wait for the compression of a large event
+   * would count as the latency of a call. {@link #flush} and {@link #close} report a failure to
+   * write it.
+   */
   @SuppressWarnings("EnumOrdinal")
   public void record(Event event) {
     if (event instanceof Attempt attempt) {
       statusCounts.incrementAndGet(attempt.status().ordinal());
       attempt.writes().forEach(write -> writtenKeys.add(write.key()));
     }
-    String line = RecordFormat.formatEvent(event) + "\n";
-    synchronized (this) {
-      try {
-        if (!isClosed) {
-          writer.write(line);
-        }
-      } catch (IOException exception) {
-        writeFailure = exception;
+    pendingLines.add(RecordFormat.formatEvent(event) + "\n");
+  }
+
+  private void writeLinesUntilClosed() {
+    while (!isClosed) {
+      writePendingLines();
+      Threads.sleep(WRITE_PERIOD);
+    }
+  }
+
+  private synchronized void writePendingLines() {
+    try {
+      for (String line = pendingLines.poll();
+          line != null && !isClosed;
+          line = pendingLines.poll()) {
+        writer.write(line);
       }
+    } catch (IOException exception) {
+      writeFailure = exception;
     }
   }
 
@@ -112,6 +131,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   public synchronized void flush() throws IOException {
+    writePendingLines();
     if (writeFailure != null) {
       throw writeFailure;
     }
@@ -122,9 +142,10 @@ public final class Recorder implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     pendingCalls.values().forEach(this::recordIfLate);
-    isClosed = true;
     try (writer) {
       flush();
+    } finally {
+      isClosed = true;
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 
 /** Selects the workload, the options and the interface of each request, and runs it. */
 final class RequestMix {
-  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<Session> sessions;
   private final GatewayCaller gatewayCaller;
@@ -115,7 +114,7 @@ final class RequestMix {
     OutcomeResolver.Target target = new OutcomeResolver.Target(transaction.getId(), transactionId);
     Thread query = Threads.startThread(recorder, () -> resolver.queryOutcome(querySession, target));
     CommitResult result = transaction.commit();
-    Threads.joinAll(List.of(query), JOIN_TIMEOUT);
+    Threads.joinAll(List.of(query));
     return result;
   }
 }

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Starts and awaits the threads of a run. Nothing interrupts them. */
 public final class Threads {
+  private static final Duration DEFAULT_JOIN_TIMEOUT = Duration.ofSeconds(60);
+
   private Threads() {}
 
   public static void sleep(Duration duration) {
@@ -24,6 +26,11 @@ public final class Threads {
         .daemon()
         .uncaughtExceptionHandler((_, exception) -> recorder.recordUnexpected(exception))
         .start(task);
+  }
+
+  /** Waits for {@code threads}, for longer than any client call may take. */
+  static void joinAll(List<Thread> threads) {
+    joinAll(threads, DEFAULT_JOIN_TIMEOUT);
   }
 
   /** Waits for {@code threads}, for at most {@code timeout} in total. */

@@ -73,10 +73,8 @@ final class VictimProcess {
         transaction.runBody(request);
         // The whole line precedes the commit, so an attempt whose line a kill truncates has no
         // effect.
-        synchronized (recorder) {
-          recorder.record(transaction.createAttempt(Attempt.Status.UNKNOWN, 0));
-          recorder.flush();
-        }
+        recorder.record(transaction.createAttempt(Attempt.Status.UNKNOWN, 0));
+        recorder.flush();
         transaction.commit();
       } catch (DatabaseException readFailure) {
         Threads.sleep(Duration.ofMillis(20));

@@ -163,6 +163,7 @@ class AnomalyDetectionTest {
   }
 
   private <T extends Event> List<T> listEvents(Class<T> type) throws IOException {
+    recorder.flush();
     List<Event> events = new ArrayList<>();
     for (String line : recordText.toString().lines().toList()) {
       events.add(RecordFormat.parseEvent(line));
