@@ -44,7 +44,7 @@ class RecoveryModeTest {
   }
 
   @Test
-  void ignoresMessagesOfEarlierLife() {
+  void ignoresMessagesOfEarlierProcess() {
     long term = leader.replica.getTerm();
     thirdMember.store.isStalled = true;
     SimulatedMember restarted = wipeFollower();

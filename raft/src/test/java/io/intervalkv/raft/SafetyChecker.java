@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks the safety properties of Raft across all members and all of their lives. */
+/** Checks the safety properties of Raft across all members and all of their restarts. */
 final class SafetyChecker {
   private record CommittedEntry(LogEntry entry, long commitTerm, long stateHash) {}
 

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Writes to a {@link SimulatedDisk} in delayed batches, for one life of a member. */
+/** Writes to a {@link SimulatedDisk} in delayed batches, for one process of a member. */
 final class SimulatedLogStore implements RaftLogStore {
   private record Operation(boolean isWrite, Runnable action) {}
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One life of a member: a replica and its host, which checks the contract of the callbacks. */
+/** One process of a member: a replica and its host, which checks the contract of the callbacks. */
 final class SimulatedMember implements RaftHost {
   final int id;
   final SimulatedDisk disk;

@@ -33,9 +33,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Disk faults on three nodes. A commit on shard 1 reaches only {@code victim}, whose disk then
+ * Disk faults on three nodes. A commit on shard 1 reaches only {@code faulty node}, whose disk then
  * loses it, and {@code holder}. {@code outsider} lacks it, and could elect a leader together with
- * the victim.
+ * the faulty node.
  */
 class DiskFaultTest {
   private static final int SHARD_ID = 1;
@@ -53,12 +53,12 @@ class DiskFaultTest {
   private SimulatedCluster cluster;
   private Database database;
   private Key key;
-  private SimulatedNode victim;
+  private SimulatedNode faultyNode;
   private SimulatedNode holder;
   private SimulatedNode outsider;
   private SimulatedDisk fileCopy;
   private SimulatedDisk volumeSnapshot;
-  private DurablePosition victimPosition = DurablePosition.START;
+  private DurablePosition faultyNodePosition = DurablePosition.START;
   private byte committedValue;
 
   @BeforeEach
@@ -71,32 +71,32 @@ class DiskFaultTest {
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withRestartQuorum(quorum));
     database = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
     key = ScriptedClusterFixture.findKey(database, SHARD_ID);
-    victim = cluster.findLeader(SHARD_ID).orElseThrow();
+    faultyNode = cluster.findLeader(SHARD_ID).orElseThrow();
     List<SimulatedNode> followers =
-        cluster.getNodes().stream().filter(node -> !node.equals(victim)).toList();
+        cluster.getNodes().stream().filter(node -> !node.equals(faultyNode)).toList();
     holder = followers.getFirst();
     outsider = followers.getLast();
     cluster
         .getNetwork()
         .addObserver(
             frame -> {
-              if (frame.source().equals(victim.getMachine())) {
-                victimPosition = findSenderPosition(frame).orElse(victimPosition);
+              if (frame.source().equals(faultyNode.getMachine())) {
+                faultyNodePosition = findSenderPosition(frame).orElse(faultyNodePosition);
               }
             });
     commitNextValue();
     advanceTime(Duration.ofMillis(100));
-    backUpVictim();
+    backUpFaultyNode();
   }
 
   @ParameterizedTest
   @EnumSource(Damage.class)
   void servesAllCommitsSoonAfterRepeatedPowerLossOfAllNodes(Damage damage) {
     for (int round = 0; round < 4; round++) {
-      backUpVictim();
+      backUpFaultyNode();
       commitNextValue();
       cluster.getNodes().forEach(SimulatedNode::cutPower);
-      damageVictim(damage);
+      damageFaultyNode(damage);
       cluster.getNodes().forEach(SimulatedNode::start);
       advanceTime(Duration.ofSeconds(1));
       for (int shardId = 0; shardId <= cluster.getConfiguration().shardCount(); shardId++) {
@@ -115,8 +115,8 @@ class DiskFaultTest {
   void withholdsVoteOfDamagedDiskWhileOtherHolderIsDown(Damage damage) {
     commitWithOutsiderAsWitness();
     holder.cutPower();
-    damageVictim(damage);
-    victim.start();
+    damageFaultyNode(damage);
+    faultyNode.start();
     verifyShardWaitsForHolder();
   }
 
@@ -131,8 +131,8 @@ class DiskFaultTest {
     advanceTime(Duration.ofMillis(20));
     cluster.getNodes().forEach(SimulatedNode::cutPower);
     appends.remove();
-    damageVictim(Damage.VOLUME_ROLLBACK);
-    victim.start();
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
+    faultyNode.start();
     outsider.start();
     verifyShardWaitsForHolder();
   }
@@ -141,9 +141,9 @@ class DiskFaultTest {
   void detectsDamagedLastBatchThatLooksLikeTornWrite() {
     commitWithOutsiderAsWitness();
     holder.cutPower();
-    victim.replaceDisk(victim.getDisk());
-    victim.getDisk().logDirectories().getFirst().corruptLastWrite();
-    victim.start();
+    faultyNode.replaceDisk(faultyNode.getDisk());
+    faultyNode.getDisk().logDirectories().getFirst().corruptLastWrite();
+    faultyNode.start();
     verifyShardWaitsForHolder();
     assertThat(cluster.getServerEventCount("old_disk_reports")).isPositive();
     assertThat(cluster.getScheduler().getTrace().getCount("node.rebuild")).isZero();
@@ -156,10 +156,10 @@ class DiskFaultTest {
     outsider.cutPower();
     commitNextValue();
     holder.cutPower();
-    damageVictim(quorum == RestartQuorum.ALL ? Damage.VOLUME_ROLLBACK : Damage.FILE_COPY);
-    victim.start();
+    damageFaultyNode(quorum == RestartQuorum.ALL ? Damage.VOLUME_ROLLBACK : Damage.FILE_COPY);
+    faultyNode.start();
     advanceTime(Duration.ofMillis(100));
-    restartVictim(Duration.ofMillis(100));
+    restartFaultyNode(Duration.ofMillis(100));
     outsider.start();
     advanceTime(OBSERVATION_PERIOD);
     assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
@@ -170,7 +170,7 @@ class DiskFaultTest {
   void servesWithOneDeadNodeAndOneRestart() {
     holder.cutPower();
     commitNextValue();
-    restartVictim(Duration.ofSeconds(2));
+    restartFaultyNode(Duration.ofSeconds(2));
     assertThat(cluster.findLeader(SHARD_ID)).isPresent();
     assertThat(cluster.getServerEventCount("restart_checks_by_majority")).isPositive();
     verifyValue();
@@ -179,19 +179,19 @@ class DiskFaultTest {
   /** A leader counts its own disk without telling anybody, so no position reveals this rollback. */
   @Test
   void keepsCommitThatRolledBackLeaderCountedWithoutWitness() {
-    DurablePosition backupPosition = victimPosition;
+    DurablePosition backupPosition = faultyNodePosition;
     FrameRule laterPositions =
         cluster
             .getNetwork()
             .holdFrames(
                 frame ->
-                    frame.source().equals(victim.getMachine())
+                    frame.source().equals(faultyNode.getMachine())
                         && findSenderPosition(frame)
                             .filter(position -> position.compareTo(backupPosition) > 0)
                             .isPresent());
     FrameRule appends = holdAppendsToOutsider();
     commitNextValue();
-    damageVictim(Damage.VOLUME_ROLLBACK);
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
     laterPositions.remove();
     appends.remove();
     FrameRule holderMessages =
@@ -201,11 +201,11 @@ class DiskFaultTest {
                 frame ->
                     frame.source().equals(holder.getMachine())
                         && frame.message() instanceof PeerFrame.RaftFrame);
-    victim.start();
+    faultyNode.start();
     advanceTime(OBSERVATION_PERIOD);
 
     assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
-    assertThat(findVictimRole()).isEqualTo(Optional.of(ReplicaStatus.Role.CANDIDATE));
+    assertThat(findFaultyNodeRole()).isEqualTo(Optional.of(ReplicaStatus.Role.CANDIDATE));
     assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
     holderMessages.remove();
     verifyRecovery();
@@ -216,7 +216,7 @@ class DiskFaultTest {
   void grantsNoVoteInTermThatBeganBeforeRestartCheck() {
     SimulatedNode voter = holder;
     SimulatedNode candidate = outsider;
-    long term = findReplica(victim).orElseThrow().term() + 1;
+    long term = findReplica(faultyNode).orElseThrow().term() + 1;
     List<Boolean> votes = new ArrayList<>();
     cluster
         .getNetwork()
@@ -232,7 +232,7 @@ class DiskFaultTest {
         .getNetwork()
         .holdFrames(
             frame ->
-                findRaftMessage(frame, victim) != null
+                findRaftMessage(frame, faultyNode) != null
                     || findRaftMessage(frame, voter) instanceof RaftMessage.VoteRequest);
     // The candidate requests votes once its term is durable, which is after the voter's check.
     candidate.getMachine().setDiskLatencyNanos(Duration.ofSeconds(1).toNanos());
@@ -257,16 +257,16 @@ class DiskFaultTest {
   @ValueSource(booleans = {false, true})
   void staysOldAfterCrashesDuringCheck(boolean isVerdictReached) {
     commitWithOutsiderAsWitness();
-    DurablePosition witnessedPosition = victimPosition;
+    DurablePosition witnessedPosition = faultyNodePosition;
     holder.cutPower();
-    damageVictim(Damage.VOLUME_ROLLBACK);
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
     FrameRule reports =
         cluster
             .getNetwork()
             .holdFrames(
                 frame -> !isVerdictReached && frame.message() instanceof PeerFrame.DiskReport);
     for (long restartCount = 0; restartCount <= witnessedPosition.batchSequence(); restartCount++) {
-      restartVictim(Duration.ofMillis(400));
+      restartFaultyNode(Duration.ofMillis(400));
     }
     assertThat(cluster.getServerEventCount("old_disk_reports")).isEqualTo(isVerdictReached ? 1 : 0);
     reports.remove();
@@ -275,10 +275,10 @@ class DiskFaultTest {
 
   @Test
   void doesNotRecoverFromDeposedLeader() {
-    SimulatedNode deposedLeader = victim;
-    victim = outsider;
+    SimulatedNode deposedLeader = faultyNode;
+    faultyNode = outsider;
     outsider = deposedLeader;
-    backUpVictim();
+    backUpFaultyNode();
     long deposedTerm = findReplica(outsider).orElseThrow().term();
     // The pause hides the next term, and does not count toward the leader's own timeouts.
     FrameRule messages =
@@ -291,21 +291,21 @@ class DiskFaultTest {
     outsider.getLoops().forEach(loop -> loop.pause(Duration.ofSeconds(2)));
     commitNextValue();
     holder.cutPower();
-    damageVictim(Damage.FILE_COPY);
+    damageFaultyNode(Damage.FILE_COPY);
     messages.remove();
     List<RaftMessage> acknowledgements = new ArrayList<>();
     cluster
         .getNetwork()
         .addObserver(
             frame -> {
-              if (frame.source().equals(victim.getMachine())
+              if (frame.source().equals(faultyNode.getMachine())
                   && frame.message() instanceof PeerFrame.RaftFrame raftFrame
                   && raftFrame.shardId() == SHARD_ID
                   && raftFrame.message() instanceof RaftMessage.AppendResponse response) {
                 acknowledgements.add(response);
               }
             });
-    victim.start();
+    faultyNode.start();
     verifyShardWaitsForHolder();
     assertThat(acknowledgements.getFirst().term()).isEqualTo(deposedTerm);
   }
@@ -319,9 +319,9 @@ class DiskFaultTest {
     // A new segment is not preallocated, so its next write needs space.
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.waitUntilHealthy();
-    victim.failDisk(fault, 0);
+    faultyNode.failDisk(fault, 0);
     commitNextValue();
-    cluster.waitUntil("the disk error", () -> !victim.isRunning());
+    cluster.waitUntil("the disk error", () -> !faultyNode.isRunning());
 
     holder.failDisk(fault, 0);
     outsider.failDisk(fault, 0);
@@ -353,31 +353,31 @@ class DiskFaultTest {
         .allMatch(node -> node.isRunning() && node.getReplicas().isEmpty());
   }
 
-  private void backUpVictim() {
-    fileCopy = victim.getDisk().copyFiles();
-    volumeSnapshot = victim.getDisk().copyBlocks();
+  private void backUpFaultyNode() {
+    fileCopy = faultyNode.getDisk().copyFiles();
+    volumeSnapshot = faultyNode.getDisk().copyBlocks();
   }
 
-  private void damageVictim(Damage damage) {
+  private void damageFaultyNode(Damage damage) {
     switch (damage) {
       case NONE -> {}
-      case EMPTY_DISK -> victim.wipeDisk();
-      case FILE_COPY -> victim.replaceDisk(fileCopy);
-      case VOLUME_ROLLBACK -> victim.replaceDisk(volumeSnapshot);
+      case EMPTY_DISK -> faultyNode.wipeDisk();
+      case FILE_COPY -> faultyNode.replaceDisk(fileCopy);
+      case VOLUME_ROLLBACK -> faultyNode.replaceDisk(volumeSnapshot);
       case CORRUPT_MANIFEST -> {
-        victim.replaceDisk(victim.getDisk());
-        victim.getDisk().logDirectories().getFirst().corruptByte("manifest", 10);
+        faultyNode.replaceDisk(faultyNode.getDisk());
+        faultyNode.getDisk().logDirectories().getFirst().corruptByte("manifest", 10);
       }
       case CORRUPT_NODE_RECORD -> {
-        victim.replaceDisk(victim.getDisk());
-        victim.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
+        faultyNode.replaceDisk(faultyNode.getDisk());
+        faultyNode.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
       }
     }
   }
 
-  private void restartVictim(Duration runDuration) {
-    victim.cutPower();
-    victim.start();
+  private void restartFaultyNode(Duration runDuration) {
+    faultyNode.cutPower();
+    faultyNode.start();
     advanceTime(runDuration);
   }
 
@@ -411,7 +411,7 @@ class DiskFaultTest {
 
   private void verifyShardWaitsForHolder() {
     advanceTime(OBSERVATION_PERIOD);
-    assertThat(findVictimRole()).contains(ReplicaStatus.Role.RECOVERING);
+    assertThat(findFaultyNodeRole()).contains(ReplicaStatus.Role.RECOVERING);
     assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
     holder.start();
     verifyRecovery();
@@ -428,8 +428,8 @@ class DiskFaultTest {
         .contains(new byte[] {committedValue});
   }
 
-  private Optional<ReplicaStatus.Role> findVictimRole() {
-    return findReplica(victim).map(ReplicaStatus::role);
+  private Optional<ReplicaStatus.Role> findFaultyNodeRole() {
+    return findReplica(faultyNode).map(ReplicaStatus::role);
   }
 
   private static Optional<ReplicaStatus> findReplica(SimulatedNode node) {

@@ -44,7 +44,7 @@ class MembershipTest {
           .withSize(3, 1)
           .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(REBUILD_DELAY));
 
-  enum Victims {
+  enum FaultyNodes {
     SOURCE,
     TARGET,
     OTHER_VOTER,
@@ -60,7 +60,7 @@ class MembershipTest {
       cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
   private byte lastValue;
 
-  static Stream<Arguments> listStepsAndVictims() {
+  static Stream<Arguments> listStepsAndFaultyNodes() {
     return Stream.of(
             "replicas_created",
             "move_learner_additions",
@@ -69,17 +69,20 @@ class MembershipTest {
             "move_joint_exits",
             "move_completion_reports",
             "replicas_deleted")
-        .flatMap(step -> Stream.of(Victims.values()).map(victims -> Arguments.of(step, victims)));
+        .flatMap(
+            step ->
+                Stream.of(FaultyNodes.values())
+                    .map(faultyNodes -> Arguments.of(step, faultyNodes)));
   }
 
   @ParameterizedTest
-  @MethodSource("listStepsAndVictims")
-  void finishesDrainAfterPowerLossAtStep(String counterName, Victims victims) {
+  @MethodSource("listStepsAndFaultyNodes")
+  void finishesDrainAfterPowerLossAtStep(String counterName, FaultyNodes faultyNodes) {
     SimulatedNode target = addNode();
     setNodeState(leader, NodeState.DRAINING);
     waitForEvent(counterName);
     List<SimulatedNode> stoppedNodes =
-        switch (victims) {
+        switch (faultyNodes) {
           case SOURCE -> List.of(leader);
           case TARGET -> List.of(target);
           case OTHER_VOTER -> followers.subList(0, 1);
@@ -200,30 +203,30 @@ class MembershipTest {
   /** The silent peer remembers the wiped disk, on which the recovered replica does not depend. */
   @Test
   void keepsRecoveredReplicaCurrentAfterRestartBesideRecoveringOne() {
-    SimulatedNode victim = followers.getFirst();
+    SimulatedNode faultyNode = followers.getFirst();
     verifyAndChangeValue();
     scheduler.advanceTime(Duration.ofMillis(200));
-    victim.wipeDisk();
+    faultyNode.wipeDisk();
     FrameRule reports =
         holdFramesTo(
-            List.of(victim),
+            List.of(faultyNode),
             frame ->
                 frame.source().equals(followers.getLast().getMachine())
                     && frame.message() instanceof PeerFrame.DiskReport);
     holdFramesTo(
-        List.of(victim),
+        List.of(faultyNode),
         frame -> frame.message() instanceof PeerFrame.ShardFrame data && data.shardId() == 1);
-    victim.start();
+    faultyNode.start();
     scheduler.advanceTime(Duration.ofSeconds(2));
-    assertThat(listVotingShardIds(victim)).containsExactly(ClusterMap.METADATA_SHARD_ID);
+    assertThat(listVotingShardIds(faultyNode)).containsExactly(ClusterMap.METADATA_SHARD_ID);
 
-    victim.kill();
+    faultyNode.kill();
     leader.cutPower();
     reports.remove();
-    victim.start();
+    faultyNode.start();
     scheduler.advanceTime(Duration.ofSeconds(3));
 
-    assertThat(listVotingShardIds(victim)).containsExactly(ClusterMap.METADATA_SHARD_ID);
+    assertThat(listVotingShardIds(faultyNode)).containsExactly(ClusterMap.METADATA_SHARD_ID);
   }
 
   @Test

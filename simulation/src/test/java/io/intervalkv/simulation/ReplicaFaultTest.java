@@ -71,14 +71,14 @@ class ReplicaFaultTest {
     results.forEach(cluster::waitForResult);
     cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
 
-    SimulatedNode victim =
+    SimulatedNode faultyNode =
         cluster.getNodes().stream()
             .filter(node -> !node.equals(leader) && !node.equals(metadataLeader))
             .findFirst()
             .orElseThrow();
-    victim.wipeDisk();
+    faultyNode.wipeDisk();
     long installCount = cluster.getServerEventCount("snapshots_installed");
-    victim.start();
+    faultyNode.start();
     cluster.waitUntilHealthy();
     new ReplicaComparator(cluster).waitForConvergence();
 
@@ -100,26 +100,26 @@ class ReplicaFaultTest {
     comparator.samplePeriodically();
     int interruptedCount = 0;
     for (int round = 0; round < 9; round++) {
-      SimulatedNode victim = cluster.getNodes().get(round % 3);
-      victim.kill();
+      SimulatedNode faultyNode = cluster.getNodes().get(round % 3);
+      faultyNode.kill();
       run.advanceTime(Duration.ofMillis(300));
       // Each process is killed as soon as it has applied its first entries.
       for (int killCount = 0; killCount < 3; killCount++) {
-        victim.start();
-        cluster.waitUntil("the start of the replicas", () -> !victim.getReplicas().isEmpty());
-        long startIndexSum = sumAppliedIndexes(victim);
-        cluster.waitUntil("an applied entry", () -> sumAppliedIndexes(victim) > startIndexSum);
-        if (sumAppliedIndexes(victim)
+        faultyNode.start();
+        cluster.waitUntil("the start of the replicas", () -> !faultyNode.getReplicas().isEmpty());
+        long startIndexSum = sumAppliedIndexes(faultyNode);
+        cluster.waitUntil("an applied entry", () -> sumAppliedIndexes(faultyNode) > startIndexSum);
+        if (sumAppliedIndexes(faultyNode)
             < sumAppliedIndexes(cluster.getNodes().get((round + 1) % 3))) {
           interruptedCount++;
         }
         if (killCount == 1) {
-          victim.cutPower();
+          faultyNode.cutPower();
         } else {
-          victim.kill();
+          faultyNode.kill();
         }
       }
-      victim.start();
+      faultyNode.start();
       cluster.waitUntilHealthy();
     }
     assertThat(interruptedCount).as("kills during a catch-up").isGreaterThanOrEqualTo(9);
