@@ -3,12 +3,12 @@ package io.intervalkv.bench.documents;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.Timeline;
-import io.intervalkv.bench.run.JsonReport;
-import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.report.JsonReport;
+import io.intervalkv.bench.report.TextReport;
 import java.util.List;
 
 /**
- * Everything that one run found.
+ * The measurements and the verification of one run.
  *
  * @param valueBytes the sum of the sizes of all documents
  * @param loadSeconds 0 if the data was reused

@@ -1,13 +1,13 @@
 package io.intervalkv.bench.operations;
 
 import io.intervalkv.bench.measurement.PerformanceSummary;
-import io.intervalkv.bench.run.JsonReport;
-import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.report.JsonReport;
+import io.intervalkv.bench.report.TextReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Everything that one run found. */
+/** The measurements and the verification of one run. */
 public record OperationsResult(List<Row> rows, long violationCount, List<String> violations) {
   /**
    * The calls of one case.

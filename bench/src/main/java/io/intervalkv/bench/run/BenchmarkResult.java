@@ -8,6 +8,7 @@ import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one run found.
+ * The measurements and the verification of one run.
  *
  * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
  * @param clientProcessCount the measured processes of all machines

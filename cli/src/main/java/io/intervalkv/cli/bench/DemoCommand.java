@@ -10,7 +10,7 @@ import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.ReservationBenchmark;
-import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.run.ReservationText;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
@@ -72,7 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
         ReservationBenchmark.runBenchmark(settings, System.out::println).orElseThrow();
     VerificationResult verification = result.verification();
     if (verification.violationCount() > 0) {
-      System.out.print("\nThe verification FAILED.\n" + TextReport.formatResult(result));
+      System.out.print("\nThe verification FAILED.\n" + ReservationText.formatResult(result));
       return ExitCode.VIOLATION;
     }
     PerformanceSummary performance = result.performance();

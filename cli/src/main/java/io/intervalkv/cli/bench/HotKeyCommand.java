@@ -1,10 +1,9 @@
 package io.intervalkv.cli.bench;
 
+import io.intervalkv.bench.hotkey.HotKeyBenchmark;
+import io.intervalkv.bench.hotkey.HotKeyResult;
 import io.intervalkv.bench.plot.PlotSecond;
 import io.intervalkv.bench.plot.RunPlot;
-import io.intervalkv.bench.run.HotKeyBenchmark;
-import io.intervalkv.bench.run.JsonReport;
-import io.intervalkv.bench.run.TextReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.protocol.ArgumentChecks;
@@ -65,16 +64,15 @@ final class HotKeyCommand implements Callable<Integer> {
             options.warmupSeconds,
             options.seconds);
     reportOptions.checkFiles();
-    HotKeyBenchmark.Result result = HotKeyBenchmark.runBenchmark(settings, System.err::println);
-    System.out.print(
-        options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+    HotKeyResult result = HotKeyBenchmark.runBenchmark(settings, System.err::println);
+    System.out.print(options.isJson ? result.formatJson() + "\n" : result.formatText());
     reportOptions.writeReport(
         new RunPlot(
             "Increments of one key",
             result.timeline().getMeasurementStartMillis(),
             PlotSecond.summarizeSeconds(result.performance()),
             List.of(),
-            TextReport.formatResult(result)));
+            result.formatText()));
     return result.violations().isEmpty() ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 }

@@ -10,9 +10,9 @@ import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.HighestRateBenchmark;
 import io.intervalkv.bench.run.HistoryCheck;
-import io.intervalkv.bench.run.JsonReport;
 import io.intervalkv.bench.run.ReservationBenchmark;
-import io.intervalkv.bench.run.TextReport;
+import io.intervalkv.bench.run.ReservationJson;
+import io.intervalkv.bench.run.ReservationText;
 import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.workload.Burst;
@@ -160,7 +160,9 @@ final class ReservationCommand implements Callable<Integer> {
       timeline.write(TimelineReport.formatResult(result));
     }
     System.out.print(
-        options.isJson ? JsonReport.formatResult(result) + "\n" : TextReport.formatResult(result));
+        options.isJson
+            ? ReservationJson.formatResult(result) + "\n"
+            : ReservationText.formatResult(result));
     reportOptions.writeReport(
         new RunPlot(
             String.format(
@@ -172,7 +174,7 @@ final class ReservationCommand implements Callable<Integer> {
             result.timeline().getMeasurementStartMillis(),
             PlotSecond.summarizeSeconds(result.performance()),
             result.faults().events(),
-            TextReport.formatResult(result)));
+            ReservationText.formatResult(result)));
     return result.verification().violationCount() == 0 ? ExitCode.SUCCESS : ExitCode.VIOLATION;
   }
 

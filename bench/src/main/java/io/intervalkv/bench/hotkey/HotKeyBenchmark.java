@@ -1,4 +1,4 @@
-package io.intervalkv.bench.run;
+package io.intervalkv.bench.hotkey;
 
 import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
@@ -7,9 +7,10 @@ import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.Recorder;
-import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.Timeline;
-import io.intervalkv.bench.store.HotKeyClient;
+import io.intervalkv.bench.run.BenchmarkSettings;
+import io.intervalkv.bench.run.ClusterSelection;
+import io.intervalkv.bench.run.InProcessLoad;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.Database;
 import java.util.ArrayList;
@@ -43,15 +44,6 @@ public final class HotKeyBenchmark {
     }
   }
 
-  /** Everything that one run found. */
-  public record Result(
-      Settings settings,
-      Timeline timeline,
-      PerformanceSummary performance,
-      ServerMeasurements servers,
-      long finalValue,
-      List<String> violations) {}
-
   private final Settings settings;
   private final List<Database> sessions = new ArrayList<>();
   private final HotKeyClient client;
@@ -65,7 +57,7 @@ public final class HotKeyBenchmark {
   }
 
   /** Runs the benchmark. It throws if the run or its verification cannot complete. */
-  public static Result runBenchmark(Settings settings, Consumer<String> progress)
+  public static HotKeyResult runBenchmark(Settings settings, Consumer<String> progress)
       throws InterruptedException, ExecutionException {
     HotKeyBenchmark benchmark = new HotKeyBenchmark(settings);
     try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
@@ -84,7 +76,8 @@ public final class HotKeyBenchmark {
     }
   }
 
-  private Result runPhases(ClusterMonitor monitor) throws InterruptedException, ExecutionException {
+  private HotKeyResult runPhases(ClusterMonitor monitor)
+      throws InterruptedException, ExecutionException {
     Database database = sessions.getFirst();
     client.resetValue(database);
     Timeline timeline =
@@ -94,7 +87,7 @@ public final class HotKeyBenchmark {
             .runRequests(sessions, monitor, new SplittableRandom(), this::generateRequest);
     long commitCount = client.countCommits(database);
     long finalValue = client.readValue(database);
-    return new Result(
+    return new HotKeyResult(
         settings,
         timeline,
         new PerformanceSummary(

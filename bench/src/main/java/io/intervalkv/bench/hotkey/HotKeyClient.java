@@ -1,6 +1,9 @@
-package io.intervalkv.bench.store;
+package io.intervalkv.bench.hotkey;
 
 import io.intervalkv.bench.measurement.RequestResult;
+import io.intervalkv.bench.store.AttemptTimer;
+import io.intervalkv.bench.store.RequestResults;
+import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.UpdateMode;
@@ -24,19 +27,19 @@ import org.jspecify.annotations.Nullable;
  * Increments one key, a record or a counter, in any number of sessions, and counts the commits.
  * Thread-safe.
  */
-public final class HotKeyClient {
+final class HotKeyClient {
   private static final Key KEY = Key.of(new byte[] {'h'}).withNamespace(ReservationKeys.NAMESPACE);
 
   private final UpdateMode updateMode;
   private final AtomicLong committedCount = new AtomicLong();
   private final Queue<TransactionId> unknownIds = new ConcurrentLinkedQueue<>();
 
-  public HotKeyClient(UpdateMode updateMode) {
+  HotKeyClient(UpdateMode updateMode) {
     this.updateMode = updateMode;
   }
 
   /** Sets the value to 0. */
-  public void resetValue(Database database) {
+  void resetValue(Database database) {
     database.runTransaction(
         transaction -> {
           if (updateMode == UpdateMode.COUNTER_ADD) {
@@ -48,7 +51,7 @@ public final class HotKeyClient {
         });
   }
 
-  public long readValue(Database database) {
+  long readValue(Database database) {
     return database.runTransaction(
         transaction ->
             updateMode == UpdateMode.COUNTER_ADD
@@ -60,7 +63,7 @@ public final class HotKeyClient {
    * Returns the number of committed increments. It queries the unknown outcomes, so all requests
    * must have ended.
    */
-  public long countCommits(Database database) {
+  long countCommits(Database database) {
     return committedCount.get()
         + unknownIds.stream()
             .filter(id -> database.getOutcome(id) instanceof CommitResult.Committed)
@@ -68,8 +71,7 @@ public final class HotKeyClient {
   }
 
   /** Runs one increment with the client library's retries. */
-  public CompletableFuture<RequestResult> incrementValue(
-      Database database, AttemptObserver observer) {
+  CompletableFuture<RequestResult> incrementValue(Database database, AttemptObserver observer) {
     AtomicInteger attemptCount = new AtomicInteger();
     return database
         .runTransactionForResultAsync(

@@ -1,0 +1,92 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.fault.FaultEvent;
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.report.JsonReport;
+import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.Burst;
+import java.util.OptionalInt;
+
+/** The JSON form of a reservation run. Scripts depend on the field names. */
+public final class ReservationJson {
+  private final JsonReport report = new JsonReport();
+
+  private ReservationJson() {}
+
+  public static String formatResult(BenchmarkResult result) {
+    ReservationJson formatter = new ReservationJson();
+    JsonReport report = formatter.report;
+    formatter.addSettings(result);
+    report.addPerformance(result.performance());
+    formatter.addOverload(result);
+    report.addCost(result.performance(), result.servers());
+    formatter.addVerification(result);
+    return report.formatFields();
+  }
+
+  private void addSettings(BenchmarkResult result) {
+    BenchmarkSettings settings = result.settings();
+    report.addField("workload", "reservation");
+    report.addField("nodes", result.nodeCount());
+    report.addField("shards", result.shardCount());
+    report.addField("keys", settings.keyCount());
+    report.addField("keys_per_transaction", settings.keysPerTransaction());
+    report.addField("measurement_start_unix_ms", result.timeline().getMeasurementStartMillis());
+    report.addField("capacity", settings.capacity());
+    report.addField("skew", settings.skew());
+    report.addField("seed", settings.seed());
+    report.addField("rate", settings.rate());
+    report.addField("warmup_seconds", settings.warmupSeconds());
+    report.addField("seconds", settings.seconds());
+    report.addField("client_processes", result.clientProcessCount());
+    report.addField("client_machines", settings.machine().machineCount());
+    report.addDecimal("load_seconds", result.loadSeconds());
+    report.addField("fault", settings.fault().toString());
+    report.addField("failover_ms", result.findLongestStall().durationMillis());
+    report.addField("failover_shard_id", result.findLongestStall().shardId());
+    report.addField(
+        "fault_events", result.faults().events().stream().map(FaultEvent::toString).toList());
+    report.addField("fault_led_shard_count", result.faults().ledShardCount());
+    report.addField("client_death_count", result.faults().sessionDeaths().getTotal());
+    report.addField("client_deaths_by_step", result.faults().sessionDeaths().countsByKind());
+    report.addField("round_trip_ms", settings.cluster().roundTripMillis());
+    report.addField("update_mode", settings.updateMode().toString());
+  }
+
+  private void addOverload(BenchmarkResult result) {
+    report.addDecimal("hot_write_ratio", result.performance().getHotWriteRatio());
+    report.addField("overloaded_key_count", result.overloadedKeyCount());
+    PerformanceSummary unaffected = result.unaffectedPerformance();
+    if (unaffected != null) {
+      report.addField("unaffected_request_count", unaffected.getRequestCounts().total());
+      report.addWindow("unaffected", unaffected.summarizeRun());
+    }
+    Burst burst = result.settings().burst();
+    if (!burst.equals(Burst.NONE)) {
+      report.addField("burst_rate", burst.rate());
+      report.addField("burst_seconds", burst.seconds());
+      report.addDecimal(
+          "burst_committed_per_second", result.performance().computeBurstGoodput(burst));
+      OptionalInt recoverySeconds = result.performance().findRecoverySeconds(burst);
+      report.addField(
+          "burst_recovery_seconds",
+          recoverySeconds.isPresent() ? recoverySeconds.getAsInt() : null);
+    }
+  }
+
+  private void addVerification(BenchmarkResult result) {
+    VerificationResult verification = result.verification();
+    report.addField("verified_shipment_id_count", verification.shipmentIdCount());
+    report.addField("live_shipment_count", verification.liveShipmentCount());
+    report.addField("queried_outcome_count", verification.unknownCount());
+    report.addField("queried_outcome_committed_count", verification.unknownCommittedCount());
+    report.addField("history_checked", verification.historyKeyRatio() > 0);
+    report.addDecimal("history_key_ratio", verification.historyKeyRatio());
+    report.addField("history_transaction_count", verification.historyTransactionCount());
+    report.addField("equal_replica_shard_count", result.replicas().equalShardCount());
+    report.addField("incompletely_compared_shard_ids", result.replicas().incompleteShardIds());
+    report.addViolations(verification.violationCount(), verification.violationDescriptions());
+    report.addField("limits_held", result.findExceededLimits().isEmpty());
+    report.addField("exceeded_limits", result.findExceededLimits());
+  }
+}

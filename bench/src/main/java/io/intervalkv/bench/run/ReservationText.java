@@ -1,0 +1,137 @@
+package io.intervalkv.bench.run;
+
+import io.intervalkv.bench.measurement.PerformanceSummary;
+import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
+import io.intervalkv.bench.report.TextReport;
+import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.workload.Burst;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** The text form of a reservation run. */
+public final class ReservationText {
+  private final TextReport report = new TextReport();
+
+  private ReservationText() {}
+
+  public static String formatResult(BenchmarkResult result) {
+    ReservationText formatter = new ReservationText();
+    TextReport report = formatter.report;
+    formatter.addSettings(result);
+    report.addPerformance(result.performance());
+    report.addLine(
+        "Hot set", "%.1f%% of the writes", 100 * result.performance().getHotWriteRatio());
+    formatter.addOverload(result);
+    formatter.addCost(result);
+    report.addLine(
+        "Replicas",
+        "equal checksums in %d shards; %d shards incompletely compared",
+        result.replicas().equalShardCount(),
+        result.replicas().incompleteShardIds().size());
+    formatter.addVerification(result.verification());
+    List<String> exceededLimits = result.findExceededLimits();
+    report.addLine(
+        "Limits",
+        "%s",
+        exceededLimits.isEmpty() ? "held" : "NOT held: " + String.join(", ", exceededLimits));
+    return report.formatLines();
+  }
+
+  private void addSettings(BenchmarkResult result) {
+    BenchmarkSettings settings = result.settings();
+    report.addLine(
+        "Workload",
+        "reservation with %s on %,d keys, capacity %,d, skew %s, seed %d",
+        settings.updateMode(),
+        settings.keyCount(),
+        settings.capacity(),
+        settings.skew(),
+        settings.seed());
+    report.addLine(
+        "Load",
+        "%,d requests/s for %d s, after a warm-up of %d s",
+        settings.rate(),
+        settings.seconds(),
+        settings.warmupSeconds());
+    report.addLine(
+        "Cluster",
+        "%d nodes, %d shards, %d client processes%s",
+        result.nodeCount(),
+        result.shardCount(),
+        result.clientProcessCount(),
+        settings.machine().machineCount() == 1
+            ? ""
+            : " on " + settings.machine().machineCount() + " machines");
+    result.faults().events().forEach(event -> report.addLine("Fault", "%s", event));
+  }
+
+  private void addOverload(BenchmarkResult result) {
+    PerformanceSummary unaffected = result.unaffectedPerformance();
+    if (unaffected != null) {
+      report.addLine(
+          "Overloaded keys",
+          "%,d; %,d requests avoid them",
+          result.overloadedKeyCount(),
+          unaffected.getRequestCounts().total());
+      report.addWindow("Those requests", unaffected.summarizeRun());
+    }
+    Burst burst = result.settings().burst();
+    if (!burst.equals(Burst.NONE)) {
+      OptionalInt recoverySeconds = result.performance().findRecoverySeconds(burst);
+      report.addLine(
+          "Burst",
+          "%,.1f of %,d requests/s committed for %d s; the limits %s",
+          result.performance().computeBurstGoodput(burst),
+          burst.rate(),
+          burst.seconds(),
+          recoverySeconds.isPresent()
+              ? "held again after " + recoverySeconds.getAsInt() + " s"
+              : "did not hold again");
+    }
+  }
+
+  private void addCost(BenchmarkResult result) {
+    CostPerCommit cost = result.performance().computeCost(result.servers());
+    report.addLine(
+        "CPU per commit",
+        "%.0f us on servers, %.0f us on clients",
+        cost.serverCpuMicros(),
+        cost.clientCpuMicros());
+    report.addLine(
+        "I/O per commit",
+        "%.2f packets from servers, %.2f from clients, %.2f syncs",
+        cost.serverPackets(),
+        cost.clientPackets(),
+        cost.syncs());
+    report.addLine(
+        "Recovery",
+        "%d elections; votes were undecided for at most %,d ms",
+        result.servers().electionCount(),
+        result.servers().maxUndecidedMillis());
+    report.addLine(
+        "Failover",
+        "a shard with outstanding requests committed none for at most %,d ms",
+        result.findLongestStall().durationMillis());
+  }
+
+  private void addVerification(VerificationResult verification) {
+    report.addLine(
+        "Verified",
+        "%,d resources, %,d shipment ids (%,d live), %,d unknown outcomes (%,d committed)",
+        verification.resourceCount(),
+        verification.shipmentIdCount(),
+        verification.liveShipmentCount(),
+        verification.unknownCount(),
+        verification.unknownCommittedCount());
+    if (verification.historyKeyRatio() == 0) {
+      report.addLine("History", "not checked (see --check-history)");
+    } else {
+      report.addLine(
+          "History",
+          "checked for %.2f%% of the keys, %,d transactions",
+          100 * verification.historyKeyRatio(),
+          verification.historyTransactionCount());
+    }
+    report.addViolations(verification.violationCount(), verification.violationDescriptions());
+  }
+}
