@@ -9,11 +9,11 @@ import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.run.InProcessLoad;
 import io.intervalkv.bench.store.PendingCalls;
 import io.intervalkv.client.Database;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 
 /** Loads documents, reads and updates them in an open loop, and reads the updated ones again. */
@@ -50,7 +50,7 @@ public final class DocumentBenchmark {
 
   /** Runs the benchmark. It throws if the run or its verification cannot complete. */
   public static DocumentResult runBenchmark(DocumentSettings settings, Consumer<String> progress)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     DocumentBenchmark benchmark = new DocumentBenchmark(settings, progress);
     try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
         ClusterMonitor monitor = new ClusterMonitor(settings.cluster().getConnectString(cluster))) {
@@ -66,7 +66,7 @@ public final class DocumentBenchmark {
   }
 
   private DocumentResult runPhases(ClusterMonitor monitor)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     long valueBytes = dataset.computeValueBytes();
     double loadSeconds = prepareDocuments(valueBytes);
     Timeline timeline =

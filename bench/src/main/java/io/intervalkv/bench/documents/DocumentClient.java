@@ -1,21 +1,17 @@
 package io.intervalkv.bench.documents;
 
 import io.intervalkv.bench.measurement.RequestResult;
-import io.intervalkv.bench.store.AttemptTimer;
-import io.intervalkv.bench.store.RequestResults;
+import io.intervalkv.bench.store.TimedTransactions;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.Transaction;
-import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 
 /** Reads and updates groups of documents, and checks every result. Thread-safe. */
 final class DocumentClient {
@@ -29,17 +25,18 @@ final class DocumentClient {
 
   CompletableFuture<RequestResult> readGroup(
       Database database, DocumentGroup group, AttemptObserver observer) {
-    return runRequest(
-        database, observer, (transaction, _) -> readRevision(transaction, group, false));
+    return TimedTransactions.runTransaction(
+        database, observer, _ -> {}, (transaction, _) -> readRevision(transaction, group, false));
   }
 
   /** Reads {@code group} for update, and writes its next revision. */
   CompletableFuture<RequestResult> updateGroup(
       Database database, DocumentGroup group, AttemptObserver observer) {
     AtomicReference<Optional<Revision>> lastWrite = new AtomicReference<>(Optional.empty());
-    return runRequest(
+    return TimedTransactions.runTransaction(
             database,
             observer,
+            _ -> {},
             (transaction, timer) ->
                 readRevision(transaction, group, true)
                     .thenApply(
@@ -79,22 +76,5 @@ final class DocumentClient {
       transaction.put(dataset.createKey(index), dataset.getFormat().encodeDocument(index, next));
     }
     return next;
-  }
-
-  private static <T> CompletableFuture<RequestResult> runRequest(
-      Database database,
-      AttemptObserver observer,
-      BiFunction<Transaction, AttemptTimer, CompletableFuture<T>> body) {
-    AtomicInteger attemptCount = new AtomicInteger();
-    return database
-        .<T>runTransactionForResultAsync(
-            TransactionOptions.DEFAULT,
-            transaction -> {
-              attemptCount.incrementAndGet();
-              AttemptTimer timer = new AttemptTimer(observer);
-              transaction.setResultListener(timer);
-              return body.apply(transaction, timer);
-            })
-        .handle((_, error) -> RequestResults.convertResult(error, attemptCount.get()));
   }
 }

@@ -13,10 +13,10 @@ import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.InProcessLoad;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.Database;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 
 /**
@@ -58,7 +58,7 @@ public final class HotKeyBenchmark {
 
   /** Runs the benchmark. It throws if the run or its verification cannot complete. */
   public static HotKeyResult runBenchmark(Settings settings, Consumer<String> progress)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     HotKeyBenchmark benchmark = new HotKeyBenchmark(settings);
     try (LocalCluster cluster = settings.cluster().startIfTemporary(progress);
         ClusterMonitor monitor = new ClusterMonitor(settings.cluster().getConnectString(cluster))) {
@@ -76,8 +76,7 @@ public final class HotKeyBenchmark {
     }
   }
 
-  private HotKeyResult runPhases(ClusterMonitor monitor)
-      throws InterruptedException, ExecutionException {
+  private HotKeyResult runPhases(ClusterMonitor monitor) throws IOException, InterruptedException {
     Database database = sessions.getFirst();
     client.resetValue(database);
     Timeline timeline =

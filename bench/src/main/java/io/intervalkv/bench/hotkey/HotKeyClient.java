@@ -1,27 +1,22 @@
 package io.intervalkv.bench.hotkey;
 
 import io.intervalkv.bench.measurement.RequestResult;
-import io.intervalkv.bench.store.AttemptTimer;
-import io.intervalkv.bench.store.RequestResults;
 import io.intervalkv.bench.store.ReservationKeys;
+import io.intervalkv.bench.store.TimedTransactions;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
-import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Increments one key, a record or a counter, in any number of sessions, and counts the commits.
@@ -72,22 +67,24 @@ final class HotKeyClient {
 
   /** Runs one increment with the client library's retries. */
   CompletableFuture<RequestResult> incrementValue(Database database, AttemptObserver observer) {
-    AtomicInteger attemptCount = new AtomicInteger();
-    return database
-        .runTransactionForResultAsync(
-            TransactionOptions.DEFAULT,
-            transaction -> {
-              attemptCount.incrementAndGet();
-              AttemptTimer timer = new AttemptTimer(observer);
-              transaction.setResultListener(timer);
-              return bufferIncrement(transaction)
-                  .thenApply(
-                      _ -> {
-                        timer.startCommitCall();
-                        return true;
-                      });
-            })
-        .handle((_, error) -> convertResult(error, attemptCount.get()));
+    return TimedTransactions.runTransaction(
+            database,
+            observer,
+            unknownIds::add,
+            (transaction, timer) ->
+                bufferIncrement(transaction)
+                    .thenApply(
+                        _ -> {
+                          timer.startCommitCall();
+                          return true;
+                        }))
+        .thenApply(
+            result -> {
+              if (result.status() == RequestResult.Status.COMMITTED) {
+                committedCount.incrementAndGet();
+              }
+              return result;
+            });
   }
 
   private CompletableFuture<?> bufferIncrement(Transaction transaction) {
@@ -99,15 +96,6 @@ final class HotKeyClient {
             ? transaction.getForUpdateAsync(KEY)
             : transaction.getAsync(KEY))
         .thenAccept(value -> transaction.put(KEY, encodeRecord(decodeRecord(value) + 1)));
-  }
-
-  private RequestResult convertResult(@Nullable Throwable error, int attemptCount) {
-    if (error == null) {
-      committedCount.incrementAndGet();
-    } else if (error instanceof OutcomeUnknownException unknown) {
-      unknownIds.add(unknown.getTransactionId());
-    }
-    return RequestResults.convertResult(error, attemptCount);
   }
 
   private static byte[] encodeRecord(long value) {

@@ -1,5 +1,7 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.measurement.StoreMonitor;
+import io.intervalkv.bench.measurement.Timeline;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -14,6 +16,15 @@ final class BackgroundTask<T> {
     this.description = description;
     this.task = new FutureTask<>(step);
     Thread.ofPlatform().daemon().name(description).start(task);
+  }
+
+  static BackgroundTask<Boolean> startStatusPolling(StoreMonitor monitor, Timeline timeline) {
+    return new BackgroundTask<>(
+        "the status polling",
+        () -> {
+          monitor.measureServers(timeline);
+          return true;
+        });
   }
 
   T waitForResult() throws IOException, InterruptedException {

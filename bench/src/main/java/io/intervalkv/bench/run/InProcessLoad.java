@@ -2,26 +2,22 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
+import io.intervalkv.bench.measurement.InFlightRequests;
 import io.intervalkv.bench.measurement.Recorder;
 import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.workload.ArrivalSchedule;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.client.Database;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Generates the requests of one run in this process, and measures it and the servers meanwhile. */
 public final class InProcessLoad {
-  private static final int MIN_IN_FLIGHT_LIMIT = 100;
 
   /** A request that has not been sent yet. */
   public record Request(
@@ -30,10 +26,7 @@ public final class InProcessLoad {
   private final Timeline timeline;
   private final int rate;
   private final int clientCount;
-  private final int inFlightLimit;
-  private final Semaphore inFlightPermits;
-  private final long originNanos;
-  private volatile @Nullable Throwable fatalError;
+  private final InFlightRequests inFlight;
 
   /**
    * @param clientCount the concurrent requests of a closed loop, or 0 for an open loop at {@code
@@ -43,9 +36,10 @@ public final class InProcessLoad {
     this.timeline = timeline;
     this.rate = rate;
     this.clientCount = clientCount;
-    inFlightLimit = clientCount > 0 ? clientCount : Math.max(MIN_IN_FLIGHT_LIMIT, rate);
-    inFlightPermits = new Semaphore(inFlightLimit);
-    originNanos = Timeline.convertToNanoTime(timeline.startMillis());
+    inFlight =
+        clientCount > 0
+            ? new InFlightRequests(timeline, clientCount)
+            : InFlightRequests.createForOpenLoop(timeline, rate);
   }
 
   /** Returns when the last request has ended. Calls {@code requestSource} on this thread. */
@@ -54,32 +48,23 @@ public final class InProcessLoad {
       ClusterMonitor monitor,
       RandomGenerator random,
       Supplier<Request> requestSource)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     CompletableFuture<ClientResourceUse> use = ClientResourceUse.measureUse(sessions, timeline);
-    FutureTask<Boolean> sampling =
-        new FutureTask<>(
-            () -> {
-              monitor.measureServers(timeline);
-              return true;
-            });
-    Thread.ofPlatform().daemon().name("cluster-monitor").start(sampling);
+    BackgroundTask<Boolean> polling = BackgroundTask.startStatusPolling(monitor, timeline);
     if (clientCount > 0) {
       runClosedLoop(requestSource);
     } else {
       runOpenLoop(random, requestSource);
     }
-    inFlightPermits.acquire(inFlightLimit);
-    if (fatalError != null) {
-      throw new IllegalStateException("a request ended with " + fatalError, fatalError);
-    }
-    sampling.get();
-    return use.get();
+    inFlight.waitForAll();
+    polling.waitForResult();
+    return use.join();
   }
 
   private void runClosedLoop(Supplier<Request> requestSource) throws InterruptedException {
-    while (System.currentTimeMillis() < timeline.getEndMillis() && fatalError == null) {
-      inFlightPermits.acquire();
-      startRequest(requestSource.get(), getElapsedNanos());
+    while (System.currentTimeMillis() < timeline.getEndMillis() && !inFlight.hasFatalError()) {
+      inFlight.acquirePermit();
+      startRequest(requestSource.get(), inFlight.getElapsedNanos());
     }
   }
 
@@ -87,41 +72,34 @@ public final class InProcessLoad {
     ArrivalSchedule schedule =
         new ArrivalSchedule(random, rate, timeline.warmupSeconds(), timeline.seconds());
     for (long arrivalNanos;
-        fatalError == null
+        !inFlight.hasFatalError()
             && (arrivalNanos = schedule.generateArrivalNanos()) != ArrivalSchedule.END; ) {
       Request request = requestSource.get();
-      for (long waitNanos; (waitNanos = arrivalNanos - getElapsedNanos()) > 0; ) {
-        LockSupport.parkNanos(waitNanos);
-      }
-      if (inFlightPermits.tryAcquire()) {
+      inFlight.waitForArrival(arrivalNanos);
+      if (inFlight.tryAcquirePermit()) {
         startRequest(request, arrivalNanos);
       } else {
         request
             .recorder()
-            .recordResult(arrivalNanos, getElapsedNanos(), getElapsedNanos(), RequestResult.SHED);
+            .recordResult(
+                arrivalNanos,
+                inFlight.getElapsedNanos(),
+                inFlight.getElapsedNanos(),
+                RequestResult.SHED);
       }
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The last callback keeps any error.
   private void startRequest(Request request, long arrivalNanos) {
-    long submitNanos = getElapsedNanos();
+    long submitNanos = inFlight.getElapsedNanos();
     Recorder recorder = request.recorder();
-    request
-        .sender()
-        .apply(recorder.createObserver(arrivalNanos))
-        .thenAccept(
-            result -> recorder.recordResult(arrivalNanos, submitNanos, getElapsedNanos(), result))
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                fatalError = error;
-              }
-              inFlightPermits.release();
-            });
-  }
-
-  private long getElapsedNanos() {
-    return System.nanoTime() - originNanos;
+    inFlight.trackRequest(
+        request
+            .sender()
+            .apply(recorder.createObserver(arrivalNanos))
+            .thenAccept(
+                result ->
+                    recorder.recordResult(
+                        arrivalNanos, submitNanos, inFlight.getElapsedNanos(), result)));
   }
 }

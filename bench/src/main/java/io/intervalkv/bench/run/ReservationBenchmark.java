@@ -117,13 +117,7 @@ public final class ReservationBenchmark {
       Timeline timeline = run.startWorkers(connectString);
       BackgroundTask<Integer> injection =
           new BackgroundTask<>("the fault injection", () -> injectFault(timeline, monitor));
-      BackgroundTask<Boolean> polling =
-          new BackgroundTask<>(
-              "the status polling",
-              () -> {
-                monitor.measureServers(timeline);
-                return true;
-              });
+      BackgroundTask<Boolean> polling = BackgroundTask.startStatusPolling(monitor, timeline);
       LoadResult clients = LoadResult.mergeResults(run.collectMeasurements(timeline));
       // Remains if the verification cannot complete.
       progress.accept(

@@ -1,5 +1,6 @@
 package io.intervalkv.bench.worker;
 
+import io.intervalkv.bench.measurement.InFlightRequests;
 import io.intervalkv.bench.measurement.Recorder;
 import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.measurement.Timeline;
@@ -15,14 +16,11 @@ import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRequest;
 import io.intervalkv.bench.workload.ShardLayout;
 import java.util.SplittableRandom;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Starts each request at its scheduled arrival, whether or not earlier requests have ended. */
 final class OpenLoopDriver {
-  private static final int MIN_IN_FLIGHT_LIMIT = 100;
 
   private final ReservationParameters parameters;
   private final long coordinatorStartMillis;
@@ -32,13 +30,7 @@ final class OpenLoopDriver {
   private final OverloadedKeys overloadedKeys;
   private final ArrivalSchedule schedule;
   private final RequestMix mix;
-  private final int inFlightLimit;
-  private final Semaphore inFlightPermits;
-
-  /** The value of {@link System#nanoTime} at the start of the warm-up. */
-  private final long originNanos;
-
-  private volatile @Nullable Throwable fatalError;
+  private final InFlightRequests inFlight;
 
   OpenLoopDriver(
       WorkerSettings settings,
@@ -63,33 +55,25 @@ final class OpenLoopDriver {
             timeline.seconds(),
             settings.burst());
     mix = new RequestMix(new BookingGenerator(parameters, layout, settings.clientIndex(), random));
-    // One second of arrivals is ten times the latency limit, and outlasts a failover.
-    inFlightLimit =
-        Math.max(MIN_IN_FLIGHT_LIMIT, Math.max(settings.rate(), settings.burst().rate()));
-    inFlightPermits = new Semaphore(inFlightLimit);
-    originNanos = Timeline.convertToNanoTime(timeline.startMillis());
+    inFlight =
+        InFlightRequests.createForOpenLoop(
+            timeline, Math.max(settings.rate(), settings.burst().rate()));
   }
 
   /** Returns when the last request has ended. */
   void runSchedule() throws InterruptedException {
     for (long arrivalNanos = schedule.generateArrivalNanos();
-        arrivalNanos != ArrivalSchedule.END && fatalError == null;
+        arrivalNanos != ArrivalSchedule.END && !inFlight.hasFatalError();
         arrivalNanos = schedule.generateArrivalNanos()) {
-      for (long waitNanos; (waitNanos = arrivalNanos - getElapsedNanos()) > 0; ) {
-        LockSupport.parkNanos(waitNanos);
-      }
+      inFlight.waitForArrival(arrivalNanos);
       startRequest(arrivalNanos);
     }
-    inFlightPermits.acquire(inFlightLimit);
-    if (fatalError != null) {
-      throw new IllegalStateException("a request ended with " + fatalError, fatalError);
-    }
+    inFlight.waitForAll();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The last callback keeps any error.
   private void startRequest(long arrivalNanos) {
-    long submitNanos = getElapsedNanos();
-    if (!inFlightPermits.tryAcquire()) {
+    long submitNanos = inFlight.getElapsedNanos();
+    if (!inFlight.tryAcquirePermit()) {
       recorder.recordResult(arrivalNanos, submitNanos, submitNanos, RequestResult.SHED);
       // A shed request has no keys yet, so it counts against both groups.
       if (unaffectedRecorder != null) {
@@ -105,30 +89,24 @@ final class OpenLoopDriver {
             ? null
             : unaffectedRecorder;
     AttemptObserver observer = recorder.createObserver(arrivalNanos);
-    executor
-        .executeRequest(
-            request,
-            secondRecorder == null
-                ? observer
-                : observer.combineWith(secondRecorder.createObserver(arrivalNanos)))
-        .thenAccept(
-            result -> {
-              long endNanos = getElapsedNanos();
-              recorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
-              if (secondRecorder != null) {
-                secondRecorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
-              }
-              if (result.status() == RequestResult.Status.COMMITTED) {
-                handleCommit(request, arrivalNanos, hotSet);
-              }
-            })
-        .whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                fatalError = error;
-              }
-              inFlightPermits.release();
-            });
+    inFlight.trackRequest(
+        executor
+            .executeRequest(
+                request,
+                secondRecorder == null
+                    ? observer
+                    : observer.combineWith(secondRecorder.createObserver(arrivalNanos)))
+            .thenAccept(
+                result -> {
+                  long endNanos = inFlight.getElapsedNanos();
+                  recorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
+                  if (secondRecorder != null) {
+                    secondRecorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
+                  }
+                  if (result.status() == RequestResult.Status.COMMITTED) {
+                    handleCommit(request, arrivalNanos, hotSet);
+                  }
+                }));
   }
 
   /**
@@ -152,9 +130,5 @@ final class OpenLoopDriver {
     if (!request.isRelease()) {
       mix.scheduleRelease(booking, arrivalNanos);
     }
-  }
-
-  private long getElapsedNanos() {
-    return System.nanoTime() - originNanos;
   }
 }
