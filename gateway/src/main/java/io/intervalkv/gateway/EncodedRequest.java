@@ -8,7 +8,11 @@ import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
+import io.intervalkv.gateway.v1.Read;
+import io.intervalkv.gateway.v1.Scan;
 import io.intervalkv.gateway.v1.TransactRequest;
+import io.intervalkv.gateway.v1.TransactionOptions;
+import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,10 +56,22 @@ record EncodedRequest(ByteString bytes) {
     static final Schema TRANSACT =
         new Schema(
             Map.of(
-                TransactRequest.OPTIONS_FIELD_NUMBER, new Schema(Map.of(4, FLAT)),
-                TransactRequest.WRITES_FIELD_NUMBER, new Schema(Map.of(1, FLAT, 4, FLAT, 5, FLAT)),
-                TransactRequest.READ_FIELD_NUMBER, new Schema(Map.of(1, FLAT, 2, FLAT)),
-                TransactRequest.SCAN_FIELD_NUMBER, new Schema(Map.of(1, FLAT)),
+                TransactRequest.OPTIONS_FIELD_NUMBER,
+                    new Schema(Map.of(TransactionOptions.IDEMPOTENCY_KEY_FIELD_NUMBER, FLAT)),
+                TransactRequest.WRITES_FIELD_NUMBER,
+                    new Schema(
+                        Map.of(
+                            Write.KEY_FIELD_NUMBER,
+                            FLAT,
+                            Write.ADD_FIELD_NUMBER,
+                            FLAT,
+                            Write.DELETE_FIELD_NUMBER,
+                            FLAT)),
+                TransactRequest.READ_FIELD_NUMBER,
+                    new Schema(
+                        Map.of(Read.KEYS_FIELD_NUMBER, FLAT, Read.UPDATE_KEYS_FIELD_NUMBER, FLAT)),
+                TransactRequest.SCAN_FIELD_NUMBER,
+                    new Schema(Map.of(Scan.PARTITION_FIELD_NUMBER, FLAT)),
                 TransactRequest.COMMIT_FIELD_NUMBER, FLAT,
                 TransactRequest.ROLLBACK_FIELD_NUMBER, FLAT));
   }

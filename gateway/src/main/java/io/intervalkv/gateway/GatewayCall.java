@@ -13,6 +13,6 @@ interface GatewayCall {
   /** Reports that the caller accepts further responses. */
   default void handleReadiness() {}
 
-  /** Ends the call for a cause that is not the client's verdict on a transaction. */
+  /** Ends the call for a cause that is not a transaction's result in the client. */
   void failCall(Throwable failure);
 }

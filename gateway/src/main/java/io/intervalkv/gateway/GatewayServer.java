@@ -54,7 +54,7 @@ public final class GatewayServer implements AutoCloseable {
     GatewayServer gateway = new GatewayServer(settings);
     try {
       gateway.connectSessions(settings, tls);
-      gateway.listen(address, credentials);
+      gateway.startListener(address, credentials);
       return gateway;
     } catch (IOException exception) {
       gateway.close();
@@ -70,7 +70,7 @@ public final class GatewayServer implements AutoCloseable {
     }
   }
 
-  /** Selects the transport security of the listening socket. No other code depends on it. */
+  /** Selects the transport security of the listening socket. */
   private static ServerCredentials createCredentials(
       GatewaySettings settings, @Nullable TlsDirectory tls) {
     TlsCredentials credentials =
@@ -103,7 +103,8 @@ public final class GatewayServer implements AutoCloseable {
     }
   }
 
-  private void listen(InetSocketAddress address, ServerCredentials credentials) throws IOException {
+  private void startListener(InetSocketAddress address, ServerCredentials credentials)
+      throws IOException {
     server =
         NettyServerBuilder.forAddress(address, credentials)
             .addService(new GatewayService(sessions))

@@ -7,9 +7,7 @@ import io.intervalkv.client.TransactionId;
 import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.GetOutcomeResponse;
-import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code GetOutcome} call. It is not a unary handler of gRPC, which starts only after the
@@ -18,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class OutcomeCall implements GatewayCall {
   private final SessionLoop session;
   private final CallBudget.Account account;
+  private final CallTimer timer;
   private final ServerCallStreamObserver<GetOutcomeResponse> observer;
-  private EventLoop.@Nullable Timer timer;
+
   private boolean hasRequest;
   private boolean isClosed;
 
@@ -29,17 +28,15 @@ final class OutcomeCall implements GatewayCall {
       ServerCallStreamObserver<GetOutcomeResponse> observer) {
     this.session = session;
     this.account = account;
+    this.timer = new CallTimer(session.loop());
     this.observer = observer;
   }
 
   @Override
   public void start() {
-    timer =
-        session
-            .loop()
-            .schedule(
-                Requests.DEFAULT_TIMEOUT.toNanos(),
-                () -> failCall(new RequestException(Code.UNAVAILABLE, "no request has arrived")));
+    timer.startTimeout(
+        Requests.DEFAULT_TIMEOUT,
+        () -> failCall(new RequestException(Code.UNAVAILABLE, "no request has arrived")));
   }
 
   @Override
@@ -48,7 +45,7 @@ final class OutcomeCall implements GatewayCall {
       return;
     }
     hasRequest = true;
-    cancelTimer();
+    timer.cancelTimeout();
     account.addReference();
     var _ =
         CompletableFuture.completedFuture(request)
@@ -73,7 +70,7 @@ final class OutcomeCall implements GatewayCall {
   @Override
   public void handleCancellation() {
     isClosed = true;
-    cancelTimer();
+    timer.cancelTimeout();
   }
 
   @Override
@@ -108,13 +105,6 @@ final class OutcomeCall implements GatewayCall {
       observer.onCompleted();
     }
     isClosed = true;
-    cancelTimer();
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
+    timer.cancelTimeout();
   }
 }

@@ -17,7 +17,6 @@ import io.intervalkv.gateway.v1.Rows;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -47,9 +46,9 @@ final class TransactionStream implements GatewayCall {
     CLOSED
   }
 
-  private final EventLoop loop;
   private final Database database;
   private final CallBudget.Account account;
+  private final CallTimer timer;
   private final AttemptMemory memory;
   private final ServerCallStreamObserver<TransactResponse> observer;
   private final ArrayDeque<EncodedRequest> requests = new ArrayDeque<>();
@@ -60,7 +59,6 @@ final class TransactionStream implements GatewayCall {
   private boolean hasExecutedRequest;
   private @Nullable SessionToken callerToken;
   private int retryCount;
-  private EventLoop.@Nullable Timer timer;
 
   // The present attempt. `view` is a Transaction, unless this is a snapshot transaction.
   private @Nullable ReadView view;
@@ -72,9 +70,10 @@ final class TransactionStream implements GatewayCall {
       SessionLoop session,
       CallBudget.Account account,
       ServerCallStreamObserver<TransactResponse> observer) {
-    this.loop = session.loop();
+
     this.database = session.database();
     this.account = account;
+    this.timer = new CallTimer(session.loop());
     this.memory = new AttemptMemory(account);
     this.observer = observer;
   }
@@ -162,7 +161,7 @@ final class TransactionStream implements GatewayCall {
       state = State.IDLE;
       return;
     }
-    cancelTimer(); // The client enforces the timeout from here on.
+    timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
     hasIdempotencyKey = message.hasIdempotencyKey();
     CompletableFuture<TransactionResult<byte[]>> result =
@@ -344,7 +343,7 @@ final class TransactionStream implements GatewayCall {
       return;
     }
     state = State.CLOSED;
-    cancelTimer();
+    timer.cancelTimeout();
     requests.clear();
     bodyResult.completeExceptionally(RequestException.createEndedException());
     // After an oversized request, gRPC has sent trailers. Others would fail the whole connection.
@@ -357,22 +356,12 @@ final class TransactionStream implements GatewayCall {
   }
 
   private void startTimer(Duration timeout, String description) {
-    cancelTimer();
-    timer =
-        loop.schedule(
-            timeout.toNanos(),
-            () ->
-                failCall(
-                    new RequestException(
-                        Code.UNAVAILABLE,
-                        "the timeout of %d ms expired %s"
-                            .formatted(timeout.toMillis(), description))));
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
+    timer.startTimeout(
+        timeout,
+        () ->
+            failCall(
+                new RequestException(
+                    Code.UNAVAILABLE,
+                    "the timeout of %d ms expired %s".formatted(timeout.toMillis(), description))));
   }
 }
