@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** States that are too brief to reach by killing a command. */
+/** States that last too short a time for a test to kill a command in them. */
 class InterruptionTest {
   private static final Duration PIN_DURATION = Duration.ofMinutes(1);
   private static final TransferSettings RESUMING = createResumingSettings(_ -> {});

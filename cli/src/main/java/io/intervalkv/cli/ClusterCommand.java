@@ -59,7 +59,7 @@ final class ClusterCommand {
     @Override
     public void run() {
       LocalClusterSettings settings =
-          LocalClusterSettings.load(directory).orElseGet(this::createSettings);
+          LocalClusterSettings.loadSettings(directory).orElseGet(this::createSettings);
       if (nodeCount != null) {
         if (nodeCount < settings.nodeCount()) {
           throw new IllegalArgumentException(
@@ -82,7 +82,7 @@ final class ClusterCommand {
 
     private LocalClusterSettings createSettings() {
       LocalClusterSettings settings =
-          LocalClusterSettings.create(
+          LocalClusterSettings.createSettings(
                   Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
                   Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
                   Objects.requireNonNullElse(basePort, LocalClusterSettings.DEFAULT_BASE_PORT))
@@ -111,7 +111,7 @@ final class ClusterCommand {
     @Override
     public void run() {
       LocalClusterSettings settings =
-          LocalClusterSettings.load(directory)
+          LocalClusterSettings.loadSettings(directory)
               .orElseThrow(() -> new IllegalArgumentException(directory + " holds no cluster"));
       LocalCluster.open(directory, settings).stop();
     }

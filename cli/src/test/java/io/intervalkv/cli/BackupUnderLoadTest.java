@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import static io.intervalkv.cli.Conditions.waitUntil;
+import static io.intervalkv.cli.TransferFixture.TIMEOUT;
 import static io.intervalkv.cli.TransferFixture.connect;
 import static io.intervalkv.cli.TransferFixture.hasCheckpointedRows;
 import static io.intervalkv.cli.TransferFixture.killProcess;
@@ -7,7 +9,6 @@ import static io.intervalkv.cli.TransferFixture.readRows;
 import static io.intervalkv.cli.TransferFixture.runSuccessfully;
 import static io.intervalkv.cli.TransferFixture.startCluster;
 import static io.intervalkv.cli.TransferFixture.startCommand;
-import static io.intervalkv.cli.TransferFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.bench.cluster.LocalCluster;
@@ -43,7 +44,8 @@ class BackupUnderLoadTest {
               "--warmup-seconds=0",
               "--seconds=150");
       try {
-        waitUntil(() -> readRows(database, ReservationKeys.SHIPMENT_NAMESPACE).size() >= 100);
+        waitUntil(
+            TIMEOUT, () -> readRows(database, ReservationKeys.SHIPMENT_NAMESPACE).size() >= 100);
         copyWithNodeKill(source, database);
         assertThat(load.isAlive()).isTrue();
       } finally {
@@ -62,8 +64,9 @@ class BackupUnderLoadTest {
     Process backup =
         startCommand(source, "backup", directory, "--parallelism=2", "--max-rows-per-second=2500");
     try {
-      waitUntil(() -> hasCheckpointedRows(directory.resolve("incomplete")));
+      waitUntil(TIMEOUT, () -> hasCheckpointedRows(directory.resolve("incomplete")));
       waitUntil(
+          TIMEOUT,
           () -> {
             var leaderNodeId =
                 database.getClusterStatus().getShardHealth().getLast().leaderNodeId();
@@ -73,7 +76,7 @@ class BackupUnderLoadTest {
             return leaderNodeId.isPresent();
           });
       assertThat(directory.resolve("manifest.json")).doesNotExist();
-      waitUntil(() -> !backup.isAlive());
+      waitUntil(TIMEOUT, () -> !backup.isAlive());
       assertThat(backup.exitValue()).isZero();
     } finally {
       killProcess(backup);

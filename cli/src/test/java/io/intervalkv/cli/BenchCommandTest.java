@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BenchCommandTest {
   @Test
-  void verifiesScarceCapacityWhileClientsDie() {
+  void verifiesLowCapacityUnderClientDeaths() {
     CommandResult result =
         runBenchmark(
             "--shards 4 --keys 1000 --capacity 2 --rate 100 --warmup-seconds 1 --seconds 3"

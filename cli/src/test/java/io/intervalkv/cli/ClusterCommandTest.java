@@ -76,7 +76,7 @@ class ClusterCommandTest {
     createCluster().assertSuccess();
     runClient("put", "key", "old").assertSuccess();
     List<NodeProcess> nodes = cluster.getNodes();
-    ProcessHandle survivor = nodes.get(0).findProcess().orElseThrow();
+    ProcessHandle runningProcess = nodes.get(0).findProcess().orElseThrow();
 
     nodes.get(1).kill();
     assertThat(runClient("get", "key").assertSuccess()).isEqualTo("old");
@@ -92,7 +92,7 @@ class ClusterCommandTest {
 
     nodes.get(2).resume();
     runClusterCommand("start").assertSuccess();
-    assertThat(nodes.get(0).findProcess()).contains(survivor);
+    assertThat(nodes.get(0).findProcess()).contains(runningProcess);
     boolean isCommitted =
         put.exitCode() == ExitCode.OUTCOME_UNKNOWN
             && runClient("outcome", put.getStdout().strip().replace("UNKNOWN id=", ""))
@@ -113,7 +113,7 @@ class ClusterCommandTest {
   }
 
   @Test
-  void reportsANodesErrorAndSparesTheProcessOfAStalePidFile() throws IOException {
+  void reportsANodesErrorAndDoesNotSignalTheProcessOfAStalePidFile() throws IOException {
     Path dataDirectory = cluster.getNodes().get(1).getDataDirectory();
     Files.createDirectories(dataDirectory.getParent());
     Files.writeString(dataDirectory, "this is not a directory");

@@ -1,5 +1,6 @@
 package io.intervalkv.cli;
 
+import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -24,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,34 +45,34 @@ class DiskFaultProcessTest {
   private final Map<Key, byte[]> committedValues = new LinkedHashMap<>();
 
   @Test
-  void withholdsVoteOfRestoredCopyUntilOtherHolderReturns() throws Exception {
+  void withholdsVoteOfRestoredCopyUntilUpToDateNodeReturns() throws Exception {
     try (LocalCluster cluster = startCluster();
         Database database = Database.connect(cluster.getConnectString())) {
-      NodeProcess victim = cluster.getNodes().get(0);
-      NodeProcess holder = cluster.getNodes().get(1);
-      NodeProcess outsider = cluster.getNodes().get(2);
+      NodeProcess faultyNode = cluster.getNodes().get(0);
+      NodeProcess upToDateNode = cluster.getNodes().get(1);
+      NodeProcess laggingNode = cluster.getNodes().get(2);
       commitValues(database, 100);
-      outsider.kill();
-      victim.stop();
+      laggingNode.kill();
+      faultyNode.stop();
       Path backup = directory.resolve("backup");
-      copyFiles(victim.getDataDirectory(), backup);
-      victim.start();
+      copyFiles(faultyNode.getDataDirectory(), backup);
+      faultyNode.start();
       commitValues(database, 100);
 
-      victim.kill();
-      holder.kill();
-      copyFiles(backup, victim.getDataDirectory());
-      victim.start();
-      outsider.start();
-      waitForLogText(outsider, "votes again, although only 1 of its 2");
+      faultyNode.kill();
+      upToDateNode.kill();
+      copyFiles(backup, faultyNode.getDataDirectory());
+      faultyNode.start();
+      laggingNode.start();
+      waitForLogText(laggingNode, "votes again, although only 1 of its 2");
       try (Database reader = Database.connect(cluster.getConnectString(), SHORT_TIMEOUT)) {
         assertThatThrownBy(() -> verifyValues(reader))
             .isInstanceOf(DatabaseUnavailableException.class);
       }
 
-      holder.start();
-      waitForLogText(victim, "is old");
-      verifyRecoveredData(database, holder);
+      upToDateNode.start();
+      waitForLogText(faultyNode, "is old");
+      verifyRecoveredData(database, upToDateNode);
     }
   }
 
@@ -80,12 +80,12 @@ class DiskFaultProcessTest {
   void rebuildsNodeWithCorruptLogAndWithCorruptStateStore() throws Exception {
     try (LocalCluster cluster = startCluster();
         Database database = Database.connect(cluster.getConnectString())) {
-      NodeProcess victim = cluster.getNodes().get(0);
+      NodeProcess faultyNode = cluster.getNodes().get(0);
       for (String prefix : List.of("segment-", "MANIFEST-")) {
         commitValues(database, 100);
-        victim.kill();
+        faultyNode.kill();
         Path file;
-        try (Stream<Path> files = Files.walk(victim.getDataDirectory().resolve("loop-0"))) {
+        try (Stream<Path> files = Files.walk(faultyNode.getDataDirectory().resolve("loop-0"))) {
           file =
               files
                   .filter(path -> path.toFile().getName().startsWith(prefix))
@@ -97,13 +97,14 @@ class DiskFaultProcessTest {
         bytes[60] ^= 1;
         Files.write(file, bytes);
 
-        victim.start();
+        faultyNode.start();
         Path keptFile =
-            victim
+            faultyNode
                 .getDataDirectory()
                 .resolve("damaged")
-                .resolve(victim.getDataDirectory().relativize(file));
+                .resolve(faultyNode.getDataDirectory().relativize(file));
         waitUntil(
+            WAIT_TIMEOUT,
             () -> Files.exists(keptFile) && Arrays.equals(Files.readAllBytes(keptFile), bytes));
         waitUntilChecked(database);
       }
@@ -155,8 +156,8 @@ class DiskFaultProcessTest {
         commitValues(firstDatabase, 100);
       }
       commitValues(database, 100);
-      Path filler = Path.of("/proc/" + server.pid() + "/root" + mountPoint, "filler");
-      assertThatThrownBy(() -> fillDisk(filler)).isInstanceOf(IOException.class);
+      Path paddingFile = Path.of("/proc/" + server.pid() + "/root" + mountPoint, "padding");
+      assertThatThrownBy(() -> fillDisk(paddingFile)).isInstanceOf(IOException.class);
 
       assertThatThrownBy(() -> commitValues(database, 100_000))
           .isInstanceOf(DatabaseException.class);
@@ -165,7 +166,7 @@ class DiskFaultProcessTest {
           .assertError(ExitCode.UNAVAILABLE, "is full");
       assertThat(logFile).content().contains("No space left on device", "is full");
 
-      Files.delete(filler);
+      Files.delete(paddingFile);
       try (Database newDatabase =
           Database.connect(address, DatabaseOptions.DEFAULT.withConnectTimeout(WAIT_TIMEOUT))) {
         commitValues(newDatabase, 100_000);
@@ -224,6 +225,7 @@ class DiskFaultProcessTest {
 
   private static void waitUntilChecked(Database database) throws Exception {
     waitUntil(
+        WAIT_TIMEOUT,
         () ->
             database.getClusterStatus().nodes().stream()
                 .map(ClusterStatus.NodeReport::status)
@@ -235,16 +237,6 @@ class DiskFaultProcessTest {
   }
 
   private static void waitForLogText(NodeProcess node, String text) throws Exception {
-    waitUntil(() -> Files.readString(node.getLogFile()).contains(text));
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long startNanos = System.nanoTime();
-    while (!condition.call()) {
-      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
-        throw new AssertionError("the condition is still false after " + WAIT_TIMEOUT);
-      }
-      Thread.sleep(50);
-    }
+    waitUntil(WAIT_TIMEOUT, () -> Files.readString(node.getLogFile()).contains(text));
   }
 }

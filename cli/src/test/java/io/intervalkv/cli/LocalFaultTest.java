@@ -31,10 +31,8 @@ class LocalFaultTest {
   private static final Key KEY = Key.of(new byte[] {1});
   private static final Duration DELAY = Duration.ofMillis(150);
 
-  @SuppressWarnings("NullAway.Init")
   private static LocalCluster cluster;
 
-  @SuppressWarnings("NullAway.Init")
   private static Database database;
 
   @BeforeAll

@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import static io.intervalkv.cli.Conditions.waitUntil;
+import static io.intervalkv.cli.TransferFixture.TIMEOUT;
 import static io.intervalkv.cli.TransferFixture.connect;
 import static io.intervalkv.cli.TransferFixture.hasCheckpointedRows;
 import static io.intervalkv.cli.TransferFixture.killProcess;
@@ -8,7 +10,6 @@ import static io.intervalkv.cli.TransferFixture.runCommand;
 import static io.intervalkv.cli.TransferFixture.runSuccessfully;
 import static io.intervalkv.cli.TransferFixture.startCluster;
 import static io.intervalkv.cli.TransferFixture.startCommand;
-import static io.intervalkv.cli.TransferFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.bench.cluster.LocalCluster;
@@ -231,7 +232,7 @@ class TransferCommandsTest {
       throws Exception {
     Process process = startCommand(source, arguments);
     try {
-      waitUntil(() -> hasCheckpointedRows(workDirectory));
+      waitUntil(TIMEOUT, () -> hasCheckpointedRows(workDirectory));
       runCommand(source, arguments).assertError(ExitCode.FAILURE, "another process");
     } finally {
       killProcess(process);
@@ -243,7 +244,7 @@ class TransferCommandsTest {
       LocalCluster target, Database database, Object... arguments) throws Exception {
     Process process = startCommand(target, arguments);
     try {
-      waitUntil(() -> !readRows(database, NAMESPACES).isEmpty());
+      waitUntil(TIMEOUT, () -> !readRows(database, NAMESPACES).isEmpty());
     } finally {
       killProcess(process);
     }

@@ -16,13 +16,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Helpers for the tests of {@code backup}, {@code restore}, {@code export} and {@code import}. */
+/**
+ * Shared steps of the tests of {@code backup}, {@code restore}, {@code export} and {@code import}.
+ */
 final class TransferFixture {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private TransferFixture() {}
 
@@ -57,14 +58,6 @@ final class TransferFixture {
     List<ProcessHandle> descendants = process.descendants().toList();
     process.destroyForcibly().waitFor();
     descendants.forEach(ProcessHandle::destroyForcibly);
-  }
-
-  static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long startNanos = System.nanoTime();
-    while (!condition.call()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
-      Thread.sleep(50);
-    }
   }
 
   /** Returns whether the checkpoint of a running backup or export covers a row. */

@@ -290,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void storeSettings() {
-    Optional<LocalClusterSettings> storedSettings = LocalClusterSettings.load(directory);
+    Optional<LocalClusterSettings> storedSettings = LocalClusterSettings.loadSettings(directory);
     LocalClusterSettings newSettings = settings.withExtraServerFlags(List.of());
     if (storedSettings.isPresent()) {
       LocalClusterSettings stored = storedSettings.get();
@@ -301,7 +301,7 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     try {
-      newSettings.store(directory);
+      newSettings.storeSettings(directory);
     } catch (IOException exception) {
       throw new LocalClusterException("cannot write to " + directory + ": " + exception, exception);
     }

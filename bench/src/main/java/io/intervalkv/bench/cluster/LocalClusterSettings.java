@@ -56,7 +56,7 @@ public record LocalClusterSettings(
   }
 
   /** Returns settings whose event loops use about half of this machine's cores. */
-  public static LocalClusterSettings create(int nodeCount, int shardCount, int basePort) {
+  public static LocalClusterSettings createSettings(int nodeCount, int shardCount, int basePort) {
     checkRange("node count", nodeCount, 1, MAX_NODE_COUNT);
     int loopCount = Runtime.getRuntime().availableProcessors() / (2 * nodeCount);
     return new LocalClusterSettings(
@@ -72,7 +72,7 @@ public record LocalClusterSettings(
   /** Returns default settings with ports that are free now. */
   public static LocalClusterSettings createWithFreePorts(int nodeCount, int shardCount) {
     checkRange("node count", nodeCount, 1, MAX_NODE_COUNT);
-    return create(nodeCount, shardCount, LoopbackPorts.findFreeRange(nodeCount));
+    return createSettings(nodeCount, shardCount, LoopbackPorts.findFreeRange(nodeCount));
   }
 
   /** Returns these settings with one event loop for each CPU that only the nodes use. */
@@ -107,7 +107,7 @@ public record LocalClusterSettings(
   }
 
   /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
-  public static Optional<LocalClusterSettings> load(Path directory) {
+  public static Optional<LocalClusterSettings> loadSettings(Path directory) {
     Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       return Optional.empty();
@@ -129,7 +129,7 @@ public record LocalClusterSettings(
     }
   }
 
-  void store(Path directory) throws IOException {
+  void storeSettings(Path directory) throws IOException {
     Path partialFile = directory.resolve(FILE_NAME + ".partial");
     String text =
         "nodes=%d\ninitial-nodes=%d\nshards=%d\nbase-port=%d\nloops=%d\ntls=%b\n"

@@ -84,12 +84,12 @@ final class DyingConnector implements Connector {
     }
     if (fatalFrameCount == 0) {
       // The client sends the frames of one phase in one task, so this task follows the last one.
-      loop.execute(() -> die(death));
+      loop.execute(() -> terminateSession(death));
     }
     return death.step().shouldSendFrame(fatalFrameCount++, loop.getRandom());
   }
 
-  private void die(Death death) {
+  private void terminateSession(Death death) {
     isDead = true;
     if (!death.isSilent()) {
       closeConnections();

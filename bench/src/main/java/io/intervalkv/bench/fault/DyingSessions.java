@@ -79,7 +79,7 @@ public final class DyingSessions {
       Session session = new Session(firstClientIndex + deaths.size());
       deaths.add(
           CompletableFuture.completedFuture(session)
-              .thenComposeAsync(Session::run, loop::execute)
+              .thenComposeAsync(Session::runSession, loop::execute)
               .thenApply(isDead -> isDead ? Optional.of(session.death) : Optional.empty()));
     }
     return new DeathCounts(
@@ -102,7 +102,7 @@ public final class DyingSessions {
       isReleaseFatal = random.nextBoolean();
     }
 
-    CompletableFuture<Boolean> run() {
+    CompletableFuture<Boolean> runSession() {
       return Database.connectOnLoop(loop, connector, seeds, DatabaseOptions.DEFAULT)
           .thenCompose(this::runUntilDeath)
           .exceptionally(

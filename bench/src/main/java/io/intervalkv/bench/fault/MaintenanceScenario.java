@@ -40,8 +40,8 @@ final class MaintenanceScenario implements AutoCloseable {
   }
 
   /**
-   * Adds the nodes that are not initial ones, loses node 1 for good, drains and removes node 2, and
-   * restarts the others. Those two are in the clients' first map, and in different zones.
+   * Adds the nodes that are not initial ones, loses node 1 permanently, drains and removes node 2,
+   * and restarts the others. Those two are in the clients' first map, and in different zones.
    */
   void changeMembership() throws InterruptedException {
     eventConsumer.accept("adding nodes");

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class MachineGroup {
   /**
    * @param joinTimeout from the start of one machine until the last one has started
-   * @param silenceTimeout after which a machine that sends no heartbeat is lost
+   * @param heartbeatTimeout after which a machine that sends no heartbeat is lost
    */
-  public record Timeouts(Duration joinTimeout, Duration silenceTimeout) {
+  public record Timeouts(Duration joinTimeout, Duration heartbeatTimeout) {
     public static final Timeouts DEFAULT =
         new Timeouts(Duration.ofSeconds(90), Duration.ofSeconds(15));
   }
@@ -47,7 +47,7 @@ public final class MachineGroup {
   }
 
   /**
-   * Meets the other machines, runs {@code program}, and waits until it has ended on the
+   * Connects to the other machines, runs {@code program}, and waits until it has ended on the
    * coordinator. If any machine fails or is lost, this call throws on all of them. It then
    * interrupts {@code program}, but does not wait for it.
    */

@@ -53,19 +53,19 @@ final class MachineLink {
    * @param failure receives the reason for which the run cannot continue
    */
   MachineLink(
-      Socket socket, String peerName, Duration silenceTimeout, CompletableFuture<String> failure)
+      Socket socket, String peerName, Duration heartbeatTimeout, CompletableFuture<String> failure)
       throws IOException {
     this.socket = socket;
     this.peerName = peerName;
     this.failure = failure;
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout((int) silenceTimeout.toMillis());
+    socket.setSoTimeout((int) heartbeatTimeout.toMillis());
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     Thread.ofPlatform()
         .daemon()
         .name("machine-reader")
-        .start(() -> readFrames(input, silenceTimeout));
+        .start(() -> readFrames(input, heartbeatTimeout));
     Thread.ofPlatform().daemon().name("machine-heartbeat").start(this::sendHeartbeats);
   }
 
@@ -151,11 +151,11 @@ final class MachineLink {
     }
   }
 
-  private void readFrames(DataInputStream input, Duration silenceTimeout) {
+  private void readFrames(DataInputStream input, Duration heartbeatTimeout) {
     try {
       while (readFrame(input)) {}
     } catch (SocketTimeoutException exception) {
-      reportLoss("it sent nothing for " + silenceTimeout.toMillis() + " ms");
+      reportLoss("it sent nothing for " + heartbeatTimeout.toMillis() + " ms");
     } catch (EOFException exception) {
       reportLoss("it closed the connection");
     } catch (IOException | IllegalArgumentException exception) {

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
  * listening when all have joined.
  */
 final class Rendezvous {
-  private static final String GREETING = "intervalkv-bench machine protocol 1";
-  private static final int GREETING_TIMEOUT_MILLIS = 5000;
+  private static final String PROTOCOL_HEADER = "intervalkv-bench machine protocol 1";
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
   private static final long RETRY_INTERVAL_MILLIS = 100;
 
   private final MachineSettings settings;
@@ -45,11 +45,11 @@ final class Rendezvous {
       try {
         socket.connect(new InetSocketAddress(address.host(), address.port()), getRemainingMillis());
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-        output.writeUTF(GREETING);
+        output.writeUTF(PROTOCOL_HEADER);
         output.writeInt(settings.machineCount());
         output.writeInt(settings.machineIndex());
         return new MachineLink(
-            socket, "the coordinator at " + address, timeouts.silenceTimeout(), failure);
+            socket, "the coordinator at " + address, timeouts.heartbeatTimeout(), failure);
       } catch (IOException exception) {
         socket.close();
         if (getRemainingMillis() <= RETRY_INTERVAL_MILLIS) {
@@ -105,10 +105,10 @@ final class Rendezvous {
     int machineCount;
     int machineIndex;
     try {
-      socket.setSoTimeout(GREETING_TIMEOUT_MILLIS);
+      socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
       DataInputStream input = new DataInputStream(socket.getInputStream());
-      if (!input.readUTF().equals(GREETING)) {
-        throw new IOException("unknown greeting");
+      if (!input.readUTF().equals(PROTOCOL_HEADER)) {
+        throw new IOException("unknown protocol header");
       }
       machineCount = input.readInt();
       machineIndex = input.readInt();
@@ -119,7 +119,7 @@ final class Rendezvous {
     }
     String name =
         "machine %d (%s)".formatted(machineIndex, socket.getInetAddress().getHostAddress());
-    MachineLink link = new MachineLink(socket, name, timeouts.silenceTimeout(), failure);
+    MachineLink link = new MachineLink(socket, name, timeouts.heartbeatTimeout(), failure);
     if (machineCount != settings.machineCount()
         || machineIndex < 1
         || machineIndex >= machineCount

@@ -11,7 +11,7 @@ import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** Represents a histogram in JSON by HdrHistogram's compressed encoding, in Base64. */
-public final class HistogramAdapter extends TypeAdapter<Histogram> {
+final class HistogramAdapter extends TypeAdapter<Histogram> {
   @Override
   public void write(JsonWriter writer, Histogram histogram) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());

@@ -33,7 +33,9 @@ final class Fixture {
   /** Writes the rows. */
   Fixture(Database database, int valueBytes) {
     pointKeys =
-        IntStream.range(0, ROW_COUNT).mapToObj(i -> createKey("get" + i, valueBytes)).toList();
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(index -> createKey("get" + index, valueBytes))
+            .toList();
     scanPartition = createKey("scan", valueBytes);
     putKey = createKey("put", valueBytes);
     counterKey = createKey("counter", valueBytes);
@@ -81,7 +83,7 @@ final class Fixture {
   BooleanSupplier checkRows(List<Optional<byte[]>> values) {
     return () ->
         values.size() == ROW_COUNT
-            && values.stream().allMatch(each -> checkValue(each).getAsBoolean());
+            && values.stream().allMatch(rowValue -> checkValue(rowValue).getAsBoolean());
   }
 
   static BooleanSupplier checkOutcome(CommitResult outcome) {

@@ -74,8 +74,8 @@ public final class OperationsBenchmark {
       for (Operation operation : Operation.values()) {
         if (operation.hasValueSize() || fixture.equals(fixtures.getFirst())) {
           interfaces.stream()
-              .filter(each -> each.supportsOperation(operation))
-              .forEach(each -> cases.add(new Case(each, operation, fixture)));
+              .filter(callInterface -> callInterface.supportsOperation(operation))
+              .forEach(callInterface -> cases.add(new Case(callInterface, operation, fixture)));
         }
       }
     }
@@ -105,25 +105,30 @@ public final class OperationsBenchmark {
   private List<OperationsResult.Row> measureCases(List<Case> cases, int totalSeconds)
       throws IOException, InterruptedException {
     List<OperationsResult.Row> rows = new ArrayList<>();
-    for (Case each : cases) {
+    for (Case benchmarkCase : cases) {
       Histogram micros = new Histogram(3);
       long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(totalSeconds) / cases.size();
       do {
-        CallInterface.Call call = each.callInterface().runCall(each.operation(), each.fixture());
+        CallInterface.Call call =
+            benchmarkCase
+                .callInterface()
+                .runCall(benchmarkCase.operation(), benchmarkCase.fixture());
         micros.recordValue(TimeUnit.NANOSECONDS.toMicros(call.durationNanos()));
-        addCount += each.operation() == Operation.ADD ? 1 : 0;
+        addCount += benchmarkCase.operation() == Operation.ADD ? 1 : 0;
         if (!call.isCorrect()) {
           violations.addViolation(
               "wrong result: %s of %d bytes through the %s interface"
                   .formatted(
-                      each.operation(), each.getValueBytes(), each.callInterface().getName()));
+                      benchmarkCase.operation(),
+                      benchmarkCase.getValueBytes(),
+                      benchmarkCase.callInterface().getName()));
         }
       } while (System.nanoTime() - endNanos < 0);
       rows.add(
           new OperationsResult.Row(
-              each.operation(),
-              each.getValueBytes(),
-              each.callInterface().getName(),
+              benchmarkCase.operation(),
+              benchmarkCase.getValueBytes(),
+              benchmarkCase.callInterface().getName(),
               micros.getTotalCount(),
               PerformanceSummary.Latency.summarizeHistogram(micros)));
     }

@@ -48,11 +48,11 @@ public final class SvgPlot {
   private String drawDocument() {
     List<FaultEvent> events = plot.findVisibleEvents();
     int height = BOTTOM + 56 + LINE_HEIGHT * events.size();
-    append(
+    appendLine(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' role='img'"
             + " font-family='sans-serif' font-size='12' fill='#222'>",
         WIDTH, height);
-    append("<rect width='%d' height='%d' fill='#fff'/>", WIDTH, height);
+    appendLine("<rect width='%d' height='%d' fill='#fff'/>", WIDTH, height);
     drawText(LEFT, 24, "font-size='16' font-weight='bold'", plot.title());
     drawThroughput();
     drawLatency();
@@ -78,7 +78,8 @@ public final class SvgPlot {
             new Series("end-to-end p99", ORANGE, PlotSecond::endToEndP99Millis),
             new Series("commit p99", BLUE, PlotSecond::commitP99Millis),
             new Series("commit p50", GREEN, PlotSecond::commitP50Millis));
-    DoubleSummaryStatistics range = listValues(series).filter(v -> v > 0).summaryStatistics();
+    DoubleSummaryStatistics range =
+        listValues(series).filter(value -> value > 0).summaryStatistics();
     range.accept(COMMIT_P99_LIMIT_MILLIS);
     Axis axis = Axis.createLogarithmic(range.getMin(), range.getMax());
     drawPanel(1, "Latency in ms", series, axis);
@@ -101,7 +102,7 @@ public final class SvgPlot {
 
   private DoubleStream listValues(List<Series> series) {
     return series.stream()
-        .flatMapToDouble(each -> plot.seconds().stream().mapToDouble(each.quantity()));
+        .flatMapToDouble(line -> plot.seconds().stream().mapToDouble(line.quantity()));
   }
 
   private void drawPanel(int panelIndex, String heading, List<Series> series, Axis axis) {
@@ -109,17 +110,17 @@ public final class SvgPlot {
     drawText(LEFT, headingY, "font-weight='bold'", heading);
     for (double tick : axis.ticks()) {
       double y = computeY(panelIndex, axis, tick);
-      append("<path d='M%d %.1fh%d' stroke='#ddd'/>", LEFT, y, PLOT_WIDTH);
+      appendLine("<path d='M%d %.1fh%d' stroke='#ddd'/>", LEFT, y, PLOT_WIDTH);
       drawText(LEFT - 8, y + 4, "text-anchor='end'", formatTick(tick));
     }
     for (int index = 0; index < series.size(); index++) {
-      Series each = series.get(index);
+      Series line = series.get(index);
       int legendX = LEFT + PLOT_WIDTH - (series.size() - index) * LEGEND_PITCH;
-      append(
+      appendLine(
           "<path d='M%d %dh18' stroke='%s' stroke-width='3'/>",
-          legendX, headingY - 4, each.color());
-      drawText(legendX + 24, headingY, "", each.name());
-      drawSeries(panelIndex, axis, each);
+          legendX, headingY - 4, line.color());
+      drawText(legendX + 24, headingY, "", line.name());
+      drawSeries(panelIndex, axis, line);
     }
   }
 
@@ -142,18 +143,18 @@ public final class SvgPlot {
       }
       isConnected = hasValue;
     }
-    append("<path d='%s' fill='none' stroke='%s' stroke-width='1.6'/>", path, series.color());
+    appendLine("<path d='%s' fill='none' stroke='%s' stroke-width='1.6'/>", path, series.color());
   }
 
   private void drawLimit(double y, String label) {
-    append("<path d='M%d %.1fh%d' stroke='#666' stroke-dasharray='2 3'/>", LEFT, y, PLOT_WIDTH);
+    appendLine("<path d='M%d %.1fh%d' stroke='#666' stroke-dasharray='2 3'/>", LEFT, y, PLOT_WIDTH);
     drawText(LEFT + PLOT_WIDTH, y - 3, "text-anchor='end' font-size='10' fill='#666'", label);
   }
 
   private void drawTimeAxis() {
     for (double tick : Axis.createLinear(plot.seconds().size(), 15).ticks()) {
       if (tick <= plot.seconds().size()) {
-        append("<path d='M%.1f %dv5' stroke='#666'/>", computeX(tick), BOTTOM);
+        appendLine("<path d='M%.1f %dv5' stroke='#666'/>", computeX(tick), BOTTOM);
         drawText(computeX(tick), BOTTOM + 18, "text-anchor='middle'", formatTick(tick));
       }
     }
@@ -162,8 +163,8 @@ public final class SvgPlot {
 
   private void drawEvent(int number, FaultEvent event) {
     double x = computeX(event.seconds());
-    append("<path d='M%.1f 56V%d' stroke='%s' stroke-dasharray='5 4'/>", x, BOTTOM, RED);
-    append("<circle cx='%.1f' cy='48' r='9' fill='%s'/>", x, RED);
+    appendLine("<path d='M%.1f 56V%d' stroke='%s' stroke-dasharray='5 4'/>", x, BOTTOM, RED);
+    appendLine("<circle cx='%.1f' cy='48' r='9' fill='%s'/>", x, RED);
     drawText(x, 52, "text-anchor='middle' fill='#fff'", Integer.toString(number));
     drawText(LEFT, BOTTOM + 42 + LINE_HEIGHT * number, "", "(" + number + ") " + event);
   }
@@ -171,7 +172,7 @@ public final class SvgPlot {
   private void drawTooltips() {
     for (int index = 0; index < plot.seconds().size(); index++) {
       PlotSecond second = plot.seconds().get(index);
-      append(
+      appendLine(
           "<rect class='second' x='%.2f' y='%d' width='%.2f' height='%d' opacity='0'><title>"
               + "Second %d: %,d committed, %,d aborted, %,d failed\n"
               + "Commit p50 %.1f ms, p99 %.1f ms; end-to-end p99 %.1f ms</title></rect>",
@@ -204,11 +205,11 @@ public final class SvgPlot {
   }
 
   private void drawText(double x, double y, String attributes, String text) {
-    append("<text x='%.1f' y='%.1f' %s>%s</text>", x, y, attributes, Markup.escapeText(text));
+    appendLine("<text x='%.1f' y='%.1f' %s>%s</text>", x, y, attributes, Markup.escapeText(text));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
-  private void append(String format, Object... arguments) {
+  private void appendLine(String format, Object... arguments) {
     svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
   }
 }

@@ -38,8 +38,8 @@ public final class ReservationClient implements RequestExecutor {
    */
   public record LogOptions(RequestLog log, HistoryPartition history, boolean isCommitAnnounced) {}
 
-  /** What the body of an attempt concluded from its reads. */
-  private enum Verdict {
+  /** The result of the body of an attempt, which depends on its reads. */
+  private enum BodyResult {
     WRITTEN,
     SOLD_OUT,
     MISSING_KEY
@@ -99,7 +99,7 @@ public final class ReservationClient implements RequestExecutor {
       }
     }
 
-    CompletableFuture<Verdict> runAttempt(Transaction transaction) {
+    CompletableFuture<BodyResult> runAttempt(Transaction transaction) {
       transaction.setResultListener(timer);
       attemptCount++;
       reads = List.of();
@@ -146,9 +146,9 @@ public final class ReservationClient implements RequestExecutor {
           || request.booking().isTaken(position);
     }
 
-    private Verdict releaseCounters(Transaction transaction, VersionedValue shipment) {
+    private BodyResult releaseCounters(Transaction transaction, VersionedValue shipment) {
       if (shipment.value().isEmpty()) {
-        return Verdict.MISSING_KEY;
+        return BodyResult.MISSING_KEY;
       }
       if (isHistoryRecorded) {
         reads = List.of(new ObservedRead(shipment.writeVersion(), 0));
@@ -156,24 +156,24 @@ public final class ReservationClient implements RequestExecutor {
       return addToCounters(transaction, 1);
     }
 
-    private Verdict addToCounters(Transaction transaction, int delta) {
+    private BodyResult addToCounters(Transaction transaction, int delta) {
       for (int position = 0; position < request.booking().resourceIndexes().length; position++) {
         transaction.add(readKeys.get(position), delta, 0, Long.MAX_VALUE);
       }
       return writeShipment(transaction);
     }
 
-    private Verdict writeRecords(Transaction transaction, List<VersionedValue> values) {
+    private BodyResult writeRecords(Transaction transaction, List<VersionedValue> values) {
       for (VersionedValue value : values) {
         if (value.value().isEmpty()) {
-          return Verdict.MISSING_KEY;
+          return BodyResult.MISSING_KEY;
         }
       }
       if (isHistoryRecorded) {
         recordReads(values);
       }
       if (!request.isRelease() && isSoldOut(values)) {
-        return Verdict.SOLD_OUT;
+        return BodyResult.SOLD_OUT;
       }
       Booking booking = request.booking();
       for (int position = 0; position < booking.resourceIndexes().length; position++) {
@@ -188,7 +188,7 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     /** Completes the body of an attempt, whose commit call follows at once. */
-    private Verdict writeShipment(Transaction transaction) {
+    private BodyResult writeShipment(Transaction transaction) {
       if (request.isRelease()) {
         transaction.delete(shipmentKey);
       } else {
@@ -200,7 +200,7 @@ public final class ReservationClient implements RequestExecutor {
         logOptions.log().flush();
       }
       timer.startCommitCall();
-      return Verdict.WRITTEN;
+      return BodyResult.WRITTEN;
     }
 
     private boolean isSoldOut(List<VersionedValue> values) {
@@ -220,7 +220,7 @@ public final class ReservationClient implements RequestExecutor {
       }
     }
 
-    RequestResult handleResult(TransactionResult<Verdict> result) {
+    RequestResult handleResult(TransactionResult<BodyResult> result) {
       return switch (result.value()) {
         case WRITTEN -> {
           logRequest(Outcome.COMMITTED, result.commitVersion().orElseThrow());

@@ -52,7 +52,7 @@ final class ResourceVerifier {
             checkResource(index, value, takenCounts.getOrDefault(index, 0));
           }
         });
-    // The parts are disjoint, so the sum spares each machine the search through all indexes.
+    // The parts are disjoint, so a complete sum proves that no resource is absent.
     if (group.computeSum(presentResources.cardinality()) != parameters.resourceCount()) {
       reportAbsentResources();
     }

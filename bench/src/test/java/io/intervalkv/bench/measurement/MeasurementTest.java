@@ -2,15 +2,12 @@ package io.intervalkv.bench.measurement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import io.intervalkv.bench.measurement.PerformanceSummary.RequestCounts;
 import io.intervalkv.bench.measurement.RequestResult.Status;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.protocol.message.CounterNames;
 import java.util.Arrays;
 import java.util.Map;
-import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 
 class MeasurementTest {
@@ -98,12 +95,11 @@ class MeasurementTest {
 
   /** Passes the measurements through JSON, as they travel from a client process. */
   private static PerformanceSummary summarizeRecorders(Recorder... recorders) {
-    Gson gson =
-        new GsonBuilder().registerTypeAdapter(Histogram.class, new HistogramAdapter()).create();
+
     return new PerformanceSummary(
         Arrays.stream(recorders)
-            .map(recorder -> gson.toJson(recorder.createMeasurements(0, 0)))
-            .map(json -> gson.fromJson(json, ClientMeasurements.class))
+            .map(recorder -> JsonCodec.formatValue(recorder.createMeasurements(0, 0)))
+            .map(json -> JsonCodec.parseValue(json, ClientMeasurements.class))
             .toList());
   }
 }

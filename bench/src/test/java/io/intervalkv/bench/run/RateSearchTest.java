@@ -15,7 +15,7 @@ class RateSearchTest {
   private record Run(int rate, boolean areLimitsHeld) {}
 
   @Test
-  void findsSharpLimitFromAnyFirstRate() {
+  void findsDeterministicLimitFromAnyFirstRate() {
     SplittableRandom random = new SplittableRandom(1);
     for (int index = 0; index < 1000; index++) {
       int limit = random.nextInt(MIN_RATE, 1 << random.nextInt(4, 19));

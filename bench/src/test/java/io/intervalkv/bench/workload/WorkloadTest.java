@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadTest {
-  private record ModuloLayout(int shardCount) implements ShardLayout {
+  private record PseudorandomLayout(int shardCount) implements ShardLayout {
     @Override
     public int getShardCount() {
       return shardCount;
@@ -54,7 +54,7 @@ class WorkloadTest {
   @Test
   void generatesSpecifiedMixOfRequests() {
     int resourceCount = 2_000_000;
-    ShardLayout layout = new ModuloLayout(12);
+    ShardLayout layout = new PseudorandomLayout(12);
     RequestMix mix = new RequestMix(createGenerator(resourceCount, layout, 0.45));
     ArrivalSchedule schedule = new ArrivalSchedule(new SplittableRandom(1), 5000, 0, 30);
     Map<ShipmentId, Long> bookingTimes = new HashMap<>();
@@ -96,7 +96,8 @@ class WorkloadTest {
   @ParameterizedTest
   @CsvSource({"11,12,0", "11,1,0.45", "1000,300,0.99", "1000,12,5"})
   void picksDistinctResourcesFromSmallKeySpaces(int resourceCount, int shardCount, double skew) {
-    BookingGenerator generator = createGenerator(resourceCount, new ModuloLayout(shardCount), skew);
+    BookingGenerator generator =
+        createGenerator(resourceCount, new PseudorandomLayout(shardCount), skew);
     for (int count = 0; count < 500; count++) {
       int[] resourceIndexes =
           generator.generateBooking(HotSet.computeHotSet(1, resourceCount, 0)).resourceIndexes();
@@ -108,7 +109,7 @@ class WorkloadTest {
   @Test
   void picksHotResourcesByZipfRank() {
     HotSet hotSet = HotSet.computeHotSet(1, 50_000, 0);
-    BookingGenerator generator = createGenerator(50_000, new ModuloLayout(300), 0.5);
+    BookingGenerator generator = createGenerator(50_000, new PseudorandomLayout(300), 0.5);
     int[] pickCounts = new int[50_000];
     for (int count = 0; count < 100_000; count++) {
       Arrays.stream(generator.generateBooking(hotSet).resourceIndexes())

@@ -112,8 +112,9 @@ public final class MonitoringServer implements AutoCloseable {
         return;
       }
       switch (exchange.getRequestURI().getPath()) {
-        case "/health" -> sendVerdict(exchange, probe.probeNode().error(), "healthy");
-        case "/ready" -> sendVerdict(exchange, probe.probeNode().findReadinessError(), "ready");
+        case "/health" -> sendProbeResult(exchange, probe.probeNode().error(), "healthy");
+        case "/ready" ->
+            sendProbeResult(exchange, probe.probeNode().findReadinessError(), "ready");
         case "/metrics" -> sendMetrics(exchange);
         default -> sendText(exchange, 404, "expected /health, /ready or /metrics");
       }
@@ -123,13 +124,14 @@ public final class MonitoringServer implements AutoCloseable {
     }
   }
 
-  /** An obstacle may name a path of the node, so an anonymous caller does not get it. */
-  private static void sendVerdict(
-      HttpExchange exchange, @Nullable String obstacle, String adjective) throws IOException {
-    if (obstacle == null) {
-      sendText(exchange, 200, adjective);
+  /** The cause of a failure may name a path of the node, so an anonymous caller does not get it. */
+  private static void sendProbeResult(
+      HttpExchange exchange, @Nullable String failureCause, String stateName) throws IOException {
+    if (failureCause == null) {
+      sendText(exchange, 200, stateName);
     } else {
-      sendText(exchange, 503, "not " + adjective + (isAuthorized(exchange) ? ": " + obstacle : ""));
+      sendText(
+          exchange, 503, "not " + stateName + (isAuthorized(exchange) ? ": " + failureCause : ""));
     }
   }
 

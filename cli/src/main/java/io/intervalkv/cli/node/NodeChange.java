@@ -36,12 +36,12 @@ final class NodeChange {
       ClusterStatus status = database.getClusterStatus();
       NodeInfo node = findNode(status.map());
       if (state != NodeState.ACTIVE) {
-        findObstacle(status, node.nodeId())
+        findBlockingCause(status, node.nodeId())
             .ifPresent(
-                obstacle -> {
+                cause -> {
                   throw new DatabaseException(
                       "the replicas of node %d cannot move, and nothing was changed: %s"
-                          .formatted(node.nodeId(), obstacle));
+                          .formatted(node.nodeId(), cause));
                 });
       }
       ClusterMap map = database.setNodeState(node.nodeId(), state);
@@ -68,7 +68,7 @@ final class NodeChange {
   }
 
   /** The metadata shard checks the map alone, in which a node is down only after a delay. */
-  private static Optional<String> findObstacle(ClusterStatus status, int nodeId) {
+  private static Optional<String> findBlockingCause(ClusterStatus status, int nodeId) {
     List<ShardInfo> shards = status.map().listHostedShards(nodeId);
     List<Integer> leaderlessIds =
         status.getLeaderlessShardIds().stream()
@@ -118,7 +118,7 @@ final class NodeChange {
             nodeId,
             shards.size(),
             shards.stream().filter(shard -> shard.move() != null).count(),
-            findObstacle(status, nodeId).map(obstacle -> "; blocked: " + obstacle).orElse("")));
+            findBlockingCause(status, nodeId).map(cause -> "; blocked: " + cause).orElse("")));
   }
 
   private void printResult(NodeInfo node, ClusterMap map) {

@@ -56,7 +56,8 @@ public final class NodeCommand {
   @Command(
       name = "remove",
       sortOptions = false,
-      description = "Move all replicas away from a running or dead node, and remove it for good.")
+      description =
+          "Move all replicas away from a running or dead node, and remove it permanently.")
   static final class Remove implements Callable<Integer> {
     @Mixin NodeChange change;
 

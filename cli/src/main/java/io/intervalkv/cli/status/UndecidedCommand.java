@@ -40,14 +40,14 @@ public final class UndecidedCommand implements Callable<Integer> {
       result = database.listUndecidedTransactions(Duration.ofMillis(minAgeMillis));
     }
     for (UndecidedTransactions.Entry entry : result.transactions()) {
-      List<Integer> silentShardIds =
+      List<Integer> unavailableShardIds =
           entry.getParticipantShardIds().stream()
               .filter(result.errorsByShardId()::containsKey)
               .toList();
       if (clientOptions.isJson) {
-        printJson(entry, silentShardIds);
+        printJson(entry, unavailableShardIds);
       } else {
-        printText(entry, silentShardIds);
+        printText(entry, unavailableShardIds);
       }
     }
     if (result.omittedVoteCount() > 0) {
@@ -64,14 +64,17 @@ public final class UndecidedCommand implements Callable<Integer> {
     return ExitCode.UNAVAILABLE;
   }
 
-  private static void printText(UndecidedTransactions.Entry entry, List<Integer> silentShardIds) {
+  private static void printText(
+      UndecidedTransactions.Entry entry, List<Integer> unavailableShardIds) {
     System.out.printf(
         "%s  age %d ms%s  participants %s%s%n",
         entry.id(),
         entry.getAgeMillis(),
         entry.getTag().isEmpty() ? "" : "  tag " + entry.getTag(),
         IdList.abbreviateIds(entry.getParticipantShardIds()),
-        silentShardIds.isEmpty() ? "" : "  unavailable " + IdList.abbreviateIds(silentShardIds));
+        unavailableShardIds.isEmpty()
+            ? ""
+            : "  unavailable " + IdList.abbreviateIds(unavailableShardIds));
     entry
         .votesByShardId()
         .forEach(
@@ -86,7 +89,8 @@ public final class UndecidedCommand implements Callable<Integer> {
                         .collect(Collectors.joining(" "))));
   }
 
-  private static void printJson(UndecidedTransactions.Entry entry, List<Integer> silentShardIds) {
+  private static void printJson(
+      UndecidedTransactions.Entry entry, List<Integer> unavailableShardIds) {
     Gson gson = new Gson();
     JsonArray votes = new JsonArray();
     entry
@@ -106,7 +110,7 @@ public final class UndecidedCommand implements Callable<Integer> {
     fields.addProperty("age_ms", entry.getAgeMillis());
     fields.addProperty("tag", entry.getTag().getText());
     fields.add("participant_shard_ids", gson.toJsonTree(entry.getParticipantShardIds()));
-    fields.add("unavailable_shard_ids", gson.toJsonTree(silentShardIds));
+    fields.add("unavailable_shard_ids", gson.toJsonTree(unavailableShardIds));
     fields.add("votes", votes);
     ClientOptions.printJson(fields);
   }

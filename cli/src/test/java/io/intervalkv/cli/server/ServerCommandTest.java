@@ -1,6 +1,7 @@
 package io.intervalkv.cli.server;
 
 import static io.intervalkv.cli.Commands.runCommand;
+import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.bench.cluster.LocalClusterSettings;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -77,11 +79,7 @@ class ServerCommandTest {
     Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
     Process killed = startServer(temporaryDirectory, "--warmup-seconds=60");
     try {
-      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-      while (listWarmupDirectories(temporaryDirectory).isEmpty()) {
-        assertThat(System.nanoTime() - deadlineNanos).isNegative();
-        Thread.sleep(10);
-      }
+      waitUntil(Duration.ofMinutes(1), () -> !listWarmupDirectories(temporaryDirectory).isEmpty());
       WarmupDirectory.deleteAbandonedDirectories(temporaryDirectory);
       assertThat(listWarmupDirectories(temporaryDirectory)).hasSize(1);
     } finally {
