@@ -31,21 +31,7 @@
     <finalName>intervalkv-peers</finalName>
     <plugins>
       <plugin>
-        <!-- bin/peer-bench runs a copy of these jars and of this module's jar. -->
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>
