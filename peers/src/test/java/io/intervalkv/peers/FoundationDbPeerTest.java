@@ -6,7 +6,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 @EnabledIfEnvironmentVariable(named = "FOUNDATIONDB_BINARIES", matches = ".+")
 class FoundationDbPeerTest {
   @Test
-  void keepsInvariantsWithScarceCapacity() {
+  void keepsInvariantsWithLowCapacity() {
     PeerRun.runBenchmark(
             "foundationdb",
             System.getenv("FOUNDATIONDB_BINARIES"),

@@ -30,7 +30,7 @@ class PostgresPeerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"off", "on"})
-  void keepsInvariantsWithScarceCapacity(String rowLocks) {
+  void keepsInvariantsWithLowCapacity(String rowLocks) {
     // The commit delay makes transactions overlap.
     PeerRun.runBenchmark(
             "postgresql",

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 public record OverloadedKeys(int count) {
   private static final double MAX_WRITES_PER_SECOND = 60;
 
-  /** Counters have no such limit, because adds do not take turns. */
+  /** Counters have no such limit, because adds to one key commit concurrently. */
   public static OverloadedKeys computeOverloadedKeys(ReservationParameters parameters, int rate) {
     if (parameters.hasCounters()) {
       return new OverloadedKeys(0);

@@ -19,7 +19,7 @@ public final class ReservationRecords {
 
   public static byte[] encodeResource(long runId, int resourceIndex, int remainingCapacity) {
     byte[] value = new byte[RESOURCE_BYTES];
-    // The bytes of nextBytes, which stores them one at a time.
+    // Equals the output of nextBytes, which is slower because it stores single bytes.
     ByteBuffer padding = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
     for (SplittableRandom random = new SplittableRandom(resourceIndex); padding.hasRemaining(); ) {
       padding.putLong(random.nextLong());

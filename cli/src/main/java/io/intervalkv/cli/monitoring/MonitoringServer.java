@@ -113,8 +113,7 @@ public final class MonitoringServer implements AutoCloseable {
       }
       switch (exchange.getRequestURI().getPath()) {
         case "/health" -> sendProbeResult(exchange, probe.probeNode().error(), "healthy");
-        case "/ready" ->
-            sendProbeResult(exchange, probe.probeNode().findReadinessError(), "ready");
+        case "/ready" -> sendProbeResult(exchange, probe.probeNode().findReadinessError(), "ready");
         case "/metrics" -> sendMetrics(exchange);
         default -> sendText(exchange, 404, "expected /health, /ready or /metrics");
       }
