@@ -39,6 +39,7 @@ final class FaultInjector {
 
   private enum FaultKind {
     KILL,
+    TERMINATE,
     PAUSE,
     KILL_ALL,
     KILL_MAJORITY,
@@ -124,6 +125,7 @@ final class FaultInjector {
         kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList());
     switch (kind) {
       case KILL -> interruptNodes(map, List.of(node), NodeProcess::kill, NodeProcess::start);
+      case TERMINATE -> interruptNodes(map, List.of(node), NodeProcess::stop, NodeProcess::start);
       case PAUSE -> interruptNodes(map, List.of(node), NodeProcess::pause, NodeProcess::resume);
       case KILL_ALL ->
           interruptNodes(map, replacer.listMembers(), NodeProcess::kill, NodeProcess::start);

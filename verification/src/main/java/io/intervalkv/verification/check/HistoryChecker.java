@@ -37,6 +37,7 @@ public final class HistoryChecker {
     }
     OutcomeChecker.resolveOutcomes(history, findings);
     new ReadChecker(history, findings).checkReads();
+    PinnedVersionChecker.checkPinnedVersions(history, findings);
     InvariantChecker.checkInvariants(history, findings);
     AvailabilityChecker.checkOutages(history, findings);
     AvailabilityChecker.checkTimeLimits(history, findings);

@@ -1,14 +1,10 @@
 package io.intervalkv.verification.load;
 
 import io.intervalkv.bench.cluster.Signals;
-import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionAbortedException;
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
-import io.intervalkv.verification.history.Event;
-import io.intervalkv.verification.history.KeyNames;
 import io.intervalkv.verification.history.RecordFormat;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,20 +13,16 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Ends clients while they commit, and measures how long their keys stay blocked. */
+/** Ends clients while they commit. */
 final class ClientDeaths {
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration CHILD_TIMEOUT = Duration.ofSeconds(15);
-  private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final Load load;
   private final Recorder recorder;
@@ -67,7 +59,8 @@ final class ClientDeaths {
       return;
     }
     List<String> keys = VictimProcess.listKeys(victim.getNumber());
-    Request<RecordedTransaction> request = createUpdate("victim", Session.DEFAULT_TIMEOUT, keys);
+    Request<RecordedTransaction> request =
+        RecoveryProbes.createUpdate("victim", Session.DEFAULT_TIMEOUT, keys);
     RecordedTransaction transaction = victim.beginAttempt(request);
     try (victim) {
       transaction.runBody(request);
@@ -77,7 +70,7 @@ final class ClientDeaths {
       return;
     }
     Attempt attempt = victim.recordAttempt(transaction.createAttempt(Status.UNKNOWN, 0));
-    probeKeys("close", victim.getNumber());
+    RecoveryProbes.probeKeys(load.pickSession(random), "close", victim.getNumber());
     load.getResolver().trackAttempt(attempt);
   }
 
@@ -97,7 +90,7 @@ final class ClientDeaths {
     try {
       if (remainingAttempts.await(CHILD_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
         sendSignal(child, signal);
-        probeKeys("SIG" + signal, sessionNumber);
+        RecoveryProbes.probeKeys(load.pickSession(random), "SIG" + signal, sessionNumber);
         if (signal.equals("STOP")) {
           // The client now continues commits that others have already decided.
           sendSignal(child, "CONT");
@@ -149,58 +142,5 @@ final class ClientDeaths {
     if (!Signals.trySendSignal(child.toHandle(), signal)) {
       throw new IOException("cannot send SIG" + signal + " to process " + child.pid());
     }
-  }
-
-  /**
-   * Writes the keys of a dead client. After each failure it writes other keys of the same
-   * partitions; if that fails too, the cause is an outage, and the time limit starts again.
-   */
-  private void probeKeys(String cause, int sessionNumber) {
-    Session session = load.pickSession(random);
-    List<String> keys = VictimProcess.listKeys(sessionNumber);
-    List<String> controlKeys =
-        keys.stream().map(key -> key + KeyNames.SORT_SEPARATOR + "control").toList();
-    long deathNanos = recorder.getNanos();
-    long availableNanos = deathNanos;
-    while (!tryUpdate(session, "recovery", keys)) {
-      if (!tryUpdate(session, "control", controlKeys) || hasIsolatedReplica(session)) {
-        availableNanos = recorder.getNanos();
-      }
-      if (recorder.getNanos() - deathNanos > MAX_PROBE_NANOS) {
-        break;
-      }
-      Threads.sleep(Duration.ofMillis(20));
-    }
-    recorder.record(
-        new Event.ClientDeath(cause, sessionNumber, availableNanos, recorder.getNanos()));
-  }
-
-  private static boolean tryUpdate(Session session, String workload, List<String> keys) {
-    return session.runOnce(createUpdate(workload, PROBE_TIMEOUT, keys)).status()
-        == Status.COMMITTED;
-  }
-
-  private static Request<RecordedTransaction> createUpdate(
-      String workload, Duration timeout, List<String> keys) {
-    return new Request<>(
-        workload + Attempt.PROBE_SUFFIX, timeout, transaction -> transaction.incrementAll(keys));
-  }
-
-  /** Detects a partition between nodes that this client reaches, which can block recovery. */
-  private static boolean hasIsolatedReplica(Session session) {
-    ClusterStatus status = session.getDatabase().getClusterStatus();
-    Set<Integer> reachableNodeIds =
-        status.nodes().stream()
-            .filter(report -> report.error() == null)
-            .map(report -> report.node().nodeId())
-            .collect(Collectors.toSet());
-    return status.getShardHealth().stream()
-        .anyMatch(
-            shard ->
-                shard.healthyReplicaCount()
-                    < status.map().getShard(shard.shardId()).replicas().stream()
-                        .map(Endpoints::getNodeId)
-                        .filter(reachableNodeIds::contains)
-                        .count());
   }
 }
