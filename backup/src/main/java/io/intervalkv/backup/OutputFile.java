@@ -9,20 +9,27 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A file that grows by whole pages, with the cursors of the pages that it lacks. Thread-safe. */
-final class OutputFile {
+final class OutputFile implements AutoCloseable {
   record State(FileSummary summary, List<String> cursors) {}
 
   private final Path path;
   private final Set<EnumerationCursor> cursors = new LinkedHashSet<>();
+  private final @Nullable FileChannel syncChannel;
   private FileSummary summary;
 
   /** Confined to the thread that writes checkpoints. */
   private long syncedByteCount = -1;
 
-  /** Creates the file, or discards the bytes that were appended after {@code state}. */
-  OutputFile(Path path, State state) throws IOException {
+  /**
+   * Creates the file, or discards the bytes that were appended after {@code state}.
+   *
+   * @param shouldStayOpen whether to sync through one descriptor, which {@link #close} releases.
+   *     Linux promises to report a failed writeback only to the descriptors that were open then.
+   */
+  OutputFile(Path path, State state, boolean shouldStayOpen) throws IOException {
     this.path = path;
     this.summary = state.summary();
     state.cursors().forEach(text -> cursors.add(EnumerationCursor.parse(text)));
@@ -35,6 +42,7 @@ final class OutputFile {
       }
       channel.truncate(summary.byteCount());
     }
+    syncChannel = shouldStayOpen ? FileChannel.open(path, StandardOpenOption.WRITE) : null;
   }
 
   synchronized List<EnumerationCursor> getCursors() {
@@ -71,9 +79,20 @@ final class OutputFile {
       state = new State(summary, cursors.stream().map(EnumerationCursor::toString).toList());
     }
     if (state.summary().byteCount() != syncedByteCount) {
-      DurableFiles.syncPath(path);
+      if (syncChannel == null) {
+        DurableFiles.syncPath(path);
+      } else {
+        syncChannel.force(true);
+      }
       syncedByteCount = state.summary().byteCount();
     }
     return state;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (syncChannel != null) {
+      syncChannel.close();
+    }
   }
 }

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 
 /** Copies a pinned snapshot into files, with periodic checkpoints. */
 final class SnapshotCopy {
+  /** Half of the common limit of 1,024 descriptors. */
+  private static final int MAX_OPEN_FILE_COUNT = 512;
+
   private static final int PAGE_ROW_COUNT = 1000;
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(30);
 
@@ -174,9 +177,20 @@ final class SnapshotCopy {
 
   private TransferResult copyRows(List<OutputFile.State> states)
       throws IOException, InterruptedException {
-    for (OutputFile.State state : states) {
-      files.add(new OutputFile(target.getOutputFile(files.size()), state));
+    try {
+      for (OutputFile.State state : states) {
+        boolean shouldStayOpen = files.size() < MAX_OPEN_FILE_COUNT;
+        files.add(new OutputFile(target.getOutputFile(files.size()), state, shouldStayOpen));
+      }
+      return copyPages();
+    } finally {
+      for (OutputFile file : files) {
+        file.close();
+      }
     }
+  }
+
+  private TransferResult copyPages() throws IOException, InterruptedException {
     DurableFiles.syncPath(DurableFiles.getParent(target.getOutputFile(0)));
     try (Progress progress =
         new Progress(target.getOperation(), this::describeCompletion, settings.log())) {

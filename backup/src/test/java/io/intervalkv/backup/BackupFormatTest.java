@@ -111,10 +111,13 @@ class BackupFormatTest {
         new OutputFile.State(Manifest.readManifest(directory).files().get(2), List.of());
     Files.write(file, new byte[5], StandardOpenOption.APPEND);
 
-    assertThat(new OutputFile(file, state).syncState()).isEqualTo(state);
+    try (OutputFile output = new OutputFile(file, state, /* shouldStayOpen= */ false)) {
+      assertThat(output.syncState()).isEqualTo(state);
+    }
     assertThat(file).hasSize(state.summary().byteCount());
     Files.write(file, new byte[1]);
-    assertThatThrownBy(() -> new OutputFile(file, state)).hasMessageContaining("--abandon");
+    assertThatThrownBy(() -> new OutputFile(file, state, /* shouldStayOpen= */ true))
+        .hasMessageContaining("--abandon");
   }
 
   private void assertRefused(String expectedText) {
@@ -128,7 +131,8 @@ class BackupFormatTest {
     OutputFile file =
         new OutputFile(
             Manifest.resolveRowFile(directory, fileIndex),
-            new OutputFile.State(FileSummary.EMPTY, List.of()));
+            new OutputFile.State(FileSummary.EMPTY, List.of()),
+            /* shouldStayOpen= */ false);
     for (List<Row> block : blocks) {
       file.appendPage(
           BlockFormat.encodeBlock(block, file.getSummary().checksum()),
