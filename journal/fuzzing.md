@@ -31,6 +31,8 @@ Own measurements, one core per target on a busy machine. Each row is the longest
 - To check that ShardLeader can fail, a temporary patch removed the test that a decision lies in the vote's interval. The
   fuzzer reported the violated invariant within 40 s, from one seed.
 - Jazzer's `--coverage_report` showed 0% for classes that every input runs, so it was not used.
+- The corpus of Frame had become stale through format changes, and nothing failed, because a malformed input passes. It reached 386
+  coverage counters. With one valid frame of each type it reaches 1,024, and 1,111 after 45 s without a finding. Its test now decodes those frames.
 
 ## The model test of range reads
 
@@ -43,5 +45,4 @@ Own measurements, one core per target on a busy machine. Each row is the longest
 
 The cursor changes RocksDB's iterator bounds in place. RocksDB's source provides for that before a seek: `DBIter` keeps
 pointers to the bounds, and the level and block iterators repeat their cached comparisons because "MyRocks may update
-iterate bounds between seek". The sources read were not those of exactly the pinned release. Run the model test after
-each upgrade.
+iterate bounds between seek". Release 11.8.1 has the same code. Run the model test after each upgrade.
