@@ -4,6 +4,11 @@ import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.intervalkv.bench.cluster.LoopbackPorts;
 import io.intervalkv.verification.history.Event;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class GatewayProcess implements AutoCloseable {
   private final String connectString;
   private final Recorder recorder;
+
+  /**
+   * Outlives the channels. The default group of gRPC ends 1 s after its last channel, and a stream
+   * of a killed gateway then throws instead of reporting that it broke.
+   */
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("gateway-channel", true), NioIoHandler.newFactory());
+
   private volatile @Nullable Process process;
   private volatile @Nullable ManagedChannel channel;
   private volatile boolean isRunning;
@@ -39,7 +53,7 @@ final class GatewayProcess implements AutoCloseable {
     if (isRunning) {
       recorder.record(new Event.Fault(recorder.getNanos(), "KILL of the gateway"));
     }
-    close();
+    killProcess();
     int port = LoopbackPorts.findFreeRange(1);
     String address = LoopbackPorts.HOST + ":" + port;
     List<String> arguments =
@@ -58,6 +72,8 @@ final class GatewayProcess implements AutoCloseable {
       if (started.inputReader(StandardCharsets.UTF_8).lines().anyMatch(address::equals)) {
         channel =
             NettyChannelBuilder.forAddress(LoopbackPorts.HOST, port)
+                .eventLoopGroup(eventLoops)
+                .channelType(NioSocketChannel.class)
                 .proxyDetector(_ -> null)
                 .usePlaintext()
                 .build();
@@ -70,6 +86,11 @@ final class GatewayProcess implements AutoCloseable {
 
   @Override
   public void close() {
+    killProcess();
+    var _ = eventLoops.shutdownGracefully();
+  }
+
+  private void killProcess() {
     isRunning = false;
     Process currentProcess = process;
     if (currentProcess != null) {

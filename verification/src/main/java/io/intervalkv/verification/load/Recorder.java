@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Recorder implements AutoCloseable {
   private static final Duration STALL_PROBE_PERIOD = Duration.ofMillis(20);
   private static final Duration WRITE_PERIOD = Duration.ofMillis(20);
+  private static final int MAX_STACK_FRAME_COUNT = 30;
   private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final long originNanos = System.nanoTime();
@@ -86,7 +87,9 @@ public final class Recorder implements AutoCloseable {
   void recordUnexpected(Throwable exception) {
     recordAnomaly(
         ViolationKind.UNDOCUMENTED_BEHAVIOR,
-        exception + " at " + Arrays.stream(exception.getStackTrace()).limit(6).toList());
+        exception
+            + " at "
+            + Arrays.stream(exception.getStackTrace()).limit(MAX_STACK_FRAME_COUNT).toList());
   }
 
   /** Makes a blocking client call, and records it if it outlasts {@code timeout}. */
