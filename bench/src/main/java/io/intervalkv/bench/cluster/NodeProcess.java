@@ -40,6 +40,7 @@ public final class NodeProcess {
 
   private long childLogOffset;
   private boolean isRetired;
+  private boolean isJoining;
   private NodeAddress listenAddress;
 
   NodeProcess(
@@ -112,7 +113,7 @@ public final class NodeProcess {
     }
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
     arguments.add("--listen=" + listenAddress);
-    arguments.addAll(settings.createServerFlags(number));
+    arguments.addAll(settings.createServerFlags(number, isJoining));
     if (settings.hasTls()) {
       arguments.add(
           "--tls-directory="
@@ -155,6 +156,14 @@ public final class NodeProcess {
     } catch (IOException exception) {
       throw new LocalClusterException("cannot start " + this + ": " + exception, exception);
     }
+  }
+
+  /**
+   * Replaces {@code --initial-nodes} by {@code --join} in later starts. With an empty disk, an
+   * initial node otherwise cannot find its cluster once the other initial nodes are removed.
+   */
+  public synchronized void useJoinFlag() {
+    isJoining = true;
   }
 
   /** Sends SIGKILL, and waits until the process has released its port and its files. */
