@@ -12,6 +12,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Parameters;
 
 /** The flags and the steps that {@code node drain} and {@code node remove} share. */
 final class NodeChange {
+  private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(2);
+  private static final Duration SAMPLE_DELAY = Duration.ofMillis(100);
+
   @Parameters(paramLabel = "NODE", description = "The node's id, or its advertised host:port.")
   String nodeName = "";
 
@@ -36,7 +40,7 @@ final class NodeChange {
       ClusterStatus status = database.getClusterStatus();
       NodeInfo node = findNode(status.map());
       if (state != NodeState.ACTIVE) {
-        findBlockingCause(status, node.nodeId())
+        confirmBlockingCause(database, status, node.nodeId())
             .ifPresent(
                 cause -> {
                   throw new DatabaseException(
@@ -65,6 +69,18 @@ final class NodeChange {
         () ->
             new IllegalArgumentException(
                 "the cluster has no node " + nodeName + "; see 'intervalkv node list'"));
+  }
+
+  /** One sample can show no leader for a healthy shard whose leadership is being transferred. */
+  private static Optional<String> confirmBlockingCause(
+      Database database, ClusterStatus firstStatus, int nodeId) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_PERIOD.toNanos();
+    Optional<String> cause = findBlockingCause(firstStatus, nodeId);
+    while (cause.isPresent() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(SAMPLE_DELAY);
+      cause = findBlockingCause(database.getClusterStatus(), nodeId);
+    }
+    return cause;
   }
 
   /** The metadata shard checks the map alone, in which a node is down only after a delay. */
