@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +35,10 @@ final class ConfigFile {
           // Such a character would put the node into a zone of its own.
           new AmbiguousForm(
               "[\\p{Cf}\\p{Zs}&&[^ ]]", "remove its no-break space or invisible character"));
+
+  /** A line that is no comment, and has a backslash that is neither doubled nor at its end. */
+  private static final Pattern LINE_WITH_ESCAPE =
+      Pattern.compile("(?m)^(?!\\h*[#!])(?:[^\\\\\\r\\n]|\\\\\\\\)*+\\\\.+");
 
   private ConfigFile() {}
 
@@ -69,15 +74,22 @@ final class ConfigFile {
             return super.put(key, value);
           }
         };
+    String text;
     try {
-      String text = Files.readString(file);
-      properties.load(
-          new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+      String content = Files.readString(file);
+      text = content.startsWith(BYTE_ORDER_MARK) ? content.substring(1) : content;
+      properties.load(new StringReader(text));
     } catch (CharacterCodingException exception) {
       throw new IllegalArgumentException(file + " is not encoded in UTF-8", exception);
     } catch (IOException | IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "cannot read --config " + file + ": " + exception, exception);
+    }
+    Matcher escapeMatcher = LINE_WITH_ESCAPE.matcher(text);
+    if (escapeMatcher.find()) {
+      throw new IllegalArgumentException(
+          "%s: the backslash in \"%s\" would be dropped; remove it, or write two for one"
+              .formatted(file, escapeMatcher.group()));
     }
     return properties;
   }

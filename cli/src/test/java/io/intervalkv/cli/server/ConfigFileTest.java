@@ -67,6 +67,22 @@ class ConfigFileTest {
         .withMessageContaining("avoid-leadership is empty");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"zone=a\\b", "zone=a\\temp", "zone=a\\\\\\b", "zone=a\\ "})
+  void refusesBackslashThatWouldBeDropped(String line) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readFlags("# A comment.\n" + line + "\n", StandardCharsets.UTF_8))
+        .withMessageContaining("node.properties: the backslash in \"" + line + "\"");
+  }
+
+  @Test
+  void acceptsBackslashInCommentOrDoubledOrAtLineEnd() throws IOException {
+    String text = "\uFEFF # a\\b\r\nzone=a\\\\b\r\njoin=" + "a:1,".repeat(5000) + "\\\r\n  b:2\r\n";
+
+    assertThat(readFlags(text, StandardCharsets.UTF_8))
+        .containsExactly("--join=" + "a:1,".repeat(5000) + "b:2", "--zone=a\\b");
+  }
+
   @Test
   void refusesARepeatedKey() {
     assertThatIllegalArgumentException()
