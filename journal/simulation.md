@@ -111,3 +111,7 @@ clock, and would not help against a sample of 15 ms ago. So a forward step of ov
 
 A second reading found that the first later sample ended the confirmation. A node whose own clock is slow needs samples from two peers, so it
 never corrected its time while those arrived in different ticks. The confirmation now collects samples for another 250 ms.
+
+That window is shorter than the idle tick of 500 ms. With samples 100 and 400 ms after each tick, a `ClusterClock` with a slow local clock kept
+its own time for all 60 s of a trial, and corrected it 260 ms after the ticks returned to 10 ms. A window of 1 s would cover idle loops, but
+lets older samples confirm a step, which cannot be undone. It was left, because load ends the error and a logged time limits it.
