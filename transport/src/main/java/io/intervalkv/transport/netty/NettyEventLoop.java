@@ -134,7 +134,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return connection;
   }
 
-  /** Trades up to 6 ms per iteration for fewer packets, while many requests are pending. */
+  /** Delays frames by up to 6 ms for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);
   }
@@ -253,9 +253,15 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         }
         runGuardedTask(task);
       }
-      int writeCount = unflushedConnections.size();
-      for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
-        connection.flushFrames();
+      int writeCount = 0;
+      if (pacer == null || pacer.isWriteDue()) {
+        for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
+          connection.flushFrames();
+          writeCount++;
+        }
+      } else if (!unflushedConnections.isEmpty()) {
+        // A queued task keeps the next iteration from waiting for input.
+        execute(() -> {});
       }
       afterRunningAllTasks();
       finishedBusyNanos = getBusyNanos();
