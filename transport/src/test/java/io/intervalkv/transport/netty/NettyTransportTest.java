@@ -175,6 +175,21 @@ class NettyTransportTest {
   }
 
   @Test
+  void writesFramesThatPacingDeferredWithoutFurtherInput() throws Exception {
+    clientLoop.execute(() -> clientLoop.startPacing(() -> 1000));
+    List<Connection> connections =
+        IntStream.range(0, 90).mapToObj(index -> sendFrames(getAddress(), CLUSTER_ID, 0)).toList();
+    // An idle loop wakes once a second, so stalled rounds would exceed the timeout of the test.
+    for (int round = 0; round < 200; round++) {
+      clientLoop.execute(
+          () -> connections.forEach(connection -> connection.send(writer -> writer.writeByte(1))));
+      for (int index = 0; index < connections.size(); index++) {
+        assertThat(clientFrames.take()).containsExactly(1);
+      }
+    }
+  }
+
+  @Test
   void reportsRefusals() throws Exception {
     sendFrames(getAddress(), CLUSTER_ID + 1, 1);
     assertThat(clientCloses.take()).isEqualTo("refused: wrong clusterId");
