@@ -1,6 +1,5 @@
 package io.intervalkv.server.peer;
 
-import io.intervalkv.transport.Experiment;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -101,17 +100,12 @@ public final class LoopHealth {
 
   /** Returns whether a leader should move to a peer with the given peak delay. */
   public boolean isMuchSlower(long peerPeakDelayNanos) {
-    return isSlower(delayNanos, peerPeakDelayNanos);
-  }
-
-  private static boolean isSlower(long delayNanos, long otherDelayNanos) {
-    return delayNanos > Experiment.slowMicros * 1000
-        && delayNanos / Experiment.slowRatio > otherDelayNanos;
+    return isMuchSlower(delayNanos, peerPeakDelayNanos);
   }
 
   /** Returns whether a peer with the given peak delay is far from handing leadership back. */
   public boolean isComparable(long peerPeakDelayNanos) {
-    return !isDraining && !isSlower(2 * peerPeakDelayNanos, peakDelayNanos);
+    return !isDraining && !isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
   }
 
   private static boolean isSlow(long delayNanos) {

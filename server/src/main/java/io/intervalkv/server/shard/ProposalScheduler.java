@@ -1,7 +1,6 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.transport.Experiment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +15,10 @@ import java.util.function.LongSupplier;
 public final class ProposalScheduler {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
+  private static final int ROUND_TRIP_DIVISOR = 4;
+
+  /** The busier a loop is, the scarcer its CPU, and the more requests a longer interval merges. */
+  private static final long NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(25);
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(4000);
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -49,10 +52,10 @@ public final class ProposalScheduler {
             Math.min(
                 MAX_INTERVAL_NANOS,
                 Math.clamp(
-                        roundTripNanos.getAsLong() / Experiment.roundTripDivisor,
+                        roundTripNanos.getAsLong() / ROUND_TRIP_DIVISOR,
                         MIN_INTERVAL_NANOS,
                         MAX_BASE_INTERVAL_NANOS)
-                    + requestCount * Experiment.requestMicros * 1000),
+                    + requestCount * NANOS_PER_REQUEST),
         LAZY_DELAY_NANOS);
   }
 

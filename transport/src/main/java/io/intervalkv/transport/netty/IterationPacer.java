@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.transport.Experiment;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
@@ -11,9 +10,15 @@ import java.util.function.IntSupplier;
  * the request in it. See journal/pacing.md.
  */
 final class IterationPacer {
+  private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(90);
 
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(8000);
+
+  /** Input is handled between two writes too, so that the frames that it causes join the second. */
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
   /** The default timer slack of Linux, by which a shorter pause would be exceeded. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -31,10 +36,8 @@ final class IterationPacer {
    */
   static long computeIntervalNanos(int writeCount, int pendingRequestCount) {
     return Math.min(
-        Experiment.maxPassMicros * 1000,
-        Math.min(
-            writeCount * Experiment.writeMicros * 1000,
-            pendingRequestCount * NANOS_PER_PENDING_REQUEST));
+        MAX_INTERVAL_NANOS,
+        Math.min(writeCount * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
   boolean isWriteDue() {
@@ -49,8 +52,7 @@ final class IterationPacer {
               + computeIntervalNanos(writeCount, pendingRequestCount.getAsInt());
     }
     long pauseNanos =
-        Math.min(nextWriteNanos, iterationStartNanos + Experiment.pollMicros * 1000)
-            - System.nanoTime();
+        Math.min(nextWriteNanos, iterationStartNanos + POLL_INTERVAL_NANOS) - System.nanoTime();
     if (pauseNanos > MIN_PAUSE_NANOS) {
       LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);
     }

@@ -134,7 +134,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return connection;
   }
 
-  /** Delays frames by up to 6 ms for fewer packets, while many requests are pending. */
+  /** Delays frames by up to 8 ms for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);
   }
