@@ -10,8 +10,8 @@ class IterationPacerTest {
   @CsvSource({
     "an iteration without writes does not pause, 0, 1000, 0",
     "one transaction at a time is hardly delayed, 8, 8, 80",
-    "a busy client of a small cluster is limited by its writes, 12, 500, 840",
-    "a busy client of a large cluster is limited by the maximum, 90, 1000, 6000"
+    "a busy client of a small cluster is limited by its writes, 12, 500, 1080",
+    "a busy client of a large cluster is limited by the maximum, 90, 1000, 8000"
   })
   void computesInterval(String scenario, int writeCount, int pendingCount, long expectedMicros) {
     assertThat(IterationPacer.computeIntervalNanos(writeCount, pendingCount))
