@@ -101,6 +101,13 @@ so `ScriptedRaceTest.holdsKeyForReaderThatVotedBelowAbortedWriter` covers it.
 Seeds 1 to 3,000 took 45 s on 14 threads and 533 CPU-seconds, or 0.18 per seed, with the parallel collector and transparent huge
 pages. A seed has about 100,000 events and 600 transaction attempts. Nothing was tuned.
 
+## An expiry on a time that was not logged
+
+In seed 401858 on `df025ee`, most clocks jumped 0.5 s ahead for 34 ms, with an idempotency retention of 0.41 s. A leader found a row expired, the
+clocks returned, and the delete committed only 0.14 s above the row's version, so the request ran again. The other retention rules log
+the time that they act on. The delete now commits above that time (`ShardScanTest`). In real time a row still expires early by
+as much as most clocks are ahead.
+
 ## Two wrong clocks, one after the other
 
 Seeds 111091 and 111300 on `697bb7f` expired a pin minutes early. A loop still held the sample of a peer whose clock had been wrong,

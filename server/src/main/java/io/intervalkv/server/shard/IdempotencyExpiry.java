@@ -65,6 +65,7 @@ final class IdempotencyExpiry {
     }
   }
 
+  /** The deletes commit above {@code nowMicros}, also if the cluster time steps back meanwhile. */
   private void deleteRows(List<KeyAccess> deletes, long nowMicros) {
     AttemptId id =
         new AttemptId(
@@ -77,8 +78,8 @@ final class IdempotencyExpiry {
             id,
             DecisionFunction.VERSION,
             participants,
-            0,
-            nowMicros,
+            /* sessionVersion= */ nowMicros,
+            /* startMicros= */ nowMicros,
             1,
             0,
             deletes,

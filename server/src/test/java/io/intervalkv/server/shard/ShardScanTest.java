@@ -12,6 +12,7 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
@@ -172,6 +173,25 @@ class ShardScanTest {
                 .getVote()
                 .lower())
         .isGreaterThan(version);
+  }
+
+  @Test
+  void ordersDeleteOfIdempotencyRowAfterItsRetentionAlthoughTheClockStepsBack() {
+    Key key = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
+    long writeVersion = shard.commitWrite(key, VALUE);
+    long expiryVersion = writeVersion + TimeUnit.HOURS.toMicros(24);
+    AttemptId readerId = shard.createForeignId();
+    shard.sendPrepare(readerId, ShardHarness.createRead(key, writeVersion));
+    shard.loop.setWallClockMicros(expiryVersion);
+    // The pass at 2 s finds the row expired, and its delete waits for the reader.
+    shard.advanceMillis(2001);
+    shard.loop.setWallClockMicros(expiryVersion - TimeUnit.SECONDS.toMicros(1));
+    shard.sendDecision(readerId, new Committed(writeVersion + 1));
+    shard.advanceMillis(100);
+
+    ReadResult result = shard.readLatest(key).getResult();
+    assertThat(result.value()).isNull();
+    assertThat(result.writeVersion()).isGreaterThan(expiryVersion);
   }
 
   @Test
