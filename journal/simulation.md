@@ -108,6 +108,13 @@ clocks returned, and the delete committed only 0.14 s above the row's version, s
 the time that they act on. The delete now commits above that time (`ShardScanTest`). In real time a row still expires early by
 as much as most clocks are ahead.
 
+## A dead target with the restart quorum `all`
+
+In seed 470822 on `df025ee`, a machine that had been removed and added again was restored to its first disk, so it never started under its new id.
+It was the target of a move when all replicas restarted, and was then being removed. The shard waited for it, as `docs/guarantees.md` says, and
+the simulator loses no node for good under `all` for that reason. The simulated operator restarted such machines unless they were being removed.
+Under `all`, it now also restarts those while a shard lists them. Runs with `majority` are unchanged.
+
 ## Two wrong clocks, one after the other
 
 Seeds 111091 and 111300 on `697bb7f` expired a pin minutes early. A loop still held the sample of a peer whose clock had been wrong,

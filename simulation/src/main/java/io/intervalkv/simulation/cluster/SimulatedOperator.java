@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.server.restart.RestartQuorum;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,10 +45,17 @@ public final class SimulatedOperator {
       if (node.isRemoved()
           && member != null
           && member.nodeId() > cluster.getConfiguration().loopCounts().size()
-          && member.state() != NodeState.REMOVING) {
+          && isMemberRequired(member, map)) {
         node.wipeDisk();
         node.start();
       }
     }
+  }
+
+  /** With {@link RestartQuorum#ALL}, a restarted replica also waits for a member that leaves. */
+  private boolean isMemberRequired(NodeInfo member, ClusterMap map) {
+    return member.state() != NodeState.REMOVING
+        || (cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL
+            && !map.listHostedShards(member.nodeId()).isEmpty());
   }
 }
