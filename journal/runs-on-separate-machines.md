@@ -83,6 +83,8 @@ fast, so the time went to reads and retries. That was not examined further.
 | `8ee7d3b` | 1,830 s | About 130: the same kinds, clock jumps of all nodes, and 17 power losses of all nodes, four of them in the last 45 s | Passed; 739,498 commits, 28,855 unknown outcomes, 1,012 client deaths |
 | `0ab1cfc` | 1,830 s | About 110: the same kinds, power loss of a zone, and 21 power losses of all nodes | **Failed**: three calls exposed a `FUTURE_VERSION` refusal when all clocks jumped 45 s ahead. 772,330 commits, 30,682 unknown outcomes, 1,100 client deaths, no finding about data |
 | `54c4fc1` with `4f928af` | 1,830 s | About 130: the same kinds, slow links between zones, 26 power losses of all nodes, and 9 permanent jumps of all clocks by +45 s | Passed; 717,584 commits, 27,198 unknown outcomes, 938 client deaths |
+| `b074f8c`, with `--backups` | 1,830 s | 118 of the same kinds, with every clock jump undone and 12 power losses of all nodes; two replaced machines and a node lost for good; 81 drains, 15 removals and 15 joins | Passed; 665,335 commits, 21,086 unknown outcomes, 679 client deaths, 31 backups, 1,737 moves |
+| `df025ee`, with `--backups` | 1,830 s | 96 of the 118 planned, with 14 power losses of all nodes; two replaced machines and a node lost for good; 48 drains, 9 removals and 9 joins | Passed; 625,415 commits, 17,923 unknown outcomes, 535 client deaths, 19 backups, 19 exports, 1,317 moves |
 
 Both findings of `4c16bd2` came in the last 15 s, during three power losses of all nodes in a row.
 
@@ -101,7 +103,21 @@ the request until their deadline (`ClockLagRetry`), and the exemption is gone. `
 the router would count the wait as silence of the shard. The price is that a token from the far future fails only at the timeout.
 
 A jump of +45 s that is undone leaves the cluster time ahead for 48 minutes, so later jumps of that size change little. That is why
-the last run also has permanent ones.
+the run of `54c4fc1` also has permanent ones.
+
+**Slow moves in the run of `df025ee`.** Both runs with moves limit a replica copy to 1 MiB/s, so that faults hit copies in progress.
+In the second, the rebuild of shard 11 took 11 minutes and a move of shard 30 took 8.5. Three `node remove` commands exceeded their
+`--max-wait 240`. A copy starts again after each leader change or silence of its receiver, and faults were about 5 s apart. Once they
+stopped, the copies finished in 155 s and 87 s, under load. The probable cause of their size is the workload with values of up to 4 MiB,
+which `verify` gained between the runs: nodes with these shards had over 100 MB of blob files, but sizes per shard were not measured.
+
+**Why that run had fewer faults.** The next disk could be destroyed only after that rebuild, which cost 3 minutes. Then the script that
+waited for the end of the load took a line of a stack trace for the elapsed time. The last burst of power losses thus came 6 minutes early and
+cancelled the random faults, and one node kept its packet loss for over 4 minutes. Seven of the cancelled faults and the burst followed
+at the end. Two faults hit the machine of the lost node, where no server ran. The run was not repeated.
+
+The stack trace was Netty's report of a leaked read buffer in the process of `verify`. That buffer came from a pooled allocator and an NIO
+channel, which points to the checker's gRPC channel to the gateway that it kills: the client uses epoll where it is available. It was not reproduced.
 
 ## Seeds 1 to 100,000 of the simulator
 
