@@ -30,13 +30,16 @@ public record ShardSettings(
     int outcomeSlotCount,
     int maxCachedValueBytes,
     int valueFragmentBytes) {
+  /** The documented periods also hold if most clocks are 10 s wrong at their start and end. */
+  private static final Duration CLOCK_ERROR_MARGIN = Duration.ofMinutes(1);
+
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           Duration.ofSeconds(40),
           Duration.ofSeconds(60),
-          Duration.ofHours(24),
-          Duration.ofDays(30),
-          Duration.ofHours(24),
+          Duration.ofHours(24).plus(CLOCK_ERROR_MARGIN),
+          Duration.ofDays(30).plus(CLOCK_ERROR_MARGIN),
+          Duration.ofHours(24).plus(CLOCK_ERROR_MARGIN),
           Duration.ofSeconds(2),
           Duration.ofSeconds(10),
           Duration.ofMillis(500),

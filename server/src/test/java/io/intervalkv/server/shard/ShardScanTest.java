@@ -179,7 +179,8 @@ class ShardScanTest {
   void ordersDeleteOfIdempotencyRowAfterItsRetentionAlthoughTheClockStepsBack() {
     Key key = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
     long writeVersion = shard.commitWrite(key, VALUE);
-    long expiryVersion = writeVersion + TimeUnit.HOURS.toMicros(24);
+    long expiryVersion =
+        writeVersion + TimeUnit.MICROSECONDS.convert(ShardSettings.DEFAULT.idempotencyRetention());
     AttemptId readerId = shard.createForeignId();
     shard.sendPrepare(readerId, ShardHarness.createRead(key, writeVersion));
     shard.loop.setWallClockMicros(expiryVersion);
@@ -192,6 +193,15 @@ class ShardScanTest {
     ReadResult result = shard.readLatest(key).getResult();
     assertThat(result.value()).isNull();
     assertThat(result.writeVersion()).isGreaterThan(expiryVersion);
+  }
+
+  @Test
+  void keepsIdempotencyRowFor24HoursAlthoughTheClockErrorChangesBy20Seconds() {
+    Key key = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
+    long writeVersion = shard.commitWrite(key, VALUE);
+    shard.loop.setWallClockMicros(writeVersion + TimeUnit.SECONDS.toMicros(24 * 3600 + 20));
+    shard.advanceMillis(5000);
+    assertThat(shard.readLatest(key).getResult().value()).isEqualTo(VALUE);
   }
 
   @Test
