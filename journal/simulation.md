@@ -106,14 +106,15 @@ pages. A seed has about 100,000 events and 600 transaction attempts. Nothing was
 In seed 401858 on `df025ee`, most clocks jumped 0.5 s ahead for 34 ms, with an idempotency retention of 0.41 s. A leader found a row expired, the
 clocks returned, and the delete committed only 0.14 s above the row's version, so the request ran again. The other retention rules log
 the time that they act on. The delete now commits above that time (`ShardScanTest`). In real time a row still expires early by
-as much as most clocks are ahead.
+as much as most clocks are ahead, so the default retentions of idempotency keys and outcomes gained a margin of one minute.
 
 ## A dead target with the restart quorum `all`
 
 In seed 470822 on `df025ee`, a machine that had been removed and added again was restored to its first disk, so it never started under its new id.
 It was the target of a move when all replicas restarted, and was then being removed. The shard waited for it, as `docs/guarantees.md` says, and
 the simulator loses no node for good under `all` for that reason. The simulated operator restarted such machines unless they were being removed.
-Under `all`, it now also restarts those while a shard lists them. Runs with `majority` are unchanged.
+Under `all`, it now also restarts those if one of their shards has a recovering replica and no leader. A second reading found the first
+version, which lacked that condition, less strict than the original. Runs with `majority` are unchanged.
 
 ## Two wrong clocks, one after the other
 

@@ -4,6 +4,8 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.restart.RestartQuorum;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +58,18 @@ public final class SimulatedOperator {
   private boolean isMemberRequired(NodeInfo member, ClusterMap map) {
     return member.state() != NodeState.REMOVING
         || (cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL
-            && !map.listHostedShards(member.nodeId()).isEmpty());
+            && map.listHostedShards(member.nodeId()).stream().anyMatch(this::isAwaitingReports));
+  }
+
+  private boolean isAwaitingReports(ShardInfo shard) {
+    List<ReplicaStatus.Role> roles =
+        cluster.getNodes().stream()
+            .filter(SimulatedNode::isRunning)
+            .flatMap(node -> node.getReplicas().stream())
+            .filter(replica -> replica.shardId() == shard.shardId())
+            .map(ReplicaStatus::role)
+            .toList();
+    return roles.contains(ReplicaStatus.Role.RECOVERING)
+        && !roles.contains(ReplicaStatus.Role.LEADER);
   }
 }
