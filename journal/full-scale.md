@@ -114,3 +114,39 @@ The first ratio for pending deletions, 1.5, could never apply: RocksDB compares 
 9 servers at 30,000/s were refusing requests during the warm-up, and the run was not finished. 201 servers ran beside the 9, on other
 machines. Their clients made 26,000 socket writes a second each, because a pass is at most 6 ms. A longer pass was not tried.
 `docs/performance.md` has the figures of these runs and of the variants.
+
+## Handling input between a client's writes
+
+A paced client slept for its whole pass. A reply therefore waited for the next pass, and a task that exceeded the loop's quantum for the one after.
+`cb0196d` paces only the writes, and polls in between. `e54cbf7` has the switches for this comparison, and is in the history only. The
+machines were a new set of 90 with 5 cores and 25 with 6, at 150,000/s. Each figure is the median of eight seconds.
+
+| Poll, ms | Longest pass, ms | Other | Commit p50 / p99 | End-to-end p50 / p99 |
+|---|---|---|---|---|
+| None (before), three times | 6 | | 24.6 / 55, 23.4 / 52, 23.0 / 50 | 52 / 143, 48 / 111, 48 / 111 |
+| 1.5 | 6 | | 22.1 / 82 | 45 / 290 |
+| 0.5, twice | 6 | | 22.5 / 73, 22.0 / 63 | 46 / 183, 45 / 168 |
+| 0.5 | 4.5 | | 26.2 / 73 | 54 / 206 |
+| 0.5 | 6 | Shorter rounds | 20.0 / 57 | 42 / 131 |
+| 0.5 | 8 | | 18.3 / 52 | 38 / 118 |
+| 0.75, twice (chosen) | 8 | | 19.5 / 65, 19.5 / 55 | 41 / 153, 41 / 125 |
+| 0.75 | 10 | | 19.9 / 48 | 41 / 104 |
+| 0.75 | 8 | Shorter rounds | 19.1 / 49 | 39 / 103 |
+| 0.75, twice | 8 | Leaders leave a host at 5 ms and a ratio of 3 | 20.0 / 54, 18.6 / 46 | 42 / 115, 39 / 96 |
+| 0.75, twice | 8 | The same at 3 ms | 20.2 / 63, 20.6 / 53 | 43 / 1,018, 43 / 360; 81 elections |
+
+Polling by itself lowers the commit median by about 1.5 ms. It makes a longer pass affordable, and the tunnel's shorter queues then give 3 ms
+more. The earlier trial of 8 ms without polling had gained nothing. **No gain in the p99 is shown:** it follows the hosts from one minute to the
+next, and the rows with polling at 6 ms are even worse. A threshold of 5 ms for slow leaders may help, but is too close to the 3 ms that
+caused churn, and was not adopted. Two runs of 180 s on `cf0ad3d` had a commit p99 of 55 and 54, and an end-to-end p99 of 133 and 131. The first
+had servers on `e54cbf7` with default switches. A third run did not fit the budget.
+
+On one machine at 48,000/s, where a pass takes about 1 ms, three alternating runs of 20 s showed no difference: an end-to-end median of
+14.1, 14.1 and 13.2 before, and 14.0, 13.5 and 13.2 after. The limits held in 3 of 3 runs before, and 2 of 3 after (end-to-end p99 115).
+
+## Leaders on 60 of the 90 servers
+
+In each group of three, the server with the most steal in an earlier run got `--avoid-leadership`, and the client with the most steal was left out.
+One run of 180 s on `cf0ad3d`: 149,784 commits/s, commit 20.5 / 59, end-to-end p99 172, 0.15% failures. Server CPU fell from 525 to 427 µs per
+commit, and syncs from 0.58 to 0.26. The latency did not: most seconds of the first half had a commit p99 of 38 to 50, and most of the second half 50 to 125.
+Steal was not sampled in this run. Between the two runs before it, it had moved to other machines.

@@ -54,3 +54,5 @@ A first run at 15 KB showed 135, 111, 76 and 88, which was noise. Direct I/O sav
 
 Limiting the round-trip term to 0.75 ms (`38628f5`) was meant to help distant zones. It gave a saturated node on jittery links more
 rounds, so that `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint` failed (2,669 timely commits, against a limit of 2,720). It was undone.
+
+A client now polls between its writes, and a pass lasts 90 µs per write and at most 8 ms: see `full-scale.md`.

@@ -105,3 +105,16 @@ figure above. The peers used `--find-rate` with runs of 10 s, and the first Foun
 
 Saturated, IntervalKV commits 3 to 3.5 times as much as the best peer. On quiet hosts, its 48,000/s are 2.6 times PostgreSQL's best
 saturated rate. FoundationDB is below the figure of the design documents, and still needs tuning on a quiet host.
+
+## FoundationDB's layout, on a shared machine
+
+`--find-rate` with runs of 10 s, at a load average of 12 to 36 from other work.
+
+| Settings | Highest rate that held three times | Highest that held once |
+|---|---|---|
+| 10 storage processes, 2 resolvers, 7 clients, `transactions=288` | Not found: the host slowed down during the search | 12,000; 15,000 had 5.9% aborts |
+| The same with `transactions=224` | 10,818 | 11,700 |
+| One commit proxy, batch intervals of at most 1 ms, `transactions=224` | 10,002 | 10,818 |
+
+IntervalKV, between those two searches, held 21,636/s in 1 of 3 runs and 32,454/s in none: its end-to-end p99 was 85 to 336 ms.
+It suffers more than FoundationDB when its threads wait for a core.

@@ -48,6 +48,21 @@ Three alternating runs of 8 s, 12 shards, 4 loops, nodes started with `cluster s
 
 At a low rate, rounds are short and fixed costs still dominate.
 
+## `baseline` against `9e31f06`
+
+The same method, with runs of 15 s and six client processes, on a quiet host.
+
+| Offered | Commit | Commits/s | Commit p99, ms | End-to-end p99, ms | Server CPU, µs |
+|---|---|---|---|---|---|
+| 7,500/s | `baseline` | 7,500 | 8, 13, 19 | 23, 22, 35 | 1,025, 969, 984 |
+| | `9e31f06` | 7,500 | 4, 4, 4 | 8, 8, 8 | 756, 764, 741 |
+| 40,000/s | `baseline` | 6,605, 6,581, 6,224 | 1,950, 1,892, 2,073 | Over 10,000 | 2,200, 2,241, 2,396 |
+| | `9e31f06` | 40,006, 39,990, 40,277 | 17, 17, 30 | 34, 34, 207 | 164, 166, 170 |
+
+A comparison of `54c4fc1` and `b074f8c`, meant to show the cost of membership and monitoring, ran on a host that withheld about 10 cores. Both
+commits were overloaded at 40,000/s, with 502 to 718 and 389 to 710 µs per commit, so it shows nothing. `193f5a9`, which has those features,
+used 209 to 229 µs at 48,000/s, against 211 to 249 before them on other machines.
+
 ## A burst, before and after the windows per endpoint
 
 25,000/s, and 144,000/s for 5 s; three alternating runs. The later commit also has the longer rounds.
