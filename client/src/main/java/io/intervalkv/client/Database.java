@@ -148,7 +148,7 @@ public interface Database extends AutoCloseable {
 
   CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id);
 
-  /** Returns a token that orders another session's transactions after this session's. */
+  /** Returns a token that orders each transaction that it is passed to after this session's. */
   SessionToken getSessionToken();
 
   /**

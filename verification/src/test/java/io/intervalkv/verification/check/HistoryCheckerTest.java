@@ -277,6 +277,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void passesTokenOrderToSessionOnlyThroughAttemptThatObservedSomething() {
+    addReaderBehindSession().setSession(2).setTimes(30, 1000);
+    AttemptBuilder aborted =
+        record.addAttempt(Status.ABORTED, 0).setSession(2).setTimes(10, 20).setToken(1, 6);
+    assertViolations();
+    aborted.addUnversionedAbsence("unwritten");
+    assertViolations(DEPENDENCY_CYCLE);
+  }
+
+  @Test
   void rejectsAbsenceThatFitsNoVersion() {
     record.addCommit(10).addPut("x", 1);
     AttemptBuilder first = record.addCommit(20).addPut("y", 1);
