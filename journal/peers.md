@@ -118,3 +118,8 @@ saturated rate. FoundationDB is below the figure of the design documents, and st
 
 IntervalKV, between those two searches, held 21,636/s in 1 of 3 runs and 32,454/s in none: its end-to-end p99 was 85 to 336 ms.
 It suffers more than FoundationDB when its threads wait for a core.
+
+## Side by side on `ebd6afe`
+
+`docs/performance.md` has the results. PostgreSQL's search held 15,000/s and 16,875/s once each, saturated at 18,324, and then missed at every rate from 16,875
+down to 9,749 with an end-to-end p99 of 135 ms or more, until it was stopped after 400 s. The cause was not examined, so its best single run is the figure to beat.
