@@ -150,3 +150,8 @@ In each group of three, the server with the most steal in an earlier run got `--
 One run of 180 s on `cf0ad3d`: 149,784 commits/s, commit 20.5 / 59, end-to-end p99 172, 0.15% failures. Server CPU fell from 525 to 427 µs per
 commit, and syncs from 0.58 to 0.26. The latency did not: most seconds of the first half had a commit p99 of 38 to 50, and most of the second half 50 to 125.
 Steal was not sampled in this run. Between the two runs before it, it had moved to other machines.
+
+## Zones 10 ms apart, with polling clients
+
+One run on `c85714d` (30 servers, 4 clients, 15,000/s): commit 29.6 / 49.9, end-to-end p99 100.4. `0ab1cfc` had 26.4 / 48 and 95 on other machines.
+Whether the longer pass or the machines cost those 3 ms was not separated.
