@@ -3,10 +3,13 @@ package io.intervalkv.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -113,11 +116,24 @@ class ArchitectureTest {
 
   @Test
   void keepsServerPackagesFreeOfCycles() {
-    slices()
-        .matching("io.intervalkv.server.(*)..")
-        .should()
-        .beFreeOfCycles()
-        .check(PRODUCTION_CLASSES);
+    MutableGraph<String> graph = GraphBuilder.directed().build();
+    for (JavaClass origin : PRODUCTION_CLASSES) {
+      for (Dependency dependency : origin.getDirectDependenciesFromSelf()) {
+        String source = findServerPackage(origin);
+        String target = findServerPackage(dependency.getTargetClass().getBaseComponentType());
+        if (source != null && target != null && !source.equals(target)) {
+          graph.putEdge(source, target);
+        }
+      }
+    }
+    assertThat(graph.edges()).isNotEmpty();
+    assertThat(Graphs.hasCycle(graph)).as("a cycle among %s", graph.edges()).isFalse();
+  }
+
+  /** Returns the name of the package directly below the server's root, or null. */
+  private static String findServerPackage(JavaClass type) {
+    String name = type.getPackageName();
+    return name.startsWith("io.intervalkv.server.") ? name.split("\\.", -1)[3] : null;
   }
 
   @Test
