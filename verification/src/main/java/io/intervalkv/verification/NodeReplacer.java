@@ -71,7 +71,6 @@ final class NodeReplacer {
     NodeProcess process = cluster.getNode(replaced.address());
     String nodeId = Integer.toString(replaced.nodeId());
     members.add(spare);
-    members.forEach(NodeProcess::useJoinFlag);
     if (spares.size() % 2 == 1) {
       faultListener.accept("DRAIN of node " + process.getNumber());
       runNodeCommand("drain", nodeId, "--no-wait");

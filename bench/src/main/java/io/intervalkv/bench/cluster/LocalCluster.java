@@ -51,7 +51,14 @@ public final class LocalCluster implements AutoCloseable {
     this.nodes =
         IntStream.rangeClosed(1, settings.nodeCount())
             .mapToObj(
-                number -> new NodeProcess(directory, settings, number, isTemporary, features, cpus))
+                number ->
+                    new NodeProcess(
+                        directory.resolve("node" + number),
+                        settings,
+                        number,
+                        isTemporary,
+                        features,
+                        cpus))
             .toList();
   }
 
@@ -212,10 +219,22 @@ public final class LocalCluster implements AutoCloseable {
    * ClusterFeature#NETWORK_FAULTS}.
    */
   public NetworkConditions getNetwork() {
+    return getProxy().getConditions();
+  }
+
+  /**
+   * Sends new connections to the advertised address of {@code node} to that process, like a change
+   * of DNS. Requires {@link ClusterFeature#NETWORK_FAULTS}.
+   */
+  public void routeConnectionsTo(NodeProcess node) {
+    getProxy().routeNode(node.getNumber(), node.getListenAddress());
+  }
+
+  private ClusterProxy getProxy() {
     if (proxy == null) {
       throw new IllegalStateException("the cluster was started without NETWORK_FAULTS");
     }
-    return proxy.getConditions();
+    return proxy;
   }
 
   public Path getDirectory() {

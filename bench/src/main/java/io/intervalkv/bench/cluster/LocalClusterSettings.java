@@ -160,14 +160,14 @@ public record LocalClusterSettings(
 
   /**
    * Returns the flags of the {@code server} command, except {@code --listen} and those that name
-   * files or processes. With {@code isJoining}, an initial node also gets {@code --join}.
+   * files or processes.
    */
-  List<String> createServerFlags(int nodeNumber, boolean isJoining) {
+  List<String> createServerFlags(int nodeNumber) {
     List<String> flags = new ArrayList<>(extraServerFlags);
     flags.add("--advertise=" + getAddress(nodeNumber));
     flags.add("--zone=zone" + ((nodeNumber - 1) % ZONE_COUNT + 1));
     flags.add("--loops=" + loopCount);
-    if (nodeNumber <= initialNodeCount && !isJoining) {
+    if (nodeNumber <= initialNodeCount) {
       flags.add("--initial-nodes=" + formatAddresses(IntStream.rangeClosed(1, initialNodeCount)));
       flags.add("--shards=" + shardCount);
     } else {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +41,10 @@ public final class NodeProcess {
 
   private long childLogOffset;
   private boolean isRetired;
-  private boolean isJoining;
   private NodeAddress listenAddress;
 
   NodeProcess(
-      Path clusterDirectory,
+      Path directory,
       LocalClusterSettings settings,
       int number,
       boolean isTemporary,
@@ -54,8 +54,8 @@ public final class NodeProcess {
     this.features = features;
     this.number = number;
     this.settings = settings;
-    this.clusterDirectory = clusterDirectory;
-    this.directory = clusterDirectory.resolve("node" + number);
+    this.clusterDirectory = Objects.requireNonNull(directory.getParent());
+    this.directory = directory;
     this.isTemporary = isTemporary;
     this.listenAddress = settings.getAddress(number);
   }
@@ -75,7 +75,7 @@ public final class NodeProcess {
 
   /** Returns the file that receives the stdout and stderr of every process of this node. */
   public Path getLogFile() {
-    return directory.resolve("node.log");
+    return clusterDirectory.resolve("node" + number, "node.log");
   }
 
   /** Returns true also while the process is paused. */
@@ -113,7 +113,7 @@ public final class NodeProcess {
     }
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
     arguments.add("--listen=" + listenAddress);
-    arguments.addAll(settings.createServerFlags(number, isJoining));
+    arguments.addAll(settings.createServerFlags(number));
     if (settings.hasTls()) {
       arguments.add(
           "--tls-directory="
@@ -156,14 +156,6 @@ public final class NodeProcess {
     } catch (IOException exception) {
       throw new LocalClusterException("cannot start " + this + ": " + exception, exception);
     }
-  }
-
-  /**
-   * Replaces {@code --initial-nodes} by {@code --join} in later starts. With an empty disk, an
-   * initial node otherwise cannot find its cluster once the other initial nodes are removed.
-   */
-  public synchronized void useJoinFlag() {
-    isJoining = true;
   }
 
   /** Sends SIGKILL, and waits until the process has released its port and its files. */
@@ -232,6 +224,18 @@ public final class NodeProcess {
       throw new LocalClusterException(
           "cannot write " + getSyncDelayFile() + ": " + exception, exception);
     }
+  }
+
+  /**
+   * Returns a second machine with this node's flags and log file, but its own data directory and
+   * listen address. The caller starts and kills it.
+   */
+  public NodeProcess createDuplicate() {
+    Path duplicateDirectory = clusterDirectory.resolve("node" + number + "-duplicate");
+    NodeProcess duplicate =
+        new NodeProcess(duplicateDirectory, settings, number, isTemporary, features, cpus);
+    duplicate.setListenAddress(new NodeAddress(LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1)));
+    return duplicate;
   }
 
   /** Leaves the advertised address to a proxy, from the next start on. */

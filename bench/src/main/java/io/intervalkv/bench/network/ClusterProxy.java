@@ -22,7 +22,9 @@ import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +39,7 @@ public final class ClusterProxy implements AutoCloseable {
           new DefaultThreadFactory("cluster-proxy", true),
           Sockets.createIoHandlerFactory());
   private final NetworkConditions conditions;
+  private final Map<Integer, NodeAddress> listenAddresses = new ConcurrentHashMap<>();
 
   public ClusterProxy(int nodeCount) {
     conditions = new NetworkConditions(nodeCount);
@@ -49,6 +52,7 @@ public final class ClusterProxy implements AutoCloseable {
   /** Listens for the node whose id is {@code nodeNumber}. */
   public void addNode(int nodeNumber, NodeAddress advertisedAddress, NodeAddress listenAddress)
       throws IOException {
+    routeNode(nodeNumber, listenAddress);
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
     Throwable failure =
         new ServerBootstrap()
@@ -58,7 +62,7 @@ public final class ClusterProxy implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new HandshakeReader(nodeNumber, listenAddress));
+                    channel.pipeline().addLast(new HandshakeReader(nodeNumber));
                   }
                 })
             .bind(advertisedAddress.host(), advertisedAddress.port())
@@ -68,6 +72,11 @@ public final class ClusterProxy implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + advertisedAddress + ": " + failure.getMessage(), failure);
     }
+  }
+
+  /** Forwards new connections for {@code nodeNumber} to {@code listenAddress}. Open ones stay. */
+  public void routeNode(int nodeNumber, NodeAddress listenAddress) {
+    listenAddresses.put(nodeNumber, listenAddress);
   }
 
   @Override
@@ -82,9 +91,9 @@ public final class ClusterProxy implements AutoCloseable {
     private final ByteBuf input = Unpooled.buffer();
     private boolean isConnecting;
 
-    HandshakeReader(int targetNumber, NodeAddress listenAddress) {
+    HandshakeReader(int targetNumber) {
       this.targetNumber = targetNumber;
-      this.listenAddress = listenAddress;
+      this.listenAddress = Objects.requireNonNull(listenAddresses.get(targetNumber));
     }
 
     @Override
