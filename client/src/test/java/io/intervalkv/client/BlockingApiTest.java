@@ -126,7 +126,7 @@ class BlockingApiTest {
           decisions.add(frame.request());
         } else {
           connection.send(
-              new ReplyFrame(frame.requestId(), 0, 0, false, createReply(frame.request())));
+              new ReplyFrame(frame.requestId(), 0, 0, 0, false, createReply(frame.request())));
         }
       }
 

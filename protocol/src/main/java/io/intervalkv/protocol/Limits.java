@@ -17,6 +17,12 @@ public final class Limits {
 
   public static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /**
+   * How far a version can be ahead of the fastest cluster time, unless a clock has stepped back.
+   * Clients rely on it to bound the wait before an acknowledgement.
+   */
+  public static final long MAX_VERSION_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
+
   /** The most rows in one reply to a scan or an enumeration. */
   public static final int MAX_PAGE_ROW_COUNT = 10_000;
 

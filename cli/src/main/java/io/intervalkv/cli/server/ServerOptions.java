@@ -120,6 +120,13 @@ final class ServerOptions {
   int snapshotMebibytesPerSecond =
       (int) (MembershipSettings.DEFAULT.snapshotBytesPerSecond() >> 20);
 
+  @Option(
+      names = "--max-clock-skew-micros",
+      paramLabel = "N",
+      description =
+          "Real-time order holds while the nodes' wall clocks differ by at most this. A value above the time of a replication round delays commits. Use one value on all nodes. Default: ${DEFAULT-VALUE}.")
+  long maxClockSkewMicros = NodeTuning.DEFAULT_MAX_CLOCK_SKEW.toNanos() / 1000;
+
   @Mixin MonitoringOptions monitoringOptions = new MonitoringOptions();
 
   @Mixin TlsOptions tlsOptions = new TlsOptions();
@@ -153,6 +160,11 @@ final class ServerOptions {
       throw new IllegalArgumentException("server needs --data-directory");
     }
     return dataDirectory;
+  }
+
+  private Duration getMaxClockSkew() {
+    ArgumentChecks.checkRange("--max-clock-skew-micros", maxClockSkewMicros, 0, 1_000_000);
+    return Duration.ofNanos(maxClockSkewMicros * 1000);
   }
 
   private MembershipSettings createMembershipSettings() {
@@ -192,6 +204,7 @@ final class ServerOptions {
             loopCount,
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT
+                .withMaxClockSkew(getMaxClockSkew())
                 .withMembership(createMembershipSettings())
                 .withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();

@@ -106,6 +106,15 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** See {@link Request.GetFreshVersion}. */
+  record VersionReply(long version) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(29);
+      writer.writeLong(version);
+    }
+  }
+
   /** The shard has committed a pin at or below {@code version}, or the pin's removal. */
   record PinReply(long version) implements Reply {
     @Override
@@ -175,6 +184,7 @@ public sealed interface Reply extends Encodable {
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
+      case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };
   }

@@ -9,16 +9,23 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param serverMicros the node's estimate of the cluster time, from which clients create ids; 0 if
  *     the node has not compared its clock with another node's yet
+ * @param maxClockSkewMicros the node's setting: how far the cluster times of two nodes may differ
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param isSaturated whether the replying loop has had no idle time lately
  */
 public record ReplyFrame(
-    long requestId, long serverMicros, long mapEpoch, boolean isSaturated, Reply reply)
+    long requestId,
+    long serverMicros,
+    long maxClockSkewMicros,
+    long mapEpoch,
+    boolean isSaturated,
+    Reply reply)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
+    writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
     writer.writeBoolean(isSaturated);
     reply.encode(writer);
@@ -29,6 +36,7 @@ public record ReplyFrame(
         new ReplyFrame(
             reader.readVarLong(),
             reader.readNonNegativeLong(),
+            reader.readVarInt(),
             reader.readVarLong(),
             reader.readBoolean(),
             Reply.decode(reader));

@@ -273,6 +273,18 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Answered with {@link Reply.VersionReply}, after a barrier. The maximum over all data shards is
+   * at or above every commit that was acknowledged or read before the first request, whatever the
+   * clocks show.
+   */
+  record GetFreshVersion() implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(29);
+    }
+  }
+
+  /**
    * Creates, renews or removes a pin, which keeps all versions from its own upward readable;
    * answered with {@link Reply.PinReply}.
    *
@@ -447,6 +459,7 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong());
       case 12 -> new GetChecksum();
       case 20 -> new ListUndecided(reader.readVarLong());
+      case 29 -> new GetFreshVersion();
       case 32 -> new ListNodes();
       case 33 -> new SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
       case 34 -> new AddNode(NodeInfo.decode(reader));

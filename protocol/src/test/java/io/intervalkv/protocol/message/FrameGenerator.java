@@ -39,6 +39,7 @@ final class FrameGenerator {
             new Request.GetClusterMap(),
             new Request.GetStatus(),
             new Request.GetChecksum(),
+            new Request.GetFreshVersion(),
             new Request.ListNodes(),
             new Request.SetNodeState(generateInt(), selectConstant(NodeState.values())),
             new Request.AddNode(generateMap().getNode(1)),
@@ -111,6 +112,7 @@ final class FrameGenerator {
                 generateLong(),
                 generateLong()),
             new Reply.UndecidedReply(generateList(this::generateUndecidedVote), generateInt()),
+            new Reply.VersionReply(generateLong()),
             new Reply.PinReply(generateLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
@@ -118,7 +120,12 @@ final class FrameGenerator {
         .map(
             reply ->
                 new ReplyFrame(
-                    generateLong(), generateLong(), generateLong(), random.nextBoolean(), reply))
+                    generateLong(),
+                    generateLong(),
+                    generateInt(),
+                    generateLong(),
+                    random.nextBoolean(),
+                    reply))
         .toList();
   }
 

@@ -10,6 +10,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.peer.ClusterClock;
 import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
@@ -83,6 +84,7 @@ final class LoopRuntime
             tuning.failureDetection(),
             map,
             endpoint,
+            new ClusterClock(loop, tuning.maxClockSkew()),
             new TickTimer(loop, tuning.failureDetection(), this::tick),
             this::routeFrame);
     this.proposalScheduler = ProposalScheduler.createPaced(loop, this::getRoundTripNanos);
@@ -291,6 +293,11 @@ final class LoopRuntime
     return map.getEpoch() == 1
         && !replicas.isEmpty()
         && replicas.stream().allMatch(replica -> replica.getStatus().term() == 0);
+  }
+
+  @Override
+  public long getMaxClockSkewMicros() {
+    return peerMonitor.getClock().getMaxClockSkewMicros();
   }
 
   @Override

@@ -18,6 +18,8 @@ import java.time.Duration;
  *     which, with the write buffers, bounds the entries that a restart applies again
  * @param slowThreshold the duration from which a request appears in the {@link SlowLog}
  * @param entryBufferBytes the memory for the unapplied entries of all replicas of the node
+ * @param maxClockSkew the difference between the nodes' wall clocks up to which real-time order
+ *     holds
  */
 public record NodeTuning(
     RaftSettings raft,
@@ -30,7 +32,11 @@ public record NodeTuning(
     long maxReplayBytes,
     Duration slowThreshold,
     MembershipSettings membership,
-    long entryBufferBytes) {
+    long entryBufferBytes,
+    Duration maxClockSkew) {
+  /** Shorter than a replication round on one machine, so that acknowledgements need not wait. */
+  public static final Duration DEFAULT_MAX_CLOCK_SKEW = Duration.ofNanos(250_000);
+
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 
   public static final NodeTuning DEFAULT =
@@ -72,7 +78,8 @@ public record NodeTuning(
         maxReplayBytes,
         SlowLog.DEFAULT_THRESHOLD,
         MembershipSettings.DEFAULT,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        DEFAULT_MAX_CLOCK_SKEW);
   }
 
   public NodeTuning withSlowThreshold(Duration newThreshold) {
@@ -87,7 +94,8 @@ public record NodeTuning(
         maxReplayBytes,
         newThreshold,
         membership,
-        entryBufferBytes);
+        entryBufferBytes,
+        maxClockSkew);
   }
 
   public NodeTuning withBuffers(long newEntryBufferBytes, RequestLimits newRequestLimits) {
@@ -102,7 +110,8 @@ public record NodeTuning(
         maxReplayBytes,
         slowThreshold,
         membership,
-        newEntryBufferBytes);
+        newEntryBufferBytes,
+        maxClockSkew);
   }
 
   public NodeTuning withMembership(MembershipSettings newMembership) {
@@ -117,7 +126,24 @@ public record NodeTuning(
         maxReplayBytes,
         slowThreshold,
         newMembership,
-        entryBufferBytes);
+        entryBufferBytes,
+        maxClockSkew);
+  }
+
+  public NodeTuning withMaxClockSkew(Duration newMaxClockSkew) {
+    return new NodeTuning(
+        raft,
+        log,
+        stateStore,
+        failureDetection,
+        shard,
+        snapshot,
+        requestLimits,
+        maxReplayBytes,
+        slowThreshold,
+        membership,
+        entryBufferBytes,
+        newMaxClockSkew);
   }
 
   /** Returns the settings of one of the node's {@code replicaCount} replicas. */

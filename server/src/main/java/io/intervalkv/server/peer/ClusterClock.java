@@ -1,17 +1,24 @@
 package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's estimate of the cluster time: the lower median of the wall clocks of its node and of
- * its peers' nodes. Clocks are kept as offsets from the monotonic clock, so that a query costs one
- * clock read.
+ * One loop's cluster time: the wall clock of its node, unless the samples prove that it differs
+ * from the lower median of its own and its peers' wall clocks by more than {@code maxClockSkew}.
+ * Then it is the nearest time that this median can have. Clocks are kept as offsets from the
+ * monotonic clock, so that a query costs one clock read.
+ *
+ * <p>A sample is an interval as wide as its round trip, because the delay of either direction is
+ * unknown. The cluster time therefore stays between the slowest and the fastest wall clock under
+ * any network delay. Real-time order relies on that.
  *
  * <p>A logged time cannot be undone, and the last sample of a peer may be from a clock error that
  * has ended. So a large forward step needs a confirmation by later samples, unless three or more
@@ -24,28 +31,37 @@ public final class ClusterClock {
   private static final long MAX_UNCONFIRMED_STEP_MICROS = TimeUnit.SECONDS.toMicros(2);
   private static final long CONFIRMATION_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
-  private record Sample(long offsetMicros, long receiveMicros) {}
+  private record Sample(long minOffsetMicros, long maxOffsetMicros, long receiveMicros) {}
 
   private final EventLoop loop;
+  private final long maxClockSkewMicros;
   private final Map<Integer, Sample> samplesByNodeId = new TreeMap<>();
 
   /** While a step is pending: the monotonic time from which samples can confirm it. */
   private @Nullable Long confirmationStartMicros;
 
-  private long medianOffsetMicros;
+  private long localOffsetMicros;
+  private long clusterOffsetMicros;
   private long loggedMicros;
   private long loggedAtMonotonicMicros;
 
-  public ClusterClock(EventLoop loop) {
+  public ClusterClock(EventLoop loop, Duration maxClockSkew) {
     this.loop = loop;
-    updateMedian();
+    this.maxClockSkewMicros = TimeUnit.MICROSECONDS.convert(maxClockSkew);
+    updateOffset();
   }
 
-  /** Records the present wall clock of another node. It takes effect at {@link #updateMedian}. */
-  void recordPeerSample(int nodeId, long wallClockMicros) {
-    long nowMicros = getMonotonicMicros();
-    if (samplesByNodeId.put(nodeId, new Sample(wallClockMicros - nowMicros, nowMicros)) == null) {
-      updateMedian();
+  /**
+   * Records that another node read {@code wallClockMicros} between the local monotonic times {@code
+   * earliestNanos} and {@code receiveNanos}. It takes effect at {@link #updateOffset}.
+   */
+  void recordPeerSample(int nodeId, long wallClockMicros, long earliestNanos, long receiveNanos) {
+    long receiveMicros = receiveNanos / 1000;
+    Sample sample =
+        new Sample(
+            wallClockMicros - receiveMicros, wallClockMicros - earliestNanos / 1000, receiveMicros);
+    if (samplesByNodeId.put(nodeId, sample) == null) {
+      updateOffset();
     }
   }
 
@@ -54,9 +70,10 @@ public final class ClusterClock {
     samplesByNodeId.keySet().retainAll(nodeIds);
   }
 
-  /** Samples the local wall clock, and recomputes the median. */
-  void updateMedian() {
-    long offsetMicros = computeMedianOffsetMicros(Long.MIN_VALUE);
+  /** Samples the local wall clock, and recomputes the offset of the cluster time. */
+  void updateOffset() {
+    sampleLocalClock();
+    long offsetMicros = computeOffsetMicros(Long.MIN_VALUE);
     if (hasPeerSample() && isLargeStep(offsetMicros) && !isStepUnanimous()) {
       if (confirmationStartMicros == null) {
         confirmationStartMicros = getMonotonicMicros() + CONFIRMATION_DELAY_MICROS;
@@ -66,7 +83,7 @@ public final class ClusterClock {
           .allMatch(sample -> sample.receiveMicros() < startMicros)) {
         return;
       }
-      long confirmedOffsetMicros = computeMedianOffsetMicros(startMicros);
+      long confirmedOffsetMicros = computeOffsetMicros(startMicros);
       // With a slow local clock, the samples of two peers are needed, which may arrive apart.
       if (!isLargeStep(confirmedOffsetMicros)
           && getMonotonicMicros() < startMicros + CONFIRMATION_DELAY_MICROS) {
@@ -74,36 +91,59 @@ public final class ClusterClock {
       }
       offsetMicros = Math.min(offsetMicros, confirmedOffsetMicros);
     }
-    medianOffsetMicros = offsetMicros;
+    clusterOffsetMicros = offsetMicros;
     confirmationStartMicros = null;
   }
 
   private boolean isLargeStep(long offsetMicros) {
-    return offsetMicros - medianOffsetMicros > MAX_UNCONFIRMED_STEP_MICROS;
+    return offsetMicros - clusterOffsetMicros > MAX_UNCONFIRMED_STEP_MICROS;
   }
 
   private boolean isStepUnanimous() {
     return samplesByNodeId.size() > 1
-        && isLargeStep(getLocalOffsetMicros())
-        && samplesByNodeId.values().stream().allMatch(sample -> isLargeStep(sample.offsetMicros()));
+        && isLargeStep(localOffsetMicros)
+        && samplesByNodeId.values().stream()
+            .allMatch(sample -> isLargeStep(sample.minOffsetMicros()));
   }
 
-  private long getLocalOffsetMicros() {
-    return loop.getWallClockMicros() - getMonotonicMicros();
+  /** Keeps the offset unless it is provably wrong: the thread may be preempted between reads. */
+  private void sampleLocalClock() {
+    long startMicros = getMonotonicMicros();
+    long wallClockMicros = loop.getWallClockMicros();
+    localOffsetMicros =
+        Math.clamp(
+            localOffsetMicros,
+            wallClockMicros - getMonotonicMicros(),
+            wallClockMicros - startMicros);
   }
 
   /** Considers the local clock and the samples that were received from {@code startMicros} on. */
-  private long computeMedianOffsetMicros(long startMicros) {
+  private long computeOffsetMicros(long startMicros) {
+    long nearestOffsetMicros =
+        Math.clamp(
+            localOffsetMicros,
+            computeLowerMedian(Sample::minOffsetMicros, startMicros),
+            computeLowerMedian(Sample::maxOffsetMicros, startMicros));
+    return Math.abs(nearestOffsetMicros - localOffsetMicros) > maxClockSkewMicros
+        ? nearestOffsetMicros
+        : localOffsetMicros;
+  }
+
+  private long computeLowerMedian(ToLongFunction<Sample> offsetBound, long startMicros) {
     long[] offsets = new long[samplesByNodeId.size() + 1];
     int count = 0;
-    offsets[count++] = getLocalOffsetMicros();
+    offsets[count++] = localOffsetMicros;
     for (Sample sample : samplesByNodeId.values()) {
       if (sample.receiveMicros() >= startMicros) {
-        offsets[count++] = sample.offsetMicros();
+        offsets[count++] = offsetBound.applyAsLong(sample);
       }
     }
     Arrays.sort(offsets, 0, count);
     return offsets[(count - 1) / 2];
+  }
+
+  public long getMaxClockSkewMicros() {
+    return maxClockSkewMicros;
   }
 
   public boolean hasPeerSample() {
@@ -114,7 +154,7 @@ public final class ClusterClock {
   public long getClusterMicros() {
     long monotonicMicros = getMonotonicMicros();
     return Math.max(
-        Math.max(1, monotonicMicros + medianOffsetMicros), extrapolateLoggedTime(monotonicMicros));
+        Math.max(1, monotonicMicros + clusterOffsetMicros), extrapolateLoggedTime(monotonicMicros));
   }
 
   public void observeLoggedTime(long micros) {

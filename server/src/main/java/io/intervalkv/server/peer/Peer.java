@@ -328,9 +328,9 @@ public final class Peer {
     if (ping.echoNanos() == 0 || roundTripNanos < 0) {
       return;
     }
-    // A ping that waited in a queue would make the peer's clock appear to be behind.
+    // A ping that waited in a queue bounds the peer's clock too loosely to expose a wrong clock.
     if (roundTripNanos <= delays.getElectionTimeoutNanos()) {
-      monitor.recordClockSample(endpoint, ping.wallClockMicros() + roundTripNanos / 2000);
+      monitor.recordClockSample(endpoint, ping.wallClockMicros(), ping.echoNanos(), nowNanos);
     }
     delays.recordRoundTrip(roundTripNanos);
   }

@@ -52,6 +52,7 @@ public final class PeerMonitor {
       FailureDetectionSettings settings,
       ClusterMap map,
       int localEndpoint,
+      ClusterClock clock,
       TickTimer tickTimer,
       BiConsumer<Peer, PeerFrame> frameHandler) {
     this.loop = loop;
@@ -61,7 +62,7 @@ public final class PeerMonitor {
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
     this.health = new LoopHealth(settings.tickInterval().toNanos());
-    this.clock = new ClusterClock(loop);
+    this.clock = clock;
     this.tickTimer = tickTimer;
     this.tickNanos = settings.tickInterval().toNanos();
     this.lastTickNanos = loop.getMonotonicNanos();
@@ -171,7 +172,7 @@ public final class PeerMonitor {
     Arrays.sort(roundTripsNanos, 0, responsiveCount);
     roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
     isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
-    clock.updateMedian();
+    clock.updateOffset();
   }
 
   private void updateDelays(long nowNanos) {
@@ -241,8 +242,10 @@ public final class PeerMonitor {
     frameHandler.accept(sender, frame);
   }
 
-  void recordClockSample(int endpoint, long wallClockMicros) {
-    clock.recordPeerSample(Endpoints.getNodeId(endpoint), wallClockMicros);
+  void recordClockSample(
+      int endpoint, long wallClockMicros, long earliestNanos, long receiveNanos) {
+    clock.recordPeerSample(
+        Endpoints.getNodeId(endpoint), wallClockMicros, earliestNanos, receiveNanos);
   }
 
   long getIncarnation() {

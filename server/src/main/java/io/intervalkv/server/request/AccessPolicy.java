@@ -35,6 +35,7 @@ public final class AccessPolicy {
           Request.UpdateIntents _,
           Request.Scan _,
           Request.Enumerate _,
+          Request.GetFreshVersion _,
           Request.Pin _,
           Request.Resolve _,
           Request.GetOutcome _,

@@ -99,6 +99,7 @@ final class ClientConnection implements ConnectionListener {
         new ReplyFrame(
             requestId,
             dispatcher.getServerMicros(),
+            dispatcher.getMaxClockSkewMicros(),
             dispatcher.getMapEpoch(),
             dispatcher.isSaturated(nowNanos),
             reply));

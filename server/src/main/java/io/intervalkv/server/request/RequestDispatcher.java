@@ -43,6 +43,8 @@ public final class RequestDispatcher {
     /** See {@link ReplyFrame#serverMicros}. */
     long getServerMicros();
 
+    long getMaxClockSkewMicros();
+
     @Nullable RequestTarget findReplica(int shardId);
 
     Collection<? extends RequestTarget> getReplicas();
@@ -184,6 +186,10 @@ public final class RequestDispatcher {
 
   private boolean isLargePrepare(Request request, int frameBytes) {
     return frameBytes >= limits.minLargeBytes() && request instanceof Request.Prepare;
+  }
+
+  long getMaxClockSkewMicros() {
+    return host == null ? 0 : host.getMaxClockSkewMicros();
   }
 
   long getServerMicros() {

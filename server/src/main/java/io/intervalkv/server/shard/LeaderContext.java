@@ -87,6 +87,21 @@ final class LeaderContext {
     return Math.max(Math.max(loop.getClusterMicros(), proposedMaxVersion), sessionVersion);
   }
 
+  /**
+   * An acknowledged commit may be undecided here. Its version is the {@code lower} of one
+   * participant, or at most every preferred version, so the maximum of this result over all shards
+   * covers it.
+   */
+  long computeVersionCoveringVotes(long sessionVersion) {
+    long version = computeFreshVersion(sessionVersion);
+    for (Attempt attempt : attempts.listVotedAttempts()) {
+      version =
+          Math.max(
+              version, Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
+    }
+    return version;
+  }
+
   void raiseProposedMaxVersion(long version) {
     proposedMaxVersion = Math.max(proposedMaxVersion, version);
   }

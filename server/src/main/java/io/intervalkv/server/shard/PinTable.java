@@ -38,7 +38,9 @@ final class PinTable {
 
   void logPin(Request.Pin request, Responder responder) {
     long version =
-        request.version() == Request.Read.LATEST ? computePinVersion(request) : request.version();
+        request.version() == Request.Read.LATEST
+            ? context.computeVersionCoveringVotes(request.sessionVersion())
+            : request.version();
     long pinnedVersion = version;
     List<SnapshotPin> pins = new ArrayList<>();
     for (SnapshotPin pin : proposedPins) {
@@ -57,21 +59,6 @@ final class PinTable {
               context.loop.getClusterMicros() + request.durationMicros()));
     }
     logPins(pins).runAfterApplied(() -> responder.sendReply(new Reply.PinReply(version)));
-  }
-
-  /**
-   * An acknowledged commit may be undecided here. Its version is the {@code lower} of one
-   * participant, or at most every preferred version, so the maximum of this result over all shards
-   * covers it.
-   */
-  private long computePinVersion(Request.Pin request) {
-    long version = context.computeFreshVersion(request.sessionVersion());
-    for (Attempt attempt : context.attempts.listVotedAttempts()) {
-      version =
-          Math.max(
-              version, Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
-    }
-    return version;
   }
 
   private CommandLog.Batch logPins(List<SnapshotPin> pins) {

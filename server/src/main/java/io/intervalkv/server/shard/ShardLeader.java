@@ -92,6 +92,7 @@ final class ShardLeader implements LeaderService {
           context.pins.logPin(pin, responder);
         }
       }
+      case Request.GetFreshVersion _ -> sendFreshVersion(responder);
       case Request.UpdateIntents update ->
           context.intents.updateIntents(update.ownerId(), update.isRelease());
       case Request.Prepare prepare -> {
@@ -127,6 +128,17 @@ final class ShardLeader implements LeaderService {
       responder.sendReply(failure);
     }
     return failure == null;
+  }
+
+  /** The commit of the barrier proves that no later leader has logged a vote. */
+  private void sendFreshVersion(Responder responder) {
+    long version = context.computeVersionCoveringVotes(0);
+    long barrierVersion = context.computeFreshVersion(0);
+    context.raiseProposedMaxVersion(barrierVersion);
+    context
+        .log
+        .joinBarrier(barrierVersion)
+        .runAfterApplied(() -> responder.sendReply(new Reply.VersionReply(version)));
   }
 
   /** Ignoring a decision is always safe, because recovery derives it from the votes again. */

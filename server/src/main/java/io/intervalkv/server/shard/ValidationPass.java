@@ -3,6 +3,7 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
@@ -31,6 +32,9 @@ final class ValidationPass {
       AccessMode mode,
       @Nullable ScanRange range,
       @Nullable Attempt holder) {}
+
+  /** Leaves 1,000 versions for the writers that follow, each of which adds 1. */
+  private static final long MAX_MARGIN_MICROS = Limits.MAX_VERSION_LEAD_MICROS - 1000;
 
   private final LeaderContext context;
   private final PrepareValidation validation;
@@ -92,7 +96,9 @@ final class ValidationPass {
     }
     // With an upper bound, the owner of the intent need not wait for this vote's decision. The
     // margin admits the lower bounds of participants that vote later.
-    long marginMicros = TimeUnit.NANOSECONDS.toMicros(context.roundTrip.getNanos()) / 2;
+    long marginMicros =
+        Math.min(
+            MAX_MARGIN_MICROS, TimeUnit.NANOSECONDS.toMicros(context.roundTrip.getNanos()) / 2);
     long boundVersion = Math.max(context.computeFreshVersion(lower), nowMicros + marginMicros);
     return new Vote(lower, Math.min(upper, boundVersion), nowMicros);
   }

@@ -14,8 +14,8 @@ public interface LoopContext {
   ShardRequester getRequester();
 
   /**
-   * Returns the lower median of the wall clocks of this node and its peers, so that one wrong clock
-   * has no effect. The result is at least each time passed to {@link #observeLoggedTime}.
+   * Returns this node's wall clock, corrected if the clocks of its peers prove it wrong. The result
+   * is at least each time passed to {@link #observeLoggedTime}.
    */
   long getClusterMicros();
 

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class ClusterClockTest {
   private static final long NOW_MICROS = 1_800_000_000_000_000L;
+  private static final long SKEW_MICROS = 250;
+  private static final long MAX_DELAY_MICROS = 8000;
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final ClusterClock clock = new ClusterClock(loop);
+  private final ClusterClock clock = new ClusterClock(loop, Duration.ofNanos(SKEW_MICROS * 1000));
 
   @Test
   void ignoresOneWrongClockOfThree() {
     setLocalClock(NOW_MICROS);
-    clock.recordPeerSample(2, NOW_MICROS);
-    clock.recordPeerSample(3, NOW_MICROS + 10);
+    recordExactSample(2, NOW_MICROS);
+    recordExactSample(3, NOW_MICROS + 10);
 
     setLocalClock(NOW_MICROS + HOUR_MICROS);
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 10);
@@ -31,7 +36,7 @@ class ClusterClockTest {
     setLocalClock(NOW_MICROS + HOUR_MICROS);
     assertThat(clock.hasPeerSample()).isFalse();
 
-    clock.recordPeerSample(2, NOW_MICROS);
+    recordExactSample(2, NOW_MICROS);
     loop.advanceTime(Duration.ofSeconds(3));
 
     assertThat(clock.hasPeerSample()).isTrue();
@@ -54,12 +59,12 @@ class ClusterClockTest {
   @Test
   void ignoresWrongClockThatOnlyOldSampleSupports() {
     setLocalClock(NOW_MICROS);
-    clock.recordPeerSample(2, NOW_MICROS);
-    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS);
+    recordExactSample(2, NOW_MICROS);
+    recordExactSample(3, NOW_MICROS + HOUR_MICROS);
 
     for (long elapsedMicros = 100_000; elapsedMicros < 5_000_000; elapsedMicros += 100_000) {
       loop.advanceMillis(100);
-      clock.recordPeerSample(2, NOW_MICROS + elapsedMicros);
+      recordExactSample(2, NOW_MICROS + elapsedMicros);
       setLocalClock(NOW_MICROS + HOUR_MICROS + elapsedMicros);
       assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + elapsedMicros);
     }
@@ -68,15 +73,15 @@ class ClusterClockTest {
   @Test
   void followsStepOfMostClocksOnceLaterSampleConfirmsIt() {
     setLocalClock(NOW_MICROS);
-    clock.recordPeerSample(2, NOW_MICROS);
-    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS);
+    recordExactSample(2, NOW_MICROS);
+    recordExactSample(3, NOW_MICROS + HOUR_MICROS);
     setLocalClock(NOW_MICROS + HOUR_MICROS);
     loop.advanceMillis(1000);
-    clock.updateMedian();
+    clock.updateOffset();
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1_000_000);
 
-    clock.recordPeerSample(3, NOW_MICROS + HOUR_MICROS + 1_000_000);
-    clock.updateMedian();
+    recordExactSample(3, NOW_MICROS + HOUR_MICROS + 1_000_000);
+    clock.updateOffset();
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + HOUR_MICROS + 1_000_000);
   }
 
@@ -86,15 +91,61 @@ class ClusterClockTest {
 
     for (int step = 1; step <= 20; step++) {
       loop.advanceMillis(50);
-      clock.recordPeerSample(2 + step % 2, NOW_MICROS + step * 50_000L);
-      clock.updateMedian();
+      recordExactSample(2 + step % 2, NOW_MICROS + step * 50_000L);
+      clock.updateOffset();
     }
 
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1_000_000);
   }
 
+  @Test
+  void usesLocalClockUnderAnyDelayWhileClocksAgree() {
+    RandomGenerator random = new SplittableRandom(1);
+    setLocalClock(NOW_MICROS);
+    for (int trial = 0; trial < 1000; trial++) {
+      recordDelayedSample(2, NOW_MICROS + random.nextLong(-SKEW_MICROS, SKEW_MICROS + 1), random);
+      recordDelayedSample(3, NOW_MICROS + random.nextLong(-SKEW_MICROS, SKEW_MICROS + 1), random);
+      clock.updateOffset();
+      assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS);
+    }
+  }
+
+  @Test
+  void staysBetweenLocalClockAndMedianUnderAnyDelay() {
+    RandomGenerator random = new SplittableRandom(2);
+    for (int trial = 0; trial < 1000; trial++) {
+      long[] clocks = random.longs(3, NOW_MICROS, NOW_MICROS + 50_000).toArray();
+      long medianMicros = Arrays.stream(clocks).sorted().toArray()[1];
+      setLocalClock(clocks[0]);
+      recordDelayedSample(2, clocks[1], random);
+      recordDelayedSample(3, clocks[2], random);
+      clock.updateOffset();
+      assertThat(clock.getClusterMicros())
+          .isBetween(Math.min(clocks[0], medianMicros), Math.max(clocks[0], medianMicros))
+          .isBetween(
+              medianMicros - MAX_DELAY_MICROS - SKEW_MICROS,
+              medianMicros + MAX_DELAY_MICROS + SKEW_MICROS);
+    }
+  }
+
+  /** Records a sample of a clock that now shows {@code micros}, with independent one-way delays. */
+  private void recordDelayedSample(int nodeId, long micros, RandomGenerator random) {
+    long inboundMicros = random.nextBoolean() ? 0 : random.nextLong(MAX_DELAY_MICROS);
+    long outboundMicros = random.nextBoolean() ? 0 : random.nextLong(MAX_DELAY_MICROS);
+    long nowNanos = loop.getMonotonicNanos();
+    clock.recordPeerSample(
+        nodeId,
+        micros - inboundMicros,
+        nowNanos - (inboundMicros + outboundMicros) * 1000,
+        nowNanos);
+  }
+
+  private void recordExactSample(int nodeId, long micros) {
+    clock.recordPeerSample(nodeId, micros, loop.getMonotonicNanos(), loop.getMonotonicNanos());
+  }
+
   private void setLocalClock(long micros) {
     loop.setWallClockMicros(micros);
-    clock.updateMedian();
+    clock.updateOffset();
   }
 }

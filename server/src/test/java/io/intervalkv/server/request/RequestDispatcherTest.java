@@ -278,6 +278,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public long getMaxClockSkewMicros() {
+      return 0;
+    }
+
+    @Override
     public long getServerMicros() {
       return 1;
     }

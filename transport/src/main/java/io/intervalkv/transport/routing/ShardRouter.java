@@ -36,6 +36,7 @@ public final class ShardRouter implements ShardRequester {
   private final EventLoop loop;
   private final int sourceEndpoint;
   private final ServerClock clock;
+  private final PastVersionBound pastVersionBound;
   private final SaturationMeter saturation;
   private final LatencyEstimator latency = new LatencyEstimator();
   private final RequestTable requests = new RequestTable();
@@ -71,6 +72,7 @@ public final class ShardRouter implements ShardRequester {
     this.channels = new ChannelPool(loop, connector, sourceEndpoint, new ChannelListener());
     this.refresher = new ClusterMapRefresher(loop, connector, this, seeds, sourceEndpoint);
     this.clock = new ServerClock(loop);
+    this.pastVersionBound = new PastVersionBound(loop);
     this.saturation = new SaturationMeter(loop);
   }
 
@@ -170,6 +172,10 @@ public final class ShardRouter implements ShardRequester {
    */
   public void runWithCurrentMap(Runnable callback) {
     refresher.runAfterFetch(callback);
+  }
+
+  public PastVersionBound getPastVersionBound() {
+    return pastVersionBound;
   }
 
   /** Returns the cluster time, or the local time until a node has reported one. */
@@ -372,6 +378,7 @@ public final class ShardRouter implements ShardRequester {
     public void handleReply(RequestChannel channel, ReplyFrame frame) {
       long nowNanos = loop.getMonotonicNanos();
       clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
+      pastVersionBound.addReport(frame.serverMicros(), frame.maxClockSkewMicros(), nowNanos);
       refresher.recordEpoch(channel, frame.mapEpoch());
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();

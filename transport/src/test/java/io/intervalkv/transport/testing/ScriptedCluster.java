@@ -54,6 +54,7 @@ public final class ScriptedCluster implements Connector {
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
   public boolean areNodesSaturated;
+  public long maxClockSkewMicros;
   public int connectCount;
   public int mapRequestCount;
 
@@ -171,7 +172,13 @@ public final class ScriptedCluster implements Connector {
       long serverMicros =
           loop.getWallClockMicros() + clockOffsetMicrosByNodeId.getOrDefault(nodeId, 0L);
       byte[] bytes =
-          new ReplyFrame(requestId, serverMicros, getMap().getEpoch(), areNodesSaturated, reply)
+          new ReplyFrame(
+                  requestId,
+                  serverMicros,
+                  maxClockSkewMicros,
+                  getMap().getEpoch(),
+                  areNodesSaturated,
+                  reply)
               .encodeToBytes();
       loop.schedule(
           ONE_WAY_NANOS,
