@@ -22,14 +22,17 @@ public final class WireFormat {
   /** "IVKV" in ASCII. */
   static final int MAGIC = 0x49564B56;
 
-  static final int MIN_VERSION = 1;
-  static final int MAX_VERSION = 1;
+  static final int MIN_VERSION = 2;
+  static final int MAX_VERSION = 2;
   public static final int HANDSHAKE_BYTES = 29;
   static final long HANDSHAKE_TIMEOUT_MILLIS = 3_000;
 
   static final int HEADER_BYTES = Integer.BYTES;
   static final int CONTROL_FLAG = Integer.MIN_VALUE;
   static final int MAX_CONTROL_BYTES = 4096;
+
+  /** The magic number and the version range, with which the handshake of every version starts. */
+  private static final int PREAMBLE_BYTES = 3 * Integer.BYTES;
 
   private static final int MAX_REASON_LENGTH = 1000;
   private static final long LINGER_MILLIS = 1_000;
@@ -67,7 +70,7 @@ public final class WireFormat {
       throw new MalformedDataException(
           "this port serves the IntervalKV protocol, but the input lacks its magic number");
     }
-    if (inputBytes < HANDSHAKE_BYTES) {
+    if (inputBytes < PREAMBLE_BYTES) {
       return null;
     }
     int minVersion = reader.readInt();
@@ -75,8 +78,11 @@ public final class WireFormat {
     int version = Math.min(maxVersion, MAX_VERSION);
     if (version < Math.max(minVersion, MIN_VERSION)) {
       throw new MalformedDataException(
-          "protocol versions %d to %d are not supported; this node supports %d to %d"
+          "protocol versions %d to %d are not supported; this node supports %d to %d. Use one release of IntervalKV for all nodes and clients"
               .formatted(minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
+    }
+    if (inputBytes < HANDSHAKE_BYTES) {
+      return null;
     }
     Handshake handshake =
         new Handshake(

@@ -251,7 +251,7 @@ class NettyTransportTest {
       DataInputStream input = new DataInputStream(socket.getInputStream());
       output.write(createHandshakeBytes(1, 9));
       input.skipNBytes(5);
-      assertThat(input.readInt()).as("negotiated version").isEqualTo(1);
+      assertThat(input.readInt()).as("negotiated version").isEqualTo(WireFormat.MAX_VERSION);
       CompletableFuture<Void> writing =
           CompletableFuture.runAsync(
               () -> {
