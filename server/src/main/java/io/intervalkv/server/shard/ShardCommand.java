@@ -10,6 +10,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.RestoreRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -271,6 +272,15 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** Replaces the shard's copy of the restore record. */
+  record SetRestore(RestoreRecord restore) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(12);
+      restore.encode(writer);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -290,6 +300,7 @@ sealed interface ShardCommand extends Encodable {
       case 10 -> new StagedAccept(Accept.decodeFields(reader));
       case 11 ->
           new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
+      case 12 -> new SetRestore(RestoreRecord.decode(reader));
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

@@ -3,10 +3,14 @@ package io.intervalkv.server.shard;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.RestoreRecord;
 import java.util.List;
 
 /**
- * The scalar part of a shard's replicated state.
+ * The scalar part of a shard's replicated state. Optional sections follow {@code pins}: each has a
+ * tag byte, and is written only if it differs from its initial value. So a new section changes no
+ * stored header.
  *
  * @param maxVersion the maximum of all commit versions and read barriers in the log
  * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome
@@ -15,10 +19,14 @@ record ShardHeader(
     long maxVersion,
     CreationTimeSet outcomeCreationTimes,
     RetentionBounds bounds,
-    List<SnapshotPin> pins)
+    List<SnapshotPin> pins,
+    RestoreRecord restore)
     implements Encodable {
   static final ShardHeader INITIAL =
-      new ShardHeader(0, CreationTimeSet.EMPTY, RetentionBounds.INITIAL, List.of());
+      new ShardHeader(
+          0, CreationTimeSet.EMPTY, RetentionBounds.INITIAL, List.of(), RestoreRecord.INITIAL);
+
+  private static final int RESTORE_TAG = 1;
 
   @Override
   public void encode(BinaryWriter writer) {
@@ -26,13 +34,25 @@ record ShardHeader(
     outcomeCreationTimes.encode(writer);
     bounds.encode(writer);
     writer.writeList(pins);
+    if (restore.sequenceNumber() > 0) {
+      writer.writeByte(RESTORE_TAG);
+      restore.encode(writer);
+    }
   }
 
   static ShardHeader decode(BinaryReader reader) {
-    return new ShardHeader(
-        reader.readLong(),
-        CreationTimeSet.decode(reader),
-        RetentionBounds.decode(reader),
-        reader.readList(SnapshotPin::decode));
+    long maxVersion = reader.readLong();
+    CreationTimeSet outcomeCreationTimes = CreationTimeSet.decode(reader);
+    RetentionBounds bounds = RetentionBounds.decode(reader);
+    List<SnapshotPin> pins = reader.readList(SnapshotPin::decode);
+    RestoreRecord restore = INITIAL.restore;
+    while (reader.hasRemaining()) {
+      int tag = reader.readByte();
+      switch (tag) {
+        case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
+        default -> throw new MalformedDataException("unknown shard header section " + tag);
+      }
+    }
+    return new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins, restore);
   }
 }

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.ShardCommand.Accept;
 import io.intervalkv.server.shard.ShardCommand.Barrier;
 import io.intervalkv.server.shard.ShardCommand.Finish;
@@ -32,6 +33,7 @@ public final class ShardStateMachine implements StateMachine {
   private final ShardState state;
   private final CounterLedger counters;
   private List<SnapshotPin> pins;
+  private RestoreRecord restore;
   private long maxVersion;
   private CreationTimeSet outcomeCreationTimes;
   private RetentionBounds bounds;
@@ -59,6 +61,7 @@ public final class ShardStateMachine implements StateMachine {
     bounds = header.bounds();
     context.observeLoggedTime(bounds.loggedMicros());
     pins = header.pins();
+    restore = header.restore();
     counters = new CounterLedger(state);
     for (byte[] voteBytes : image.votes()) {
       switch (ShardCommand.decode(new BinaryReader(voteBytes))) {
@@ -85,6 +88,7 @@ public final class ShardStateMachine implements StateMachine {
         case SetBounds setBounds -> applyBounds(setBounds.bounds());
         case ShardCommand.Settle settle -> counters.applySettle(settle);
         case ShardCommand.SetPins setPins -> pins = setPins.pins();
+        case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
         case ShardCommand.Fragment fragment -> applyFragment(fragment);
         case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
         case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
@@ -93,7 +97,7 @@ public final class ShardStateMachine implements StateMachine {
       }
     }
     counters.finishEntry();
-    state.putHeader(new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins));
+    state.putHeader(new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins, restore));
     lastCommandIndex = index;
     if (leader != null) {
       leader.handleApplied(index);
@@ -221,6 +225,10 @@ public final class ShardStateMachine implements StateMachine {
 
   List<SnapshotPin> getPins() {
     return pins;
+  }
+
+  RestoreRecord getRestore() {
+    return restore;
   }
 
   long getMaxVersion() {
