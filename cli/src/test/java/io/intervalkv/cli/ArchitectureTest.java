@@ -31,6 +31,7 @@ class ArchitectureTest {
           .importPackages("io.intervalkv");
 
   private static final String[] REAL_IO_PACKAGES = {
+    "io.intervalkv.protocol.file..",
     "io.intervalkv.transport.netty..",
     "io.intervalkv.transport.tls..",
     "io.intervalkv.storage.file.local..",

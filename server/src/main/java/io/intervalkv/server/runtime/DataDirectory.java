@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
@@ -17,17 +18,23 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The locked data directory of a node. It holds {@code lock}, {@code node.meta}, and for each loop
  * {@code loop-N/log} and {@code loop-N/state}.
  */
 final class DataDirectory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+
   /**
    * The directories that this process has locked. Closing any descriptor of a file releases the
    * process's POSIX lock on it, so a second attempt must fail before it opens the file.
@@ -51,6 +58,7 @@ final class DataDirectory implements AutoCloseable {
     LocalDirectory.openDirectory(requestedPath);
     try {
       Path path = requestedPath.toRealPath();
+      restrictAccess(path);
       FileChannel lockChannel = null;
       if (LOCKED_PATHS.add(path)) {
         try {
@@ -71,9 +79,28 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /**
+   * The modes of the directories protect the files: RocksDB creates its own with the umask, and a
+   * new mode would alter the change time of {@code origin}, which the restart check compares. The
+   * directories of a loop may be links to other disks.
+   */
+  private static void restrictAccess(Path root) throws IOException {
+    List<Path> directories = new ArrayList<>(List.of(root));
+    for (int loopIndex = 0; loopIndex < countLoopDirectories(root); loopIndex++) {
+      try (Stream<Path> children = Files.list(root.resolve(LOOP_PREFIX + loopIndex))) {
+        children.filter(Files::isDirectory).forEach(directories::add);
+      }
+    }
+    for (Path directory : directories) {
+      if (!PrivateFiles.restrictDirectory(directory)) {
+        LOGGER.warn("Other users can access {}, and the node cannot set the mode 0700", directory);
+      }
+    }
+  }
+
   private static @Nullable FileChannel tryLockFile(Path file) throws IOException {
     FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        PrivateFiles.openFile(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     boolean isLocked = false;
     try {
       isLocked = channel.tryLock() != null;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A directory of the local file system. */
+/** A directory of the local file system. Only the owner can access what it creates. */
 public final class LocalDirectory implements StorageDirectory {
   private final Path path;
 
@@ -53,7 +54,7 @@ public final class LocalDirectory implements StorageDirectory {
     if (!Files.isDirectory(absolutePath)) {
       createDurably(parent, syncAction);
       try {
-        Files.createDirectories(absolutePath);
+        PrivateFiles.createDirectories(absolutePath);
       } catch (IOException exception) {
         throw createFailure("create the directory", absolutePath, exception);
       }
@@ -78,7 +79,7 @@ public final class LocalDirectory implements StorageDirectory {
     Path file = path.resolve(name);
     try {
       Files.deleteIfExists(file);
-      return new LocalFile(file, FileChannel.open(file, CREATE_NEW, READ, WRITE));
+      return new LocalFile(file, PrivateFiles.openFile(file, CREATE_NEW, READ, WRITE));
     } catch (IOException exception) {
       throw createFailure("create", file, exception);
     }
