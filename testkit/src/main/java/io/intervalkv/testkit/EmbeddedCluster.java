@@ -3,12 +3,14 @@ package io.intervalkv.testkit;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.protocol.ArgumentChecks;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.transport.netty.PortAllocator;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production nodes inside this JVM, on free loopback ports and in a temporary directory.
@@ -42,10 +45,16 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final Path directory;
   private final List<NodeAddress> addresses;
   private final ClusterSettings settings;
+  private final @Nullable TlsDirectory tls;
   private final Map<Integer, NodeServer> serversByIndex = new TreeMap<>();
 
-  private EmbeddedCluster(List<NodeAddress> addresses, int shardCount, Path parentDirectory)
+  private EmbeddedCluster(
+      List<NodeAddress> addresses,
+      int shardCount,
+      Path parentDirectory,
+      @Nullable Path tlsDirectory)
       throws IOException {
+    this.tls = TlsDirectory.openIfPresent(tlsDirectory);
     this.addresses = addresses;
     this.settings =
         new ClusterSettings(addresses, shardCount, ClusterSettings.DEFAULT_REPLICATION_FACTOR);
@@ -65,7 +74,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       for (int index = 0; index < nodeCount; index++) {
         ports.add(PortAllocator.allocateRange(1));
       }
-      return start(ports, shardCount, Path.of(System.getProperty("java.io.tmpdir")));
+      return start(ports, shardCount, Path.of(System.getProperty("java.io.tmpdir")), null);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -74,12 +83,15 @@ public final class EmbeddedCluster implements AutoCloseable {
   /**
    * Like {@link #start(int, int)}, with one node on each loopback port of {@code ports}, and its
    * temporary directory in {@code parentDirectory}.
+   *
+   * @param tlsDirectory has the role of a node, and also serves the sessions; null for plaintext
    */
-  public static EmbeddedCluster start(List<Integer> ports, int shardCount, Path parentDirectory) {
+  public static EmbeddedCluster start(
+      List<Integer> ports, int shardCount, Path parentDirectory, @Nullable Path tlsDirectory) {
     List<NodeAddress> addresses =
         ports.stream().map(port -> new NodeAddress(PortAllocator.HOST, port)).toList();
     try {
-      return startNodes(new EmbeddedCluster(addresses, shardCount, parentDirectory));
+      return startNodes(new EmbeddedCluster(addresses, shardCount, parentDirectory, tlsDirectory));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -101,7 +113,10 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Returns the argument for {@link Database#connect} and for {@code --connect}. */
   public String getConnectString() {
-    return addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
+    String seeds = addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
+    return tls == null
+        ? seeds
+        : ConnectString.parse(seeds).overrideTlsDirectory(tls.getPath()).toString();
   }
 
   /** Opens a session, which the caller closes. */
@@ -134,7 +149,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         new NodeConfig(
             address, "zone" + nodeIndex, settings, 1, NODE_MEMORY_BYTES, NodeTuning.DEFAULT);
     serversByIndex.computeIfAbsent(
-        nodeIndex, _ -> NodeServer.start(config, address, directory.resolve("node" + nodeIndex)));
+        nodeIndex,
+        _ -> NodeServer.start(config, address, tls, directory.resolve("node" + nodeIndex)));
   }
 
   /**

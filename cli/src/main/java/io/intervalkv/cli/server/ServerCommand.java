@@ -58,7 +58,10 @@ public final class ServerCommand implements Callable<Integer> {
       return ExitCode.SUCCESS;
     }
     if (options.warmupSeconds > 0) {
-      ServerWarmup.runWarmup(Duration.ofSeconds(options.warmupSeconds), listenAddress.port());
+      ServerWarmup.runWarmup(
+          Duration.ofSeconds(options.warmupSeconds),
+          listenAddress.port(),
+          tls == null ? null : tls.getPath());
     }
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     try (MonitoringServer _ =

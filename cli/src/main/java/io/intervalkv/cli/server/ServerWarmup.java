@@ -8,8 +8,6 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -25,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,13 +50,14 @@ final class ServerWarmup {
    * Returns after about {@code loadDuration} plus 2 s. A failure is only logged.
    *
    * @param nodePort is not used, because a client would take the temporary cluster for the node
+   * @param tlsDirectory that of the node, or null if it does not use TLS
    */
-  static void runWarmup(Duration loadDuration, int nodePort) {
+  static void runWarmup(Duration loadDuration, int nodePort, @Nullable Path tlsDirectory) {
     LOGGER.info("Warming up for {} s", loadDuration.toSeconds());
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
-              runCluster(loadDuration, nodePort);
+              runCluster(loadDuration, nodePort, tlsDirectory);
               return true;
             });
     Duration timeout = loadDuration.plus(EXTRA_TIMEOUT);
@@ -69,12 +69,8 @@ final class ServerWarmup {
               Runtime.getRuntime().halt(ExitCode.SUCCESS);
             });
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-    // An operator would take the log of the temporary nodes for that of this node.
-    PrintStream standardError = System.err;
-    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     Thread.ofPlatform().daemon().name("warmup").start(task);
     Optional<Exception> failure = waitForTask(task, timeout);
-    System.setErr(standardError);
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     } catch (IllegalStateException ignored) {
@@ -107,11 +103,14 @@ final class ServerWarmup {
     return List.copyOf(ports);
   }
 
-  private static void runCluster(Duration loadDuration, int nodePort) throws IOException {
-    try (WarmupDirectory directory =
+  private static void runCluster(Duration loadDuration, int nodePort, @Nullable Path tlsDirectory)
+      throws IOException {
+    try (WarmupLogFilter _ = WarmupLogFilter.installFilter();
+        WarmupDirectory directory =
             WarmupDirectory.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
         EmbeddedCluster cluster =
-            EmbeddedCluster.start(findPorts(nodePort), SHARD_COUNT, directory.getPath());
+            EmbeddedCluster.start(
+                findPorts(nodePort), SHARD_COUNT, directory.getPath(), tlsDirectory);
         Database database = cluster.connect();
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       long endNanos = System.nanoTime() + loadDuration.toNanos();

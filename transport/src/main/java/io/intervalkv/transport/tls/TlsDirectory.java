@@ -36,6 +36,10 @@ public final class TlsDirectory {
     return path == null ? null : openDirectory(path);
   }
 
+  public Path getPath() {
+    return path;
+  }
+
   /** Throws an {@link IllegalArgumentException} if the certificate lacks {@code requiredRole}. */
   public void requireRole(AccessRole requiredRole, String purpose) {
     if (!role.includesRole(requiredRole)) {
