@@ -198,6 +198,16 @@ public final class NodeProcess {
     sendSignal("CONT");
   }
 
+  /** Like {@link #pause}, but returns false if the process has exited. */
+  public boolean tryPause() {
+    return trySendSignal("STOP");
+  }
+
+  /** Like {@link #resume}, but returns false if the process has exited. */
+  public boolean tryResume() {
+    return trySendSignal("CONT");
+  }
+
   /** Kills the process, and deletes its data directory. Only a temporary cluster allows this. */
   public synchronized void wipeDisk() {
     if (!isTemporary) {
@@ -306,8 +316,12 @@ public final class NodeProcess {
     }
   }
 
+  private boolean trySendSignal(String signalName) {
+    return findProcess().map(process -> Signals.trySendSignal(process, signalName)).orElse(false);
+  }
+
   private void sendSignal(String signalName) {
-    if (!findProcess().map(process -> Signals.trySendSignal(process, signalName)).orElse(false)) {
+    if (!trySendSignal(signalName)) {
       throw new LocalClusterException(
           "cannot send SIG" + signalName + ": " + this + " does not run");
     }

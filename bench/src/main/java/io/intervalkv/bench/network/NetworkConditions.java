@@ -20,7 +20,7 @@ public final class NetworkConditions {
 
   private final int nodeCount;
   private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Duration> sendDelays = new ConcurrentHashMap<>();
+  private final Map<Link, Duration> linkDelays = new ConcurrentHashMap<>();
   private volatile long baseDelayNanos;
 
   NetworkConditions(int nodeCount) {
@@ -34,7 +34,14 @@ public final class NetworkConditions {
 
   /** Adds {@code delay} to everything that one node sends. */
   public void setSendDelay(int nodeNumber, Duration delay) {
-    sendDelays.put(nodeNumber, delay);
+    IntStream.rangeClosed(CLIENTS, nodeCount)
+        .forEach(other -> linkDelays.put(new Link(nodeNumber, other), delay));
+  }
+
+  /** Adds {@code delay} to everything that one node receives from the other nodes. */
+  public void setDelayFromPeers(int nodeNumber, Duration delay) {
+    IntStream.rangeClosed(1, nodeCount)
+        .forEach(other -> linkDelays.put(new Link(other, nodeNumber), delay));
   }
 
   /** Holds the bytes from {@code source} to {@code target}. */
@@ -69,12 +76,12 @@ public final class NetworkConditions {
   }
 
   /**
-   * Unblocks all links, which then deliver their bytes, and removes the send delays. The round trip
-   * stays.
+   * Unblocks all links, which then deliver their bytes, and removes their own delays. The round
+   * trip stays.
    */
   public void healLinks() {
     blockedLinks.clear();
-    sendDelays.clear();
+    linkDelays.clear();
   }
 
   boolean isBlocked(Link link) {
@@ -84,6 +91,6 @@ public final class NetworkConditions {
   long getDelayNanos(Link link) {
     return link.source() == link.target()
         ? 0
-        : baseDelayNanos + sendDelays.getOrDefault(link.source(), Duration.ZERO).toNanos();
+        : baseDelayNanos + linkDelays.getOrDefault(link, Duration.ZERO).toNanos();
   }
 }
