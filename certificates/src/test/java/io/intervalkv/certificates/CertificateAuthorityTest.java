@@ -44,7 +44,7 @@ class CertificateAuthorityTest {
     CertificateAuthority.openAuthority(root.resolve("authority"))
         .issueCertificate(directory, createForRole(role));
 
-    assertThat(TlsCredentials.readDirectory(directory).getRole()).isEqualTo(role);
+    assertThat(TlsCredentials.readDirectory(directory).getIdentity().role()).isEqualTo(role);
     assertThat(directory.toFile().list()).containsOnly("ca.crt", "tls.crt", "tls.key");
     assertThat(getMode(directory)).isEqualTo("rwx------");
     assertThat(getMode(directory.resolve("tls.key"))).isEqualTo("rw-------");

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsCredentials;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -69,7 +70,7 @@ final class CertificatesCommand {
     @Option(
         names = "--role",
         required = true,
-        paramLabel = "node|administrator|client",
+        paramLabel = "node|administrator|client|monitor",
         description = "What the holder may send. A gateway is a client.")
     String roleName;
 
@@ -106,7 +107,7 @@ final class CertificatesCommand {
       AccessRole role = AccessRole.findRole(roleName);
       if (role == null) {
         throw new IllegalArgumentException(
-            "--role is \"" + roleName + "\"; expected node, administrator or client");
+            "--role is \"" + roleName + "\"; expected node, administrator, client or monitor");
       }
       String defaultName = String.valueOf(directory.toAbsolutePath().normalize().getFileName());
       CertificateRequest request =
@@ -145,7 +146,9 @@ final class CertificatesCommand {
     }
   }
 
-  @Command(name = "check", description = "Validate a TLS directory, and fail if it expires soon.")
+  @Command(
+      name = "check",
+      description = "Validate a TLS directory, and fail if its chain expires soon.")
   static final class Check implements Callable<Integer> {
     @Option(
         names = "--directory",
@@ -160,14 +163,27 @@ final class CertificatesCommand {
         description = "Required remaining validity. Default: ${DEFAULT-VALUE}.")
     int dayCount = 30;
 
+    @Option(names = "--gateway", description = "Also require what the listener of a gateway needs.")
+    boolean isGateway;
+
     @Override
     public Integer call() {
       Instant minExpiry = addDays(dayCount, 0);
-      X509Certificate certificate = TlsCredentials.readDirectory(directory).getCertificate();
-      printCertificate(directory, certificate);
-      if (Certificates.getExpiry(certificate).isBefore(minExpiry)) {
+      TlsDirectory tls = TlsDirectory.openDirectory(directory);
+      TlsCredentials credentials = tls.loadCredentials();
+      if (isGateway) {
+        tls.requireRole(AccessRole.CLIENT, "a gateway");
+        credentials.checkGatewayListener();
+      }
+      printCertificate(directory, credentials.getCertificate());
+      X509Certificate firstExpiring = credentials.getIdentity().firstExpiringCertificate();
+      if (!firstExpiring.equals(credentials.getCertificate())) {
+        printCertificate(directory, firstExpiring);
+      }
+      if (Certificates.getExpiry(firstExpiring).isBefore(minExpiry)) {
         ErrorReporter.printError(
-            "the certificate in %s expires within --days %d".formatted(directory, dayCount));
+            "%s in %s expires within --days %d"
+                .formatted(Certificates.describeSubject(firstExpiring), directory, dayCount));
         return ExitCode.FAILURE;
       }
       return ExitCode.SUCCESS;

@@ -58,7 +58,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
     private Account() {
       if (callCount.incrementAndGet() > maxCallCount) {
-        refuseCall("the gateway has reached its limit of " + maxCallCount + " calls in progress");
+        refuseCall(
+            Code.OVERLOADED,
+            "the gateway has reached its limit of " + maxCallCount + " calls in progress");
       }
     }
 
@@ -87,7 +89,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
       }
       chargedBytes += byteCount;
       if (bufferedBytes.addAndGet(byteCount) > maxBufferedBytes) {
-        refuseCall("the gateway has reached its limit of " + maxBufferedBytes + " buffered bytes");
+        refuseCall(
+            Code.OVERLOADED,
+            "the gateway has reached its limit of " + maxBufferedBytes + " buffered bytes");
       }
     }
 
@@ -131,9 +135,11 @@ final class CallBudget extends ServerStreamTracer.Factory {
       releaseReference();
     }
 
-    private synchronized void refuseCall(String message) {
-      refusal = new RequestException(Code.OVERLOADED, message);
-      refusalHandler.accept(refusal);
+    synchronized void refuseCall(Code code, String message) {
+      if (refusal == null) {
+        refusal = new RequestException(code, message);
+        refusalHandler.accept(refusal);
+      }
     }
   }
 }

@@ -1,15 +1,11 @@
 package io.intervalkv.gateway;
 
 import io.grpc.DecompressorRegistry;
-import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
-import io.grpc.ServerCredentials;
-import io.grpc.TlsServerCredentials;
 import io.grpc.netty.NettyServerBuilder;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.ListenerPolicy;
-import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code gateway.proto} on one port. It has no durable state. */
 public final class GatewayServer implements AutoCloseable {
-  private static final String ALTERNATIVE_NAMES_OID = "2.5.29.17";
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration DRAIN_TIMEOUT = Requests.DEFAULT_TIMEOUT.plusSeconds(1);
 
@@ -50,11 +45,17 @@ public final class GatewayServer implements AutoCloseable {
       throw new IllegalArgumentException("cannot resolve the listen address " + listenAddress);
     }
     TlsDirectory tls = TlsDirectory.openIfPresent(settings.cluster().tlsDirectory());
-    ServerCredentials credentials = createCredentials(settings, tls);
+    if (tls != null) {
+      tls.requireRole(AccessRole.CLIENT, "a gateway");
+    }
+    CallerAuthenticator authenticator =
+        tls == null || settings.isListenerPlaintext() ? null : new CallerAuthenticator(tls);
+    ListenerPolicy.checkAddress(
+        "--listen", listenAddress, authenticator != null, settings.isInsecure());
     GatewayServer gateway = new GatewayServer(settings);
     try {
       gateway.connectSessions(settings, tls);
-      gateway.startListener(address, credentials);
+      gateway.startListener(address, authenticator);
       return gateway;
     } catch (IOException exception) {
       gateway.close();
@@ -70,28 +71,6 @@ public final class GatewayServer implements AutoCloseable {
     }
   }
 
-  /** Selects the transport security of the listening socket. */
-  private static ServerCredentials createCredentials(
-      GatewaySettings settings, @Nullable TlsDirectory tls) {
-    TlsCredentials credentials =
-        tls == null || settings.isListenerPlaintext() ? null : tls.loadCredentials();
-    ListenerPolicy.checkAddress(
-        "--listen", settings.listenAddress(), credentials != null, settings.isInsecure());
-    if (credentials == null) {
-      return InsecureServerCredentials.create();
-    }
-    if (credentials.getCertificate().getExtensionValue(ALTERNATIVE_NAMES_OID) == null) {
-      throw new IllegalArgumentException(
-          Certificates.describeSubject(credentials.getCertificate())
-              + " has no host name, which callers of the gateway verify; issue it with --host, or add --plaintext-listener");
-    }
-    return TlsServerCredentials.newBuilder()
-        .keyManager(credentials.getKeyManager())
-        .trustManager(credentials.getTrustManager())
-        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
-        .build();
-  }
-
   private void connectSessions(GatewaySettings settings, @Nullable TlsDirectory tls) {
     for (int index = 0; index < settings.loopCount(); index++) {
       sessions.add(
@@ -103,10 +82,14 @@ public final class GatewayServer implements AutoCloseable {
     }
   }
 
-  private void startListener(InetSocketAddress address, ServerCredentials credentials)
+  private void startListener(InetSocketAddress address, @Nullable CallerAuthenticator authenticator)
       throws IOException {
+    NettyServerBuilder builder = NettyServerBuilder.forAddress(address);
+    if (authenticator != null) {
+      authenticator.secureListener(builder);
+    }
     server =
-        NettyServerBuilder.forAddress(address, credentials)
+        builder
             .addService(new GatewayService(sessions))
             .directExecutor()
             .addStreamTracerFactory(budget)

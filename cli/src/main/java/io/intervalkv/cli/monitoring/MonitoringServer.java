@@ -9,8 +9,9 @@ import com.sun.net.httpserver.HttpsServer;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.runtime.NodeServer;
-import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.ListenerPolicy;
+import io.intervalkv.transport.tls.ReloadingSslContext;
+import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -39,16 +40,21 @@ public final class MonitoringServer implements AutoCloseable {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
   private final HttpServer server;
+  private final @Nullable TlsDirectory tls;
   private final NodeProbe probe;
   private final NodeCollector collector;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Created by the first scrape, because its classes would delay the start of the node. */
+  /**
+   * The metrics of the JVM. Created by the first scrape, because its classes would delay the start
+   * of the node.
+   */
   private @Nullable PrometheusRegistry registry;
 
   private MonitoringServer(
       HttpServer server, NodeServer node, Path dataDirectory, @Nullable TlsDirectory tls) {
     this.server = server;
+    this.tls = tls;
     this.probe = new NodeProbe(node::collectSnapshot);
     this.collector = new NodeCollector(probe, dataDirectory, tls);
   }
@@ -95,7 +101,7 @@ public final class MonitoringServer implements AutoCloseable {
           @Override
           public void configure(HttpsParameters parameters) {
             SSLParameters sslParameters = new SSLParameters();
-            sslParameters.setProtocols(new String[] {"TLSv1.3"});
+            sslParameters.setProtocols(new String[] {TlsCredentials.PROTOCOL});
             // The probes of load balancers and of Kubernetes cannot present a certificate.
             sslParameters.setWantClientAuth(true);
             parameters.setSSLParameters(sslParameters);
@@ -124,7 +130,7 @@ public final class MonitoringServer implements AutoCloseable {
   }
 
   /** The cause of a failure may name a path of the node, so an anonymous caller does not get it. */
-  private static void sendProbeResult(
+  private void sendProbeResult(
       HttpExchange exchange, @Nullable String failureCause, String stateName) throws IOException {
     if (failureCause == null) {
       sendText(exchange, 200, stateName);
@@ -136,11 +142,12 @@ public final class MonitoringServer implements AutoCloseable {
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
     if (!isAuthorized(exchange)) {
-      sendText(exchange, 403, "/metrics requires a client certificate of this cluster");
+      sendText(exchange, 403, "/metrics requires a certificate of this cluster");
       return;
     }
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    writer.write(body, collector.collectMetrics(hasCertificate(exchange, AccessRole.CLIENT)));
     writer.write(body, getOrCreateRegistry().scrape());
     sendResponse(exchange, 200, writer.getContentType(), body.toByteArray());
   }
@@ -148,7 +155,6 @@ public final class MonitoringServer implements AutoCloseable {
   private synchronized PrometheusRegistry getOrCreateRegistry() {
     if (registry == null) {
       registry = new PrometheusRegistry();
-      registry.register(collector);
       // The thread metrics are left out: they search for deadlocks, which pauses all event loops.
       JvmGarbageCollectorMetrics.builder().register(registry);
       JvmMemoryMetrics.builder().register(registry);
@@ -157,13 +163,19 @@ public final class MonitoringServer implements AutoCloseable {
     return registry;
   }
 
-  private static boolean isAuthorized(HttpExchange exchange) {
-    if (!(exchange instanceof HttpsExchange httpsExchange)) {
-      return true;
+  private boolean isAuthorized(HttpExchange exchange) {
+    return !(exchange instanceof HttpsExchange) || hasCertificate(exchange, AccessRole.MONITOR);
+  }
+
+  private boolean hasCertificate(HttpExchange exchange, AccessRole requiredRole) {
+    if (tls == null || !(exchange instanceof HttpsExchange httpsExchange)) {
+      return false;
     }
     try {
-      return Certificates.getPeerRole(httpsExchange.getSSLSession())
-          .includesRole(AccessRole.CLIENT);
+      return tls.loadCredentials()
+          .authenticatePeer(httpsExchange.getSSLSession())
+          .role()
+          .includesRole(requiredRole);
     } catch (SSLPeerUnverifiedException | CertificateException _) {
       return false;
     }

@@ -12,9 +12,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
-import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsDirectory;
-import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.File;
@@ -28,7 +26,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a node's state to Prometheus metrics at scrape time. docs/monitoring.md lists them. */
-final class NodeCollector implements MultiCollector {
+final class NodeCollector {
   /** Counters that have a metric of their own, or are not events. */
   private static final Set<String> EXCLUDED_COUNTERS =
       Set.of(CounterNames.CPU_MICROS, CounterNames.UNCHECKED_REPLICAS);
@@ -49,8 +47,8 @@ final class NodeCollector implements MultiCollector {
     this.tls = tls;
   }
 
-  @Override
-  public MetricSnapshots collect() {
+  /** Puts user data into labels only if {@code canNameKeys}. */
+  MetricSnapshots collectMetrics(boolean canNameKeys) {
     MetricList metrics = new MetricList();
     NodeProbe.Result result = probe.probeNode();
     NodeSnapshot snapshot = result.snapshot();
@@ -69,14 +67,14 @@ final class NodeCollector implements MultiCollector {
     if (tls != null) {
       metrics.addGauge(
           "certificate_expiry_timestamp_seconds",
-          "End of the validity of the node's certificate.",
-          (double) Certificates.getExpiry(tls.loadCredentials().getCertificate()).getEpochSecond());
+          "Earliest expiry of the node's certificate, its intermediates and its authority.",
+          (double) tls.loadCredentials().getIdentity().getExpiry().getEpochSecond());
     }
     ClusterMap map = snapshot == null ? null : snapshot.map();
     if (snapshot != null && map != null) {
       addMap(metrics, map, snapshot.status().nodeId());
       addReplicas(metrics, map, snapshot);
-      addContention(metrics, map, snapshot.status());
+      addContention(metrics, map, snapshot.status(), canNameKeys);
       addLoops(metrics, map, snapshot.status().loops());
       addTransactions(metrics, snapshot.metrics());
       addEvents(metrics, snapshot.status());
@@ -143,11 +141,14 @@ final class NodeCollector implements MultiCollector {
         maxUndecidedMillis / 1e3);
   }
 
-  private void addContention(MetricList metrics, ClusterMap map, NodeStatus status) {
+  private void addContention(
+      MetricList metrics, ClusterMap map, NodeStatus status, boolean canNameKeys) {
     List<ContendedKey> candidates =
         status.replicas().stream().flatMap(replica -> replica.contendedKeys().stream()).toList();
     Map<Labels, Long> counts = new HashMap<>();
-    for (ContendedKey contended : keyLabels.selectKeys(candidates, System.nanoTime())) {
+    List<ContendedKey> namedKeys =
+        canNameKeys ? keyLabels.selectKeys(candidates, System.nanoTime()) : List.of();
+    for (ContendedKey contended : namedKeys) {
       counts.put(
           createShardLabels(map.findShard(contended.key().getHashPosition()).shardId())
               .add("key", PrintableText.abbreviateKey(contended.key())),

@@ -16,7 +16,10 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.PrintableText;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.message.ContendedKey;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -62,7 +65,7 @@ public final class StatusCommand implements Callable<Integer> {
         Thread.sleep(POLL_INTERVAL);
         status = database.getClusterStatus();
       }
-      jobs = status.isServing() ? listJobs(database) : null;
+      jobs = status.isServing() && canReadRows() ? listJobs(database) : null;
       comparison =
           isComparisonRequested
               ? ReplicaComparison.compareReplicas(
@@ -110,6 +113,13 @@ public final class StatusCommand implements Callable<Integer> {
                 + IdList.abbreviateIds(status.getLeaderlessShardIds())
                 + " have no leader");
     return ExitCode.UNAVAILABLE;
+  }
+
+  private boolean canReadRows() {
+    TlsDirectory tls =
+        TlsDirectory.openIfPresent(
+            ConnectString.parse(clientOptions.getConnectString()).tlsDirectory());
+    return tls == null || tls.hasRole(AccessRole.CLIENT);
   }
 
   /** Returns the unfinished restores and imports, or null if their shard does not answer. */

@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the holder of a certificate may send. Each role includes the ones before it. */
 public enum AccessRole {
-  /** Reads and writes all data. */
+  /** Reads the metrics, the status and the cluster map, without keys or values. */
+  MONITOR,
+  /** Also reads and writes all data. */
   CLIENT,
   /** Also changes the membership and runs diagnostics. */
   ADMINISTRATOR,

@@ -42,6 +42,19 @@ public record ReplicaStatus(
     }
   }
 
+  /** Returns a copy that has no user data. */
+  public ReplicaStatus withoutKeys() {
+    return new ReplicaStatus(
+        shardId,
+        role,
+        term,
+        commitIndex,
+        appliedIndex,
+        undecidedCount,
+        maxUndecidedMillis,
+        List.of());
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(shardId);

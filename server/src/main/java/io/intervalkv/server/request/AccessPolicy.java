@@ -19,7 +19,7 @@ public final class AccessPolicy {
     AccessRole requiredRole =
         switch (handshake.purpose()) {
           case REQUESTS ->
-              handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.CLIENT : AccessRole.NODE;
+              handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.MONITOR : AccessRole.NODE;
           case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
         };
     if (!connection.getPeerRole().includesRole(requiredRole)) {
@@ -30,6 +30,7 @@ public final class AccessPolicy {
 
   static AccessRole getRequiredRole(Request request) {
     return switch (request) {
+      case Request.GetClusterMap _, Request.GetStatus _ -> AccessRole.MONITOR;
       case Request.Read _,
           Request.Prepare _,
           Request.UpdateIntents _,
@@ -38,9 +39,7 @@ public final class AccessPolicy {
           Request.GetFreshVersion _,
           Request.Pin _,
           Request.Resolve _,
-          Request.GetOutcome _,
-          Request.GetClusterMap _,
-          Request.GetStatus _ ->
+          Request.GetOutcome _ ->
           AccessRole.CLIENT;
       case Request.Decide decide -> decide.isFromResolver() ? AccessRole.NODE : AccessRole.CLIENT;
       case Request.GetChecksum _,

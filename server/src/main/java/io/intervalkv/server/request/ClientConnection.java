@@ -4,6 +4,8 @@ import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -65,6 +67,14 @@ final class ClientConnection implements ConnectionListener {
         frame.requestId(),
         new Reply.Failure(ErrorCode.INVALID_REQUEST, reason),
         getMonotonicNanos());
+  }
+
+  /** Removes from the mutable {@code status} what the role of the other side may not read. */
+  Reply createStatusReply(NodeStatus status) {
+    if (!connection.getPeerRole().includesRole(AccessRole.CLIENT)) {
+      status.replicas().replaceAll(ReplicaStatus::withoutKeys);
+    }
+    return new Reply.StatusReply(status);
   }
 
   long getQueuedBytes() {

@@ -132,7 +132,7 @@ public final class RequestDispatcher {
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
       case Request.GetStatus _ ->
-          host.collectNodeStatus(status -> request.sendReply(new Reply.StatusReply(status)));
+          host.collectNodeStatus(status -> request.sendReply(connection.createStatusReply(status)));
       default -> scheduler.addRequest(request);
     }
   }

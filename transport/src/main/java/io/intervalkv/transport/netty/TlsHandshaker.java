@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.netty.channel.ChannelHandler;
@@ -20,6 +19,7 @@ import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class TlsHandshaker {
-  /** Frames carry their sizes, so a lost close_notify alert cannot hide a truncation. */
-  private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 100;
-
   /** The JDK reports the type of an alert only in the message. */
   private static final Pattern CERTIFICATE_ALERT =
       Pattern.compile("Received fatal alert: (\\w*certificate|unknown_ca)");
@@ -57,7 +54,7 @@ final class TlsHandshaker {
 
   /** Reads the disk, so it must be called on this thread. */
   SslHandler createServerHandler() {
-    return createHandler(directory.loadCredentials(), /* isClient= */ false);
+    return new TlsHandler(directory.loadCredentials(), /* isClient= */ false);
   }
 
   /**
@@ -112,14 +109,6 @@ final class TlsHandshaker {
     return reason;
   }
 
-  private static SslHandler createHandler(TlsCredentials credentials, boolean isClient) {
-    SslHandler handler = new SslHandler(credentials.createEngine(isClient));
-    // The callers' timers also cover the steps before and after this handshake.
-    handler.setHandshakeTimeoutMillis(0);
-    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
-    return handler;
-  }
-
   private final class OutboundHandshake extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final NettyEventLoop loop;
@@ -144,12 +133,12 @@ final class TlsHandshaker {
     void startConnecting(InetSocketAddress address) {
       TlsCredentials credentials = directory.loadCredentials();
       try {
-        Certificates.checkValidity(credentials.getCertificate());
+        credentials.getIdentity().checkValidity();
       } catch (CertificateException exception) {
         failConnection(exception);
         return;
       }
-      channel.pipeline().addLast(createHandler(credentials, /* isClient= */ true), this);
+      channel.pipeline().addLast(new TlsHandler(credentials, /* isClient= */ true), this);
       channel
           .connect(address)
           .addListener(
@@ -167,6 +156,12 @@ final class TlsHandshaker {
       }
       if (!result.isSuccess()) {
         failConnection(result.cause());
+        return;
+      }
+      try {
+        context.pipeline().get(TlsHandler.class).authenticatePeer(channel);
+      } catch (SSLPeerUnverifiedException | CertificateException exception) {
+        failConnection(exception);
         return;
       }
       timer.cancel(false);

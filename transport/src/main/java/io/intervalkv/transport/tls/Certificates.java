@@ -38,7 +38,7 @@ public final class Certificates {
     if (role == null) {
       throw new CertificateException(
           describeSubject(certificate)
-              + " has no role; expected one OU, which is client, administrator or node");
+              + " has no role; expected one OU, which is monitor, client, administrator or node");
     }
     return role;
   }

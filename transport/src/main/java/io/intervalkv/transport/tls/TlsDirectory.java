@@ -23,7 +23,7 @@ public final class TlsDirectory {
     this.path = path;
     this.fileVersions = readFileVersions(path);
     this.credentials = TlsCredentials.readDirectory(path);
-    this.role = credentials.getRole();
+    this.role = credentials.getIdentity().role();
   }
 
   /** Throws like {@link TlsCredentials#readDirectory}. */
@@ -40,9 +40,13 @@ public final class TlsDirectory {
     return path;
   }
 
+  public boolean hasRole(AccessRole requiredRole) {
+    return role.includesRole(requiredRole);
+  }
+
   /** Throws an {@link IllegalArgumentException} if the certificate lacks {@code requiredRole}. */
   public void requireRole(AccessRole requiredRole, String purpose) {
-    if (!role.includesRole(requiredRole)) {
+    if (!hasRole(requiredRole)) {
       throw new IllegalArgumentException(
           "the certificate in %s has the role %s, but %s requires the role %s"
               .formatted(path, role, purpose, requiredRole));
@@ -59,15 +63,13 @@ public final class TlsDirectory {
       fileVersions = newVersions;
       try {
         TlsCredentials newCredentials = TlsCredentials.readDirectory(path);
-        if (newCredentials.getRole() != role) {
+        TlsIdentity identity = newCredentials.getIdentity();
+        if (identity.role() != role) {
           throw new IllegalArgumentException(
-              "the role changed from " + role + " to " + newCredentials.getRole());
+              "the role changed from " + role + " to " + identity.role());
         }
         credentials = newCredentials;
-        LOGGER.info(
-            "Reloaded {}; its certificate expires at {}",
-            path,
-            Certificates.getExpiry(credentials.getCertificate()));
+        LOGGER.info("Reloaded {}; its certificate chain expires at {}", path, identity.getExpiry());
       } catch (IllegalArgumentException exception) {
         LOGGER.warn("Keeping the previous content of {}: {}", path, exception.getMessage());
       }

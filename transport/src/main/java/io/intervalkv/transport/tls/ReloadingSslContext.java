@@ -1,6 +1,5 @@
-package io.intervalkv.cli.monitoring;
+package io.intervalkv.transport.tls;
 
-import io.intervalkv.transport.tls.TlsDirectory;
 import java.security.SecureRandom;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -11,10 +10,13 @@ import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
-/** Gives each connection the latest certificate, although the HTTP server keeps one context. */
-final class ReloadingSslContext extends SSLContext {
-  ReloadingSslContext(TlsDirectory tls) {
-    super(new Delegate(tls), tls.loadCredentials().getContext().getProvider(), "TLSv1.3");
+/** Gives each connection the latest certificate, although its listener keeps one context. */
+public final class ReloadingSslContext extends SSLContext {
+  public ReloadingSslContext(TlsDirectory tls) {
+    super(
+        new Delegate(tls),
+        tls.loadCredentials().getContext().getProvider(),
+        TlsCredentials.PROTOCOL);
   }
 
   private static final class Delegate extends SSLContextSpi {
