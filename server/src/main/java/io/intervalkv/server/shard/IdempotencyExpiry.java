@@ -51,7 +51,13 @@ final class IdempotencyExpiry {
   private void expireRows(RowPage page) {
     Duration retention = context.settings.idempotencyRetention();
     long nowMicros = context.loop.getClusterMicros();
-    long expiryVersion = nowMicros - TimeUnit.MICROSECONDS.convert(retention);
+    long expiryVersion =
+        context
+            .applied
+            .getRetentionClock()
+            .limits()
+            .idempotencyVersion()
+            .computeHorizon(nowMicros, retention);
     List<KeyAccess> deletes =
         page.rows().stream()
             .filter(row -> row.writeVersion() < expiryVersion)

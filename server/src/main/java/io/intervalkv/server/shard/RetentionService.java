@@ -13,6 +13,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private final LeaderContext context;
   private final long intervalNanos;
   private final WatermarkTree tree;
+  private final RetentionClockDriver retentionClock;
   private long watermarkMicros;
 
   /** The highest logged time that a descendant in the tree has reported. */
@@ -20,6 +21,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   RetentionService(LeaderContext context) {
     this.context = context;
+    this.retentionClock = new RetentionClockDriver(context);
     this.tree = new WatermarkTree(context.loop.getClusterMap(), context.shard.shardId());
     this.intervalNanos = context.settings.maintenanceInterval().toNanos();
   }
@@ -36,8 +38,9 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     for (Attempt attempt : context.attempts.listVotedAttempts()) {
       gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
     }
+    RetentionClock.ExpiryLimits limits = retentionClock.logElapsedTime();
     long outcomeHorizonMicros =
-        Math.min(watermarkMicros, subtractDuration(nowMicros, settings.outcomeRetention()));
+        limits.outcomeMicros().computeHorizon(nowMicros, settings.outcomeRetention());
     context.proposedBounds =
         context.proposedBounds.advanceTo(
             new RetentionBounds(
@@ -48,7 +51,9 @@ final class RetentionService implements ShardRequester.ReplyHandler {
                 outcomeHorizonMicros,
                 Math.min(
                     outcomeHorizonMicros,
-                    subtractDuration(nowMicros, settings.resolvedOutcomeRetention()))));
+                    limits
+                        .resolvedOutcomeMicros()
+                        .computeHorizon(nowMicros, settings.resolvedOutcomeRetention()))));
     context.raiseProposedMaxVersion(context.proposedBounds.gcVersion());
     context
         .log

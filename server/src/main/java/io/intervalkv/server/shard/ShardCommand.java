@@ -281,6 +281,24 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** Replaces the elapsed time of the {@link RetentionClock}. */
+  record SetElapsedTime(long elapsedMicros) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(17);
+      writer.writeLong(elapsedMicros);
+    }
+  }
+
+  /** Replaces the limits of the {@link RetentionClock}. */
+  record SetExpiryLimits(RetentionClock.ExpiryLimits limits) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(18);
+      limits.encode(writer);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -301,6 +319,8 @@ sealed interface ShardCommand extends Encodable {
       case 11 ->
           new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
       case 12 -> new SetRestore(RestoreRecord.decode(reader));
+      case 17 -> new SetElapsedTime(reader.readLong());
+      case 18 -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

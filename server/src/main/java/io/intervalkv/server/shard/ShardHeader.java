@@ -19,14 +19,21 @@ record ShardHeader(
     long maxVersion,
     CreationTimeSet outcomeCreationTimes,
     RetentionBounds bounds,
+    RetentionClock retentionClock,
     List<SnapshotPin> pins,
     RestoreRecord restore)
     implements Encodable {
   static final ShardHeader INITIAL =
       new ShardHeader(
-          0, CreationTimeSet.EMPTY, RetentionBounds.INITIAL, List.of(), RestoreRecord.INITIAL);
+          0,
+          CreationTimeSet.EMPTY,
+          RetentionBounds.INITIAL,
+          RetentionClock.INITIAL,
+          List.of(),
+          RestoreRecord.INITIAL);
 
   private static final int RESTORE_TAG = 1;
+  private static final int RETENTION_CLOCK_TAG = 4;
 
   @Override
   public void encode(BinaryWriter writer) {
@@ -38,6 +45,10 @@ record ShardHeader(
       writer.writeByte(RESTORE_TAG);
       restore.encode(writer);
     }
+    if (!retentionClock.equals(RetentionClock.INITIAL)) {
+      writer.writeByte(RETENTION_CLOCK_TAG);
+      retentionClock.encode(writer);
+    }
   }
 
   static ShardHeader decode(BinaryReader reader) {
@@ -46,13 +57,15 @@ record ShardHeader(
     RetentionBounds bounds = RetentionBounds.decode(reader);
     List<SnapshotPin> pins = reader.readList(SnapshotPin::decode);
     RestoreRecord restore = INITIAL.restore;
+    RetentionClock retentionClock = INITIAL.retentionClock;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
       switch (tag) {
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
+        case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
         default -> throw new MalformedDataException("unknown shard header section " + tag);
       }
     }
-    return new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins, restore);
+    return new ShardHeader(maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, restore);
   }
 }

@@ -30,7 +30,7 @@ public record ShardSettings(
     int outcomeSlotCount,
     int maxCachedValueBytes,
     int valueFragmentBytes) {
-  /** The documented periods also hold if most clocks are 10 s wrong at their start and end. */
+  /** Covers the drift of monotonic clocks, and the time from a commit to its acknowledgement. */
   private static final Duration CLOCK_ERROR_MARGIN = Duration.ofMinutes(1);
 
   public static final ShardSettings DEFAULT =

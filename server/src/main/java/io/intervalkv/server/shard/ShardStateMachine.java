@@ -37,6 +37,7 @@ public final class ShardStateMachine implements StateMachine {
   private long maxVersion;
   private CreationTimeSet outcomeCreationTimes;
   private RetentionBounds bounds;
+  private RetentionClock retentionClock;
   private long lastCommandIndex;
   private int undecidedCount;
   private @Nullable ShardLeader leader;
@@ -59,6 +60,7 @@ public final class ShardStateMachine implements StateMachine {
     maxVersion = header.maxVersion();
     outcomeCreationTimes = header.outcomeCreationTimes();
     bounds = header.bounds();
+    retentionClock = header.retentionClock();
     context.observeLoggedTime(bounds.loggedMicros());
     pins = header.pins();
     restore = header.restore();
@@ -86,6 +88,10 @@ public final class ShardStateMachine implements StateMachine {
         case Finish finish -> applyFinish(finish);
         case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
         case SetBounds setBounds -> applyBounds(setBounds.bounds());
+        case ShardCommand.SetElapsedTime time ->
+            retentionClock = new RetentionClock(time.elapsedMicros(), retentionClock.limits());
+        case ShardCommand.SetExpiryLimits expiry ->
+            retentionClock = new RetentionClock(retentionClock.elapsedMicros(), expiry.limits());
         case ShardCommand.Settle settle -> counters.applySettle(settle);
         case ShardCommand.SetPins setPins -> pins = setPins.pins();
         case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
@@ -97,7 +103,8 @@ public final class ShardStateMachine implements StateMachine {
       }
     }
     counters.finishEntry();
-    state.putHeader(new ShardHeader(maxVersion, outcomeCreationTimes, bounds, pins, restore));
+    state.putHeader(
+        new ShardHeader(maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, restore));
     lastCommandIndex = index;
     if (leader != null) {
       leader.handleApplied(index);
@@ -237,6 +244,10 @@ public final class ShardStateMachine implements StateMachine {
 
   CreationTimeSet getOutcomeCreationTimes() {
     return outcomeCreationTimes;
+  }
+
+  RetentionClock getRetentionClock() {
+    return retentionClock;
   }
 
   RetentionBounds getBounds() {

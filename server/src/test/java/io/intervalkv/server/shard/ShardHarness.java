@@ -124,6 +124,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** A replacement takes effect with the next leader. */
   RowCache rowCache = new RowCache(1 << 20);
 
+  /** A replacement takes effect with the next leader. */
+  ShardSettings settings = ShardSettings.DEFAULT;
+
   long roundTripNanos;
 
   final List<String> slowLines = new ArrayList<>();
@@ -172,8 +175,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();
     stateMachine =
-        new ShardStateMachine(
-            this, ShardSettings.DEFAULT, map.getShard(1), state, replica.memoryImage());
+        new ShardStateMachine(this, settings, map.getShard(1), state, replica.memoryImage());
     leader = stateMachine.startLeading(this::propose);
     runPendingTasks();
   }

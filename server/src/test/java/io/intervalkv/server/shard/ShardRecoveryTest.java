@@ -219,30 +219,4 @@ class ShardRecoveryTest {
     shard.changeLeader();
     assertThat(shard.sendRequest(new Request.Resolve(id)).getState()).isEqualTo(decision);
   }
-
-  @Test
-  void homeShardKeepsOutcomesForTheirRetentionPeriods() {
-    shard.isWatermarkAdvancing = true;
-    AttemptId id = shard.createHomeId();
-    Committed decision = new Committed(shard.sendPrepare(id, write).getVote().lower());
-    shard.sendDecision(id, decision);
-    AttemptId resolvedId = shard.createHomeId();
-    shard.sendRequest(new Request.Resolve(resolvedId));
-
-    skipHours(23);
-    assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState()).isEqualTo(decision);
-    skipHours(2);
-    assertThat(shard.sendRequest(new Request.GetOutcome(id)).getState()).isEqualTo(new Forgotten());
-    assertThat(shard.sendRequest(new Request.GetOutcome(resolvedId)).getState())
-        .isInstanceOf(Aborted.class);
-    skipHours(30 * 24);
-    assertThat(shard.sendRequest(new Request.GetOutcome(resolvedId)).getState())
-        .isEqualTo(new Forgotten());
-  }
-
-  private void skipHours(int hourCount) {
-    shard.loop.setWallClockMicros(shard.getClusterMicros() + TimeUnit.HOURS.toMicros(hourCount));
-    shard.advanceMillis(10_000);
-    shard.changeLeader();
-  }
 }

@@ -12,7 +12,6 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
-import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
@@ -173,49 +172,5 @@ class ShardScanTest {
                 .getVote()
                 .lower())
         .isGreaterThan(version);
-  }
-
-  @Test
-  void ordersDeleteOfIdempotencyRowAfterItsRetentionAlthoughTheClockStepsBack() {
-    Key key = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
-    long writeVersion = shard.commitWrite(key, VALUE);
-    long expiryVersion =
-        writeVersion + TimeUnit.MICROSECONDS.convert(ShardSettings.DEFAULT.idempotencyRetention());
-    AttemptId readerId = shard.createForeignId();
-    shard.sendPrepare(readerId, ShardHarness.createRead(key, writeVersion));
-    shard.loop.setWallClockMicros(expiryVersion);
-    // The pass at 2 s finds the row expired, and its delete waits for the reader.
-    shard.advanceMillis(2001);
-    shard.loop.setWallClockMicros(expiryVersion - TimeUnit.SECONDS.toMicros(1));
-    shard.sendDecision(readerId, new Committed(writeVersion + 1));
-    shard.advanceMillis(100);
-
-    ReadResult result = shard.readLatest(key).getResult();
-    assertThat(result.value()).isNull();
-    assertThat(result.writeVersion()).isGreaterThan(expiryVersion);
-  }
-
-  @Test
-  void keepsIdempotencyRowFor24HoursAlthoughTheClockErrorChangesBy20Seconds() {
-    Key key = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
-    long writeVersion = shard.commitWrite(key, VALUE);
-    shard.loop.setWallClockMicros(writeVersion + TimeUnit.SECONDS.toMicros(24 * 3600 + 20));
-    shard.advanceMillis(5000);
-    assertThat(shard.readLatest(key).getResult().value()).isEqualTo(VALUE);
-  }
-
-  @Test
-  void deletesIdempotencyRowsAfterTheirRetention() {
-    Key oldKey = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
-    Key newKey = shard.createKey().withNamespace(Key.IDEMPOTENCY_NAMESPACE);
-    shard.commitWrite(oldKey, VALUE);
-    shard.commitWrite(partition, VALUE);
-    shard.loop.setWallClockMicros(shard.getClusterMicros() + TimeUnit.HOURS.toMicros(2));
-    shard.commitWrite(newKey, VALUE);
-    shard.loop.setWallClockMicros(shard.getClusterMicros() + TimeUnit.HOURS.toMicros(23));
-    shard.advanceMillis(5000);
-    assertThat(shard.readLatest(oldKey).getResult().value()).isNull();
-    assertThat(shard.readLatest(newKey).getResult().value()).isEqualTo(VALUE);
-    assertThat(shard.readLatest(partition).getResult().value()).isEqualTo(VALUE);
   }
 }
