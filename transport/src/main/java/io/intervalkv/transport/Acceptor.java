@@ -1,5 +1,7 @@
 package io.intervalkv.transport;
 
+import io.intervalkv.protocol.cluster.NodeAddress;
+
 /** Takes over the accepted connections of one event loop. */
 public interface Acceptor {
   /**
@@ -8,4 +10,9 @@ public interface Acceptor {
    * @throws ConnectionRefusedException to close the connection and tell the other side why
    */
   ConnectionListener accept(Handshake handshake, Connection connection);
+
+  /** Returns whether the other side of a connection may have {@code address} resolved here. */
+  default boolean isMemberAddress(NodeAddress address) {
+    return false;
+  }
 }

@@ -7,8 +7,22 @@ package io.intervalkv.transport;
  * @param sourceEndpoint the sender if it is a node, otherwise {@link Endpoints#NONE}
  * @param targetEndpoint selects the event loop that owns the accepted connection; {@link
  *     Endpoints#NONE} selects loop 0 of whichever node listens at the address
+ * @param isAdministrative whether the sender asks for a connection from the administrators' reserve
  */
-public record Handshake(Purpose purpose, long clusterId, int sourceEndpoint, int targetEndpoint) {
+public record Handshake(
+    Purpose purpose,
+    long clusterId,
+    int sourceEndpoint,
+    int targetEndpoint,
+    boolean isAdministrative) {
+  public Handshake(Purpose purpose, long clusterId, int sourceEndpoint, int targetEndpoint) {
+    this(purpose, clusterId, sourceEndpoint, targetEndpoint, false);
+  }
+
+  public Handshake toAdministrative() {
+    return new Handshake(purpose, clusterId, sourceEndpoint, targetEndpoint, true);
+  }
+
   /** Determines the frame types. The ordinals are part of the wire format. */
   public enum Purpose {
     /** Request frames and reply frames. */

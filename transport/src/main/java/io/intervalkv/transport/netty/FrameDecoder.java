@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Splits a byte stream into frames. Memory grows with the received bytes, not with a header. */
 @SuppressWarnings("ByteBufferBackingArray") // All buffers come from ByteBuffer.allocate.
 final class FrameDecoder {
-  /** The size up to which a connection's buffers are always kept. A larger frame is large. */
-  static final int MAX_RETAINED_BYTES = 256 * 1024;
+  /** The size from which a frame needs a grant of the {@link LargeFrameBudget}. */
+  static final int LARGE_FRAME_BYTES = 256 * 1024;
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int start;
@@ -35,7 +35,7 @@ final class FrameDecoder {
   private int computeCapacity(int requiredBytes) {
     long usefulBytes =
         (hasHeader() ? Math.max(requiredBytes, getPayloadBytes()) : requiredBytes)
-            + (long) MAX_RETAINED_BYTES;
+            + (long) LARGE_FRAME_BYTES;
     return (int) Math.min(2L * requiredBytes, usefulBytes);
   }
 
@@ -81,10 +81,14 @@ final class FrameDecoder {
     return buffer.capacity();
   }
 
-  void shrinkBuffer() {
-    int remainingBytes = end - start;
-    if (buffer.capacity() > MAX_RETAINED_BYTES && remainingBytes < buffer.capacity() / 8) {
-      moveBytes(ByteBuffer.allocate(remainingBytes * 2));
+  boolean isEmpty() {
+    return start == end;
+  }
+
+  /** Reduces the capacity to the unconsumed bytes. */
+  void trimBuffer() {
+    if (buffer.capacity() > end - start) {
+      moveBytes(ByteBuffer.allocate(end - start));
     }
   }
 

@@ -31,6 +31,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   private final String peerName;
   private final List<NettyEventLoop> loops;
   private final List<? extends Acceptor> acceptors;
+  private final ConnectionBudget budget;
   private final BiConsumer<String, String> refusalLog;
   private final boolean isTlsRequired;
   private final Future<?> timer;
@@ -48,11 +49,13 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
       SocketChannel channel,
       List<NettyEventLoop> loops,
       List<? extends Acceptor> acceptors,
+      ConnectionBudget budget,
       BiConsumer<String, String> refusalLog) {
     this.channel = channel;
     this.peerName = String.valueOf(channel.remoteAddress());
     this.loops = loops;
     this.acceptors = acceptors;
+    this.budget = budget;
     this.refusalLog = refusalLog;
     this.isTlsRequired = loops.get(0).tlsHandshaker != null;
     this.timer =
@@ -135,6 +138,11 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
       refuseConnection(
           ControlType.REFUSED,
           "loopIndex=" + loopIndex + " is not below loopCount=" + loops.size());
+      return;
+    }
+    String refusal = budget.admitChannel(channel, request.handshake(), peerRole);
+    if (refusal != null) {
+      refuseConnection(ControlType.REFUSED, refusal);
       return;
     }
     timer.cancel(false);

@@ -53,6 +53,10 @@ final class LargeFrameBudget {
     grantFrames();
   }
 
+  int getGrantedBytes(NettyConnection connection) {
+    return grantedFrames.getOrDefault(connection, 0);
+  }
+
   private void grantFrames() {
     while (!waitingFrames.isEmpty()) {
       Map.Entry<NettyConnection, Integer> first = waitingFrames.entrySet().iterator().next();

@@ -1,6 +1,7 @@
 package io.intervalkv.transport.netty;
 
-import static io.intervalkv.transport.netty.FrameDecoder.MAX_RETAINED_BYTES;
+import static io.intervalkv.transport.netty.FrameDecoder.LARGE_FRAME_BYTES;
+import static io.intervalkv.transport.netty.Sockets.describeError;
 
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -23,12 +24,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
-import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +36,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
-
-  /** The epoll transport writes "finishConnect(..) failed with error(-111): " before the cause. */
-  private static final Pattern SYSTEM_CALL_PREFIX =
-      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
+  private static final RateLimitedLog CLOSE_LOG = new RateLimitedLog(LOGGER);
 
   /** Netty counts a buffer as queued until its last byte is written, so buffers are kept small. */
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
@@ -57,16 +53,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final NettyEventLoop loop;
   private final String peerName;
   private final AccessRole peerRole;
-  private final FrameDecoder decoder = new FrameDecoder();
-  private BinaryWriter output = new BinaryWriter();
+
+  /** Taken from the {@link BufferPool} during a read, and while a frame is incomplete. */
+  private @Nullable FrameDecoder decoder;
+
+  /** Taken from the {@link BufferPool} while frames are unwritten. */
+  private @Nullable BinaryWriter output;
+
   private State state = State.HANDSHAKING;
   private boolean isFlushRequested;
   private boolean hasReadBackpressure;
+  private boolean hasIncompleteFrame;
   private boolean hasLargeFrame;
   private boolean isWaitingForMemory;
   private @Nullable SocketChannel channel;
   private @Nullable ConnectionListener listener;
+
+  // Only on the connecting side.
   private EventLoop.@Nullable Timer handshakeTimer;
+  private @Nullable NodeAddress remoteAddress;
+  private @Nullable InetAddress remoteIpAddress;
+
+  // Only on the accepting side.
+  private @Nullable Acceptor acceptor;
 
   NettyConnection(NettyEventLoop loop, String peerName, AccessRole peerRole) {
     this.loop = loop;
@@ -87,7 +96,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             () ->
                 failWithReason(
                     "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
-    Sockets.resolveAddress(address, loop, socketAddress -> openChannel(socketAddress, handshake));
+    remoteAddress = address;
+    loop.hostResolver.resolveAddress(
+        address, result -> openChannel(address, result.orElse(null), handshake));
   }
 
   /** Takes over a channel that is registered with the loop and whose handshake was read. */
@@ -98,6 +109,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     loop.addConnection(this);
     attachChannel(accepted);
+    this.acceptor = acceptor;
     try {
       ConnectionListener newListener = acceptor.accept(request.handshake(), this);
       if (state == State.CLOSED) {
@@ -125,6 +137,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (state == State.CLOSED) {
       return;
     }
+    if (output == null) {
+      // A handshake can take seconds, for which no enlarged buffer should be held.
+      output = state == State.OPEN ? loop.bufferPool.acquireWriter() : new BinaryWriter();
+    }
     int headerOffset = output.getSize();
     output.writeInt(0);
     frame.encode(output);
@@ -136,7 +152,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public long getQueuedBytes() {
     ChannelOutboundBuffer buffer = channel == null ? null : channel.unsafe().outboundBuffer();
-    return output.getSize() + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
+    return (output == null ? 0 : output.getSize())
+        + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
   }
 
   @Override
@@ -153,11 +170,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void flushFrames() {
     isFlushRequested = false;
-    int size = output.getSize();
-    if (state != State.OPEN || channel == null || size == 0) {
+    BinaryWriter frames = output;
+    if (state != State.OPEN || channel == null || frames == null) {
       return;
     }
-    byte[] bytes = output.getBuffer();
+    output = null;
+    int size = frames.getSize();
+    byte[] bytes = frames.getBuffer();
     try {
       for (int offset = 0; offset < size; offset += MAX_CHUNK_BYTES) {
         int length = Math.min(MAX_CHUNK_BYTES, size - offset);
@@ -171,8 +190,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       failWithInternalError(error);
       return;
     }
-    output.clear();
-    limitBuffers();
+    loop.bufferPool.releaseWriter(frames);
     loop.recordSocketWrite(size);
     channel.flush();
   }
@@ -183,14 +201,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     loop.startBusyPeriod();
     try {
       if (state != State.CLOSED) {
+        if (decoder == null) {
+          decoder = loop.bufferPool.acquireDecoder();
+        }
         decoder.appendBytes(input);
-        dispatchFrames();
+        dispatchFrames(decoder);
       }
     } catch (MalformedDataException exception) {
-      String reason = WireFormat.sanitizeReason("malformed frame: " + exception.getMessage());
-      LOGGER.warn("Closing the connection with {}: {}", peerName, reason);
-      flushFrames();
-      closeAndNotifyListener(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
+      failBothSides(WireFormat.sanitizeReason("malformed frame: " + exception.getMessage()));
     } catch (Throwable error) {
       failWithInternalError(error);
     } finally {
@@ -232,14 +250,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     context.close();
   }
 
-  private void openChannel(InetSocketAddress address, Handshake handshake) {
+  private void openChannel(
+      NodeAddress target, @Nullable InetAddress ipAddress, Handshake handshake) {
     if (state == State.CLOSED) {
       return;
     }
-    if (address.isUnresolved()) {
-      failWithReason("cannot resolve the host name " + address.getHostString());
+    if (ipAddress == null) {
+      failWithReason("cannot resolve the host name " + target.host());
       return;
     }
+    remoteIpAddress = ipAddress;
+    InetSocketAddress address = new InetSocketAddress(ipAddress, target.port());
     SocketChannel opened;
     try {
       opened = Sockets.createChannel();
@@ -283,18 +304,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     attached.closeFuture().addListener(ignored -> loop.removeConnection(this));
   }
 
-  private void dispatchFrames() {
-    while (state != State.CLOSED && decoder.hasHeader()) {
-      boolean isControlFrame = decoder.isControlFrame();
+  private void dispatchFrames(FrameDecoder input) {
+    while (state != State.CLOSED && input.hasHeader()) {
+      boolean isControlFrame = input.isControlFrame();
       if (state == State.HANDSHAKING && !isControlFrame) {
         failWithReason("the other side is not an IntervalKV node");
         return;
       }
-      BinaryReader frame = decoder.pollFrame();
+      BinaryReader frame = input.pollFrame();
       if (frame == null) {
-        if (hasReadBackpressure && decoder.getPayloadBytes() >= MAX_RETAINED_BYTES) {
+        if (hasReadBackpressure && input.getPayloadBytes() >= LARGE_FRAME_BYTES) {
           hasLargeFrame = true;
-          loop.largeFrameBudget.addPart(this, decoder.getPayloadBytes());
+          loop.largeFrameBudget.addPart(this, input.getPayloadBytes());
         }
         break;
       }
@@ -305,28 +326,51 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         listener.handleFrame(frame);
       }
     }
-    decoder.discardConsumedBytes();
-    limitBuffers();
-  }
-
-  private void limitBuffers() {
-    long capacityBytes = (long) decoder.getCapacityBytes() + output.getBuffer().length;
-    if (capacityBytes > 2 * MAX_RETAINED_BYTES
-        && !loop.retainedBuffers.tryRetain(this, capacityBytes)) {
-      shrinkBuffers();
+    if (state == State.CLOSED) {
+      return;
+    }
+    input.discardConsumedBytes();
+    if (input.isEmpty()) {
+      detachDecoder();
+      loop.bufferPool.releaseDecoder(input);
+    } else if (hasReadBackpressure) {
+      hasIncompleteFrame = true;
+      loop.incompleteFrameBudget.addConnection(this);
     }
   }
 
-  /** Replaces enlarged buffers that are mostly empty. The readers of earlier frames stay valid. */
-  void shrinkBuffers() {
-    decoder.shrinkBuffer();
-    if (output.getSize() == 0 && output.getBuffer().length > MAX_RETAINED_BYTES) {
-      output = new BinaryWriter();
+  private void detachDecoder() {
+    decoder = null;
+    if (hasIncompleteFrame) {
+      hasIncompleteFrame = false;
+      loop.incompleteFrameBudget.removeConnection(this);
+    }
+  }
+
+  /** Returns the capacity of the input buffer beyond a grant of the {@link LargeFrameBudget}. */
+  int getUngrantedInputBytes() {
+    return decoder == null
+        ? 0
+        : Math.max(0, decoder.getCapacityBytes() - loop.largeFrameBudget.getGrantedBytes(this));
+  }
+
+  void trimInput() {
+    if (decoder != null) {
+      decoder.trimBuffer();
     }
   }
 
   private void handleControlFrame(BinaryReader frame) {
     ControlType type = frame.readEnum(ControlType.values());
+    if (type == ControlType.ADDRESS_QUERY && acceptor != null && channel != null) {
+      loop.addressQueries.handleQuery(frame, channel, acceptor);
+      return;
+    }
+    // Only the accepting side is known to be a node.
+    if (type == ControlType.ADDRESS_REPLY && remoteAddress != null) {
+      loop.addressQueries.handleReply(frame);
+      return;
+    }
     if (type != ControlType.ACCEPTED) {
       String reason = WireFormat.sanitizeReason(frame.readString());
       if (type == ControlType.UNAUTHENTICATED) {
@@ -347,6 +391,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void completeHandshake() {
     state = State.OPEN;
+    if (remoteAddress != null && channel != null) {
+      loop.addressQueries.addChannel(channel, remoteAddress);
+    }
     cancelHandshakeTimer();
     requestFlush();
   }
@@ -360,6 +407,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void failWithReason(String reason) {
     closeAndNotifyListener(reason, false, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Closes the connection, and logs and sends {@code reason}. */
+  void failBothSides(String reason) {
+    CLOSE_LOG.logWarning("Closing the connection with {}: {}", peerName, reason);
+    flushFrames();
+    closeAndNotifyListener(reason, false, WireFormat.encodeReason(ControlType.FAILED, reason));
   }
 
   private void failWithInternalError(Throwable error) {
@@ -393,6 +447,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (state == State.CLOSED) {
       return;
     }
+    if (state == State.HANDSHAKING && remoteAddress != null) {
+      loop.hostResolver.reportFailure(remoteAddress, remoteIpAddress);
+    }
     closeChannel(lastBytes);
     // A task, because a write can fail during a call from the listener's owner.
     loop.execute(
@@ -412,7 +469,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     boolean hasOutput = state == State.OPEN || lastBytes.isReadable();
     state = State.CLOSED;
     releaseLargeFrame();
-    output = new BinaryWriter(0);
+    detachDecoder();
+    output = null;
     cancelHandshakeTimer();
     if (channel == null) {
       loop.removeConnection(this);
@@ -428,15 +486,5 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       handshakeTimer.cancel();
       handshakeTimer = null;
     }
-  }
-
-  private static String describeError(Throwable error) {
-    // Netty wraps a ConnectException to append the address, which the callers report themselves.
-    if (error instanceof ConnectException && error.getCause() instanceof ConnectException cause) {
-      return describeError(cause);
-    }
-    String message =
-        Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
-    return SYSTEM_CALL_PREFIX.matcher(message).replaceFirst("");
   }
 }

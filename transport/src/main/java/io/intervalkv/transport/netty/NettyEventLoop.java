@@ -14,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -50,10 +51,15 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong socketWriteCount = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
-  final RetainedBuffers retainedBuffers = new RetainedBuffers(this);
+  final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
+  final AddressQueries addressQueries = new AddressQueries(this);
+  final HostResolver hostResolver =
+      new HostResolver(this, InetAddress::getAllByName, addressQueries::sendQuery);
+  final BufferPool bufferPool = new BufferPool(this);
   final @Nullable TlsHandshaker tlsHandshaker;
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
+  private boolean isAdministrative;
   private boolean isClosing;
   private long finishedBusyNanos;
 
@@ -130,13 +136,19 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   @Override
   public Connection connect(NodeAddress address, Handshake handshake, ConnectionListener listener) {
     NettyConnection connection = new NettyConnection(this, address.toString(), AccessRole.NODE);
-    connection.startConnecting(address, handshake, listener);
+    connection.startConnecting(
+        address, isAdministrative ? handshake.toAdministrative() : handshake, listener);
     return connection;
   }
 
   /** Delays frames by up to 8 ms for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);
+  }
+
+  /** Sets {@link Handshake#isAdministrative} for all later connections. */
+  public void setAdministrative(boolean newValue) {
+    isAdministrative = newValue;
   }
 
   public boolean isLoopThread() {

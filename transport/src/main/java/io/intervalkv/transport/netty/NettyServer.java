@@ -16,11 +16,8 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** Listens on one port, and hands each connection to the loop that its handshake selects. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
@@ -28,9 +25,18 @@ public final class NettyServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyServer.class);
 
   private final Channel serverChannel;
+  private final ConnectionBudget budget;
 
-  private NettyServer(Channel serverChannel) {
+  private NettyServer(Channel serverChannel, ConnectionBudget budget) {
     this.serverChannel = serverChannel;
+    this.budget = budget;
+  }
+
+  /** Listens with {@link ConnectionLimits#DEFAULT}. */
+  public static NettyServer listen(
+      NodeAddress address, List<NettyEventLoop> loops, List<? extends Acceptor> acceptors)
+      throws BindException {
+    return listen(address, loops, acceptors, ConnectionLimits.DEFAULT);
   }
 
   /**
@@ -41,7 +47,10 @@ public final class NettyServer implements AutoCloseable {
    * @throws BindException if the port is in use or the address is not local
    */
   public static NettyServer listen(
-      NodeAddress address, List<NettyEventLoop> loops, List<? extends Acceptor> acceptors)
+      NodeAddress address,
+      List<NettyEventLoop> loops,
+      List<? extends Acceptor> acceptors,
+      ConnectionLimits limits)
       throws BindException {
     if (loops.isEmpty() || loops.size() != acceptors.size()) {
       throw new IllegalArgumentException(
@@ -52,7 +61,8 @@ public final class NettyServer implements AutoCloseable {
       throw new BindException("cannot listen on " + address + ": unknown host name");
     }
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
-    ChannelDistributor distributor = new ChannelDistributor(loops, acceptors);
+    ConnectionBudget budget = new ConnectionBudget(limits);
+    ChannelDistributor distributor = new ChannelDistributor(loops, acceptors, budget);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops.get(0).getIoLoop())
@@ -68,7 +78,17 @@ public final class NettyServer implements AutoCloseable {
       exception.initCause(binding.cause());
       throw exception;
     }
-    return new NettyServer(binding.channel());
+    return new NettyServer(binding.channel(), budget);
+  }
+
+  /** Returns the used part of {@link ConnectionLimits#sharedCount}. */
+  public int getSharedConnectionCount() {
+    return budget.getSharedCount();
+  }
+
+  /** Returns how many connections exceeded the {@link ConnectionLimits}. */
+  public long getRefusedConnectionCount() {
+    return budget.getRefusalCount();
   }
 
   public int getPort() {
@@ -88,16 +108,16 @@ public final class NettyServer implements AutoCloseable {
 
   /** Sets up accepted channels. With TLS, it distributes them over the handshake threads. */
   private static final class ChannelDistributor extends ChannelInboundHandlerAdapter {
-    /** A misconfigured node retries several times per second on each of its connections. */
-    private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final List<NettyEventLoop> loops;
     private final List<? extends Acceptor> acceptors;
     private final Semaphore handshakePermits;
-    private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
+    private final ConnectionBudget budget;
+    private final RateLimitedLog refusalLog = new RateLimitedLog(LOGGER);
     private int loopIndex;
 
-    ChannelDistributor(List<NettyEventLoop> loops, List<? extends Acceptor> acceptors) {
+    ChannelDistributor(
+        List<NettyEventLoop> loops, List<? extends Acceptor> acceptors, ConnectionBudget budget) {
+      this.budget = budget;
       this.loops = loops;
       this.acceptors = acceptors;
       this.handshakePermits =
@@ -106,13 +126,20 @@ public final class NettyServer implements AutoCloseable {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+      SocketChannel channel = (SocketChannel) message;
+      Channel evicted = budget.addHandshake(channel);
+      if (evicted != null) {
+        logRefusal(String.valueOf(evicted.remoteAddress()), ConnectionBudget.describeEviction());
+        // Its thread may be busy, and its descriptor is in use until then.
+        context.channel().config().setAutoRead(false);
+        evicted.close().addListener(ignored -> context.channel().config().setAutoRead(true));
+      }
       loopIndex = (loopIndex + 1) % loops.size();
       TlsHandshaker handshaker = loops.get(loopIndex).tlsHandshaker;
       if (handshaker == null) {
         context.fireChannelRead(message);
         return;
       }
-      SocketChannel channel = (SocketChannel) message;
       channel.pipeline().addLast(new TlsDetector(handshaker, handshakePermits));
       handshaker.registerChannel(channel, createInitializer());
     }
@@ -125,20 +152,13 @@ public final class NettyServer implements AutoCloseable {
               .pipeline()
               .addLast(
                   new HandshakeReader(
-                      channel, loops, acceptors, ChannelDistributor.this::logRefusal));
+                      channel, loops, acceptors, budget, ChannelDistributor.this::logRefusal));
         }
       };
     }
 
     private void logRefusal(String peerName, String reason) {
-      long nowNanos = System.nanoTime();
-      long dueNanos = nextLogNanos.get();
-      boolean isDue =
-          nowNanos - dueNanos >= 0
-              && nextLogNanos.compareAndSet(dueNanos, nowNanos + LOG_INTERVAL_NANOS);
-      LOGGER
-          .atLevel(isDue ? Level.WARN : Level.DEBUG)
-          .log("Refused the connection from {}: {}", peerName, reason);
+      refusalLog.logWarning("Refused the connection from {}: {}", peerName, reason);
     }
   }
 }

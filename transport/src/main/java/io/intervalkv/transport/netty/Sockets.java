@@ -1,7 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -12,18 +10,15 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetSocketAddress;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.net.ConnectException;
+import java.util.Objects;
+import java.util.regex.Pattern;
 
-/** Selects epoll where it is available and NIO elsewhere, and resolves host names. */
+/** Selects epoll where it is available and NIO elsewhere. */
 public final class Sockets {
-  private static final ThreadPoolExecutor RESOLVER_POOL = createResolverPool();
+  /** The epoll transport writes "finishConnect(..) failed with error(-111): " before the cause. */
+  private static final Pattern SYSTEM_CALL_PREFIX =
+      Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   private Sockets() {}
 
@@ -37,27 +32,6 @@ public final class Sockets {
 
   public static ServerSocketChannel createServerChannel() {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
-  }
-
-  /** Passes the address to {@code callback} on {@code loop}; it is unresolved on a failure. */
-  static void resolveAddress(
-      NodeAddress address, EventLoop loop, Consumer<InetSocketAddress> callback) {
-    Runnable lookup =
-        () -> {
-          InetSocketAddress result = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> callback.accept(result));
-        };
-    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
-      lookup.run();
-      return;
-    }
-    try {
-      RESOLVER_POOL.execute(lookup);
-    } catch (RejectedExecutionException exception) {
-      loop.execute(
-          () ->
-              callback.accept(InetSocketAddress.createUnresolved(address.host(), address.port())));
-    }
   }
 
   /** Stops reading {@code channel}, registers it with {@code loop}, and runs {@code task} there. */
@@ -80,16 +54,13 @@ public final class Sockets {
             });
   }
 
-  private static ThreadPoolExecutor createResolverPool() {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            4,
-            4,
-            10,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(4096),
-            new DefaultThreadFactory("intervalkv-resolver", true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  static String describeError(Throwable error) {
+    // Netty wraps a ConnectException to append the address, which the callers report themselves.
+    if (error instanceof ConnectException && error.getCause() instanceof ConnectException cause) {
+      return describeError(cause);
+    }
+    String message =
+        Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    return SYSTEM_CALL_PREFIX.matcher(message).replaceFirst("");
   }
 }

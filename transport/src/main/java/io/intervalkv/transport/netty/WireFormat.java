@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * sides send frames: a 4-byte header with the payload size, and the payload. The header's sign bit
  * marks a control frame, whose payload is a type byte and the negotiated version or a reason.
  */
+@SuppressWarnings("EnumOrdinal") // The ordinals are part of the wire format.
 public final class WireFormat {
   /** "IVKV" in ASCII. */
   static final int MAGIC = 0x49564B56;
@@ -34,6 +35,9 @@ public final class WireFormat {
   /** The magic number and the version range, with which the handshake of every version starts. */
   private static final int PREAMBLE_BYTES = 3 * Integer.BYTES;
 
+  /** A bit in the handshake's purpose byte. */
+  private static final int ADMINISTRATIVE_FLAG = 0x80;
+
   private static final int MAX_REASON_LENGTH = 1000;
   private static final long LINGER_MILLIS = 1_000;
 
@@ -43,7 +47,10 @@ public final class WireFormat {
     REFUSED,
     FAILED,
     /** Only one side uses TLS. */
-    UNAUTHENTICATED
+    UNAUTHENTICATED,
+    /** Asks a node for the IP address of another member. See {@link HostResolver}. */
+    ADDRESS_QUERY,
+    ADDRESS_REPLY
   }
 
   /** A decoded handshake, and the highest version that both sides support. */
@@ -56,7 +63,8 @@ public final class WireFormat {
     writer.writeInt(MAGIC);
     writer.writeInt(MIN_VERSION);
     writer.writeInt(MAX_VERSION);
-    writer.writeEnum(handshake.purpose());
+    writer.writeByte(
+        handshake.purpose().ordinal() | (handshake.isAdministrative() ? ADMINISTRATIVE_FLAG : 0));
     writer.writeLong(handshake.clusterId());
     writer.writeInt(handshake.sourceEndpoint());
     writer.writeInt(handshake.targetEndpoint());
@@ -84,12 +92,18 @@ public final class WireFormat {
     if (inputBytes < HANDSHAKE_BYTES) {
       return null;
     }
+    int purposeByte = reader.readByte() & 0xFF;
+    int purposeIndex = purposeByte & ~ADMINISTRATIVE_FLAG;
+    if (purposeIndex >= Handshake.Purpose.values().length) {
+      throw new MalformedDataException("unknown connection purpose " + purposeIndex);
+    }
     Handshake handshake =
         new Handshake(
-            reader.readEnum(Handshake.Purpose.values()),
+            Handshake.Purpose.values()[purposeIndex],
             reader.readLong(),
             reader.readInt(),
-            reader.readInt());
+            reader.readInt(),
+            purposeIndex != purposeByte);
     reader.requireEnd();
     if (handshake.sourceEndpoint() < 0 || handshake.targetEndpoint() < 0) {
       throw new MalformedDataException("negative endpoint in " + handshake);
@@ -125,7 +139,7 @@ public final class WireFormat {
     channel.closeFuture().addListener(ignored -> timer.cancel(false));
   }
 
-  private static ByteBuf encodeControlFrame(ControlType type, Encodable body) {
+  static ByteBuf encodeControlFrame(ControlType type, Encodable body) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeInt(0);
     writer.writeEnum(type);
