@@ -22,5 +22,20 @@ public final class CounterNames {
   /** Not a total: the replicas that have yet to record that their disk is current. */
   public static final String UNCHECKED_REPLICAS = "unchecked_replicas";
 
+  /** Connections that exceeded a limit of the listener. */
+  public static final String CONNECTIONS_REFUSED = "connections_refused";
+
+  /** Pins that a leader ended because a replica's disk was almost full, once for each shard. */
+  public static final String PINS_ENDED_FOR_DISK_SPACE = "pins_ended_for_disk_space";
+
+  // These are not totals.
+  public static final String CLIENT_CONNECTIONS = "client_connections";
+  public static final String MAX_CLIENT_CONNECTIONS = "max_client_connections";
+  public static final String DISK_FREE_BYTES = "disk_free_bytes";
+  public static final String DISK_SIZE_BYTES = "disk_size_bytes";
+
+  /** Not a total: the free space below which the node has the pins of its shards ended. */
+  public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
+
   private CounterNames() {}
 }

@@ -2,6 +2,7 @@ package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.KnownCluster;
@@ -142,6 +143,13 @@ final class NodeLoop implements Acceptor {
         yield runtime.getPeerMonitor().acceptConnection(handshake, connection);
       }
     };
+  }
+
+  @Override
+  public boolean isMemberAddress(NodeAddress address) {
+    ClusterMap map = findClusterMap();
+    return map != null
+        && map.getNodes().stream().anyMatch(member -> member.address().equals(address));
   }
 
   /** Returns false, and adds nothing, if the loop has not started. */

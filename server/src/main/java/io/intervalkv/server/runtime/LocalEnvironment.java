@@ -10,6 +10,10 @@ import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.netty.ConnectionLimits;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyServer;
 import io.intervalkv.transport.tls.TlsDirectory;
@@ -29,20 +33,23 @@ final class LocalEnvironment implements NodeEnvironment {
   private static final int BACKGROUND_THREAD_COUNT = 4;
 
   private final NodeAddress listenAddress;
+  private final ConnectionLimits connectionLimits;
   private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
   private final StopSignal stopSignal;
   private final List<LoopResources> loops = new ArrayList<>();
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
   private final List<ThreadExecutor> executors = new ArrayList<>();
-  private @Nullable NettyServer server;
+  private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
       NodeAddress listenAddress,
+      ConnectionLimits connectionLimits,
       @Nullable TlsDirectory tls,
       DataDirectory directory,
       StopSignal stopSignal) {
     this.listenAddress = listenAddress;
+    this.connectionLimits = connectionLimits;
     this.tls = tls;
     this.directory = directory;
     this.stopSignal = stopSignal;
@@ -91,15 +98,27 @@ final class LocalEnvironment implements NodeEnvironment {
     try {
       server =
           NettyServer.listen(
-              listenAddress, nettyLoops, acceptors.stream().map(this::guardAcceptor).toList());
+              listenAddress,
+              nettyLoops,
+              acceptors.stream().map(this::guardAcceptor).toList(),
+              connectionLimits);
     } catch (BindException exception) {
       throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
     }
   }
 
   private Acceptor guardAcceptor(Acceptor acceptor) {
-    return (handshake, connection) ->
-        new GuardedListener(acceptor.accept(handshake, connection), stopSignal);
+    return new Acceptor() {
+      @Override
+      public ConnectionListener accept(Handshake handshake, Connection connection) {
+        return new GuardedListener(acceptor.accept(handshake, connection), stopSignal);
+      }
+
+      @Override
+      public boolean isMemberAddress(NodeAddress address) {
+        return acceptor.isMemberAddress(address);
+      }
+    };
   }
 
   @Override
@@ -107,11 +126,20 @@ final class LocalEnvironment implements NodeEnvironment {
     long cpuNanos =
         ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
             .getProcessCpuTime();
+    NettyServer listener = server;
     return Map.of(
-        CounterNames.CPU_MICROS, Math.max(0, cpuNanos / 1000),
+        CounterNames.CLIENT_CONNECTIONS,
+        listener == null ? 0L : listener.getSharedConnectionCount(),
+        CounterNames.MAX_CLIENT_CONNECTIONS,
+        (long) connectionLimits.sharedCount(),
+        CounterNames.CONNECTIONS_REFUSED,
+        listener == null ? 0L : listener.getRefusedConnectionCount(),
+        CounterNames.CPU_MICROS,
+        Math.max(0, cpuNanos / 1000),
         CounterNames.PACKETS_SENT,
-            nettyLoops.stream().mapToLong(NettyEventLoop::getSocketWriteCount).sum(),
-        CounterNames.BYTES_SENT, nettyLoops.stream().mapToLong(NettyEventLoop::getSentBytes).sum());
+        nettyLoops.stream().mapToLong(NettyEventLoop::getSocketWriteCount).sum(),
+        CounterNames.BYTES_SENT,
+        nettyLoops.stream().mapToLong(NettyEventLoop::getSentBytes).sum());
   }
 
   /** Closes the sockets, and waits for all threads. */

@@ -86,14 +86,18 @@ final class NodeRun {
       @Nullable TlsDirectory tls,
       DataDirectory directory) {
     int loopCount = directory.verifyContent(config, NodeServer.getDefaultLoopCount());
-    RocksDbResources engineResources = new RocksDbResources(config.getEngineCacheBytes());
+    DescriptorBudget descriptors = DescriptorBudget.createForProcess(loopCount, tls != null);
+    RocksDbResources engineResources =
+        new RocksDbResources(config.getEngineCacheBytes(), descriptors.fileCountPerEngine());
     resources.push(engineResources);
     List<StorageEngine> engines = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       engines.add(directory.openEngine(loopIndex, engineResources));
       resources.push(engines.getLast());
     }
-    LocalEnvironment environment = new LocalEnvironment(listenAddress, tls, directory, stopSignal);
+    LocalEnvironment environment =
+        new LocalEnvironment(
+            listenAddress, descriptors.connectionLimits(), tls, directory, stopSignal);
     Node node;
     try {
       engines.forEach(environment::addLoop);

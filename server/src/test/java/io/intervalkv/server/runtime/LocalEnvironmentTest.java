@@ -10,6 +10,7 @@ import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.netty.ConnectionLimits;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.nio.file.Path;
@@ -43,7 +44,8 @@ class LocalEnvironmentTest {
   void deliversNoFrameAfterAFatalError(@TempDir Path path) throws Exception {
     NodeAddress address = new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1));
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
-      LocalEnvironment environment = new LocalEnvironment(address, null, directory, stopSignal);
+      LocalEnvironment environment =
+          new LocalEnvironment(address, ConnectionLimits.DEFAULT, null, directory, stopSignal);
       try {
         environment.addLoop(new MemoryEngine());
         environment.listen(List.of((_, _) -> failingListener));
@@ -64,7 +66,12 @@ class LocalEnvironmentTest {
     AtomicBoolean isTaskFinished = new AtomicBoolean();
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       LocalEnvironment environment =
-          new LocalEnvironment(new NodeAddress("127.0.0.1", 0), null, directory, stopSignal);
+          new LocalEnvironment(
+              new NodeAddress("127.0.0.1", 0),
+              ConnectionLimits.DEFAULT,
+              null,
+              directory,
+              stopSignal);
       environment.addLoop(new MemoryEngine());
       environment
           .getLoops()

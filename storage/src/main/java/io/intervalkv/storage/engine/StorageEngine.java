@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,14 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
 
   /** Makes all batches durable that were written before the call. */
   void flush();
+
+  /** Returns the space of the engine's file system, unless it has none or cannot measure it. */
+  default Optional<DiskSpace> measureDiskSpace() {
+    return Optional.empty();
+  }
+
+  /** While {@code isUrgent}, the space of deleted entries returns at once, at any cost in I/O. */
+  default void setReclamationUrgent(boolean isUrgent) {}
 
   /**
    * Releases all resources, including open snapshots. It does not flush. No other call may be in

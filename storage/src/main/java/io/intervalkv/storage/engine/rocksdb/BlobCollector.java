@@ -50,6 +50,7 @@ final class BlobCollector implements AutoCloseable {
   /** Starts as true, because an earlier process may have left deletions. */
   private volatile boolean hasNewDeletions = true;
 
+  private volatile boolean isUrgent;
   private int checkCount;
 
   BlobCollector(RocksDbEngine engine, RocksDB database) {
@@ -69,9 +70,14 @@ final class BlobCollector implements AutoCloseable {
     hasNewDeletions = true;
   }
 
+  /** While {@code newValue} is true, each check looks for new deletions. */
+  void setUrgent(boolean newValue) {
+    isUrgent = newValue;
+  }
+
   private void runCheck() {
     try {
-      collectGarbage(++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
+      collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
       // The error also fails the next write, which stops the node. After a full disk, only a failed
       // flush does that.

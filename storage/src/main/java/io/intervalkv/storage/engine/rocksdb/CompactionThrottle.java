@@ -17,6 +17,7 @@ import org.rocksdb.SstFileManager;
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 12L << 20;
+  private static final long UNLIMITED_BYTES_PER_SECOND = 16L << 30;
   private static final long REFILL_PERIOD_MICROS = 10_000;
   private static final int FAIRNESS = 10;
   private static final long BACKLOG_SECONDS = 60;
@@ -45,6 +46,8 @@ final class CompactionThrottle implements AutoCloseable {
       new RateLimiter(
           MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, FAIRNESS, RateLimiterMode.READS_ONLY);
 
+  private volatile boolean isDisabled;
+
   CompactionThrottle() throws RocksDBException {
     fileManager =
         new SstFileManager(
@@ -70,8 +73,16 @@ final class CompactionThrottle implements AutoCloseable {
     options.setRateLimiter(limiter).setSstFileManager(fileManager);
   }
 
+  /** Takes effect with the next {@link #updateRate}. */
+  void setDisabled(boolean newValue) {
+    isDisabled = newValue;
+  }
+
   void updateRate(long backlogBytes, long excessTableCount, long blobGarbageBytes) {
-    long bytesPerSecond = computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
+    long bytesPerSecond =
+        isDisabled
+            ? UNLIMITED_BYTES_PER_SECOND
+            : computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
     limiter.setBytesPerSecond(bytesPerSecond);
     fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
     fileManager.setMaxTrashDBRatio(

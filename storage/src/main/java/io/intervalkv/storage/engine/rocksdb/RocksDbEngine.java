@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.EngineWriter;
@@ -7,6 +8,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -131,7 +134,28 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
-  private void updateCompactionRate() throws RocksDBException {
+  @Override
+  public Optional<DiskSpace> measureDiskSpace() {
+    File file = directory.toFile();
+    // Both sizes are 0 after an error.
+    return Optional.of(new DiskSpace(file.getUsableSpace(), file.getTotalSpace()))
+        .filter(space -> space.sizeBytes() > 0);
+  }
+
+  @Override
+  public void setReclamationUrgent(boolean isUrgent) {
+    blobCollector.setUrgent(isUrgent);
+    throttle.setDisabled(isUrgent);
+    try {
+      updateCompactionRate();
+      database.setOptions(
+          getColumnFamily(KeySpace.ROWS), RocksDbResources.createRowCompactionOptions(isUrgent));
+    } catch (RocksDBException exception) {
+      throw translateException("change of options", exception);
+    }
+  }
+
+  private synchronized void updateCompactionRate() throws RocksDBException {
     long backlogBytes = 0;
     long excessTableCount = 0;
     for (int index = 0; index < columnFamilies.size(); index++) {

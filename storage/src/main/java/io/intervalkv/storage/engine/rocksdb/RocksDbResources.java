@@ -12,6 +12,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
 
@@ -57,20 +58,28 @@ public final class RocksDbResources implements AutoCloseable {
   private final WriteBufferManager writeBufferManager;
   private final Filter bloomFilter;
   private final long memtableBytes;
+  private final int maxOpenFileCount;
   private final AtomicInteger databaseCount = new AtomicInteger();
+
+  /** Keeps all files of each database open. */
+  public RocksDbResources(long memoryBudgetBytes) {
+    this(memoryBudgetBytes, -1);
+  }
 
   /**
    * Loads the native library and allocates nothing up front.
    *
    * @param memoryBudgetBytes covers data, index and filter blocks, and memtables, which are flushed
    *     when they reach half of it
+   * @param maxOpenFileCount the tables and blob files that each database keeps open
    */
-  public RocksDbResources(long memoryBudgetBytes) {
+  public RocksDbResources(long memoryBudgetBytes, int maxOpenFileCount) {
     if (memoryBudgetBytes < MIN_MEMORY_BUDGET_BYTES) {
       throw new IllegalArgumentException(
           "memoryBudgetBytes=%d is below the minimum of %d"
               .formatted(memoryBudgetBytes, MIN_MEMORY_BUDGET_BYTES));
     }
+    this.maxOpenFileCount = maxOpenFileCount;
     NativeLibrary.loadLibrary();
     blockCache =
         new LRUCache(
@@ -104,6 +113,9 @@ public final class RocksDbResources implements AutoCloseable {
         .setCreateMissingColumnFamilies(true)
         // Without a log, only an atomic flush keeps the column families at one batch boundary.
         .setAtomicFlush(true)
+        .setMaxOpenFiles(maxOpenFileCount)
+        // Each shard rounds its capacity up, so the default of 64 shards would exceed a low limit.
+        .setTableCacheNumshardbits(CACHE_SHARD_BITS)
         .setAvoidFlushDuringShutdown(true)
         .setWriteBufferManager(writeBufferManager)
         // The databases of a process share the thread pools that this option sizes.
@@ -156,6 +168,14 @@ public final class RocksDbResources implements AutoCloseable {
           .setBlobGarbageCollectionAgeCutoff(0);
     }
     return options.setTableFormatConfig(tableConfig);
+  }
+
+  /** If {@code isUrgent}, few superseded rows wait in the upper levels for a compaction. */
+  static MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent) {
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0FileNumCompactionTrigger(isUrgent ? 2 : ROW_COMPACTION_TABLE_COUNT)
+        .setMaxBytesForLevelBase(isUrgent ? BASE_LEVEL_BYTES / 16 : BASE_LEVEL_BYTES)
+        .build();
   }
 
   @Override
