@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -19,6 +20,11 @@ public final class History {
 
   record Pin(long sessionId, long startTime, long version) {}
 
+  record Acknowledgement(long transactionId, long time, long commitVersion) {}
+
+  final List<Acknowledgement> acknowledgements = new ArrayList<>();
+  final Map<Long, Long> freshTimesBySnapshot = new HashMap<>();
+  OptionalLong minRealTimeGap = OptionalLong.empty();
   final List<Pin> pins = new ArrayList<>();
   final Set<Long> snapshotTransactionIds = new HashSet<>();
   final Map<Long, Long> pinnedVersionsByTransaction = new HashMap<>();
@@ -45,7 +51,10 @@ public final class History {
                 commitVersion > 0 ? Outcome.COMMITTED : Outcome.NOT_COMMITTED, commitVersion));
   }
 
-  /** Declares that a transaction began with a token that was taken after {@code tokenTime}. */
+  /**
+   * Declares that a transaction began with a token that was taken after {@code tokenTime}. Its
+   * session keeps the token.
+   */
   public void addSessionToken(long transactionId, long sourceSessionId, long tokenTime) {
     tokensByTransaction.put(transactionId, new TokenSource(sourceSessionId, tokenTime));
   }
@@ -53,6 +62,29 @@ public final class History {
   /** Declares a snapshot transaction: it keeps session order, but its reads need not be fresh. */
   public void markSnapshotTransaction(long transactionId) {
     snapshotTransactionIds.add(transactionId);
+  }
+
+  /**
+   * Declares that each read of a snapshot includes the commits that were acknowledged before {@code
+   * time}.
+   */
+  public void markFreshSnapshot(long transactionId, long time) {
+    freshTimesBySnapshot.put(transactionId, time);
+  }
+
+  /**
+   * Declares that an outcome query or an idempotent replay had reported a commit at {@code time}.
+   */
+  public void addAcknowledgement(long transactionId, long time, long commitVersion) {
+    acknowledgements.add(new Acknowledgement(transactionId, time, commitVersion));
+  }
+
+  /**
+   * Requires each transaction to follow all that were acknowledged over {@code minGap} before it
+   * started.
+   */
+  public void requireRealTimeOrder(long minGap) {
+    minRealTimeGap = OptionalLong.of(minGap);
   }
 
   /** Adds a pinned snapshot that a session began to create after {@code startTime}. */

@@ -53,11 +53,13 @@ public final class HistoryChecker {
   private final Options options;
   private final WriteIndex writes;
   private final SessionOrder sessionOrder = new SessionOrder();
+  private final RealTimeOrder realTimeOrder;
   private final List<Violation> violations = new ArrayList<>();
 
   private HistoryChecker(History history, Options options) {
     this.history = history;
     this.options = options;
+    this.realTimeOrder = new RealTimeOrder(history);
     this.writes = new WriteIndex(options, this::addViolation);
   }
 
@@ -109,10 +111,12 @@ public final class HistoryChecker {
       if (!isSnapshot) {
         return;
       }
+      checkRealTimeOrder(transaction, transaction.startTime, pinnedVersion);
     }
-    long freshVersion =
-        options.hasGlobalClock && !isSnapshot ? checkFreshness(transaction, reads) : 0;
+    boolean isFresh = !isSnapshot || history.freshTimesBySnapshot.containsKey(transaction.id);
+    long freshVersion = options.hasGlobalClock && isFresh ? checkFreshness(transaction, reads) : 0;
     Bound bound = getSessionBound(transaction);
+    sessionOrder.addBound(transaction.sessionId, transaction.startTime, bound);
     Add failedAdd = history.failedAddsByTransaction.get(transaction.id);
     if (failedAdd != null) {
       checkFailedAdd(transaction, reads, failedAdd, Math.max(freshVersion, bound.version()));
@@ -120,12 +124,12 @@ public final class HistoryChecker {
     boolean isCommitted = transaction.outcome == Outcome.COMMITTED;
     if (isCommitted) {
       checkCommittedTransaction(transaction, reads, bound);
+      checkRealTimeOrder(transaction, transaction.startTime, transaction.commitVersion - 1);
     }
     if (isCommitted && transaction.acknowledgementTime != TransactionRecord.NEVER) {
-      sessionOrder.addBound(
-          transaction.sessionId,
-          transaction.endTime,
-          new Bound(transaction.commitVersion, transaction.id));
+      Bound commitBound = new Bound(transaction.commitVersion, transaction.id);
+      sessionOrder.addBound(transaction.sessionId, transaction.endTime, commitBound);
+      realTimeOrder.addBound(transaction.endTime, commitBound);
     } else if (!reads.isEmpty()) {
       // A session that did not learn the commit version is bound only by what it read.
       checkCommonVersion(transaction, reads, bound, freshVersion);
@@ -185,6 +189,7 @@ public final class HistoryChecker {
           0, transaction.acknowledgementTime, new Bound(transaction.commitVersion, transaction.id));
     }
     for (History.Pin pin : history.pins) {
+      checkRealTimeOrder(pin, pin.startTime(), pin.version());
       Bound sessionBound = sessionOrder.getBound(pin.sessionId(), pin.startTime());
       Bound globalBound = globalOrder.getBound(0, pin.startTime() - options.maxClockSkew);
       if (pin.version() < sessionBound.version()) {
@@ -233,8 +238,10 @@ public final class HistoryChecker {
   /** Returns the highest version of a write that was acknowledged before a read of its key. */
   private long checkFreshness(PackedTransaction transaction, List<MatchedRead> reads) {
     long freshVersion = 0;
+    Long snapshotTime = history.freshTimesBySnapshot.get(transaction.id);
     for (MatchedRead match : reads) {
-      int index = match.key.findAcknowledgedIndex(match.read.startTime() - options.maxClockSkew);
+      long time = snapshotTime == null ? match.read.startTime() : snapshotTime;
+      int index = match.key.findAcknowledgedIndex(time - options.maxClockSkew);
       if (index < 0) {
         continue;
       }
@@ -291,6 +298,13 @@ public final class HistoryChecker {
     if (version != Long.MAX_VALUE) {
       sessionOrder.addBound(
           transaction.sessionId, transaction.endTime, new Bound(version, transaction.id));
+      Bound realTimeBound = realTimeOrder.getBound(transaction.startTime);
+      long orderedVersion = findCommonVersion(reads, Math.max(version, realTimeBound.version()));
+      if (orderedVersion == Long.MAX_VALUE) {
+        reportRealTimeViolation(transaction, realTimeBound);
+      } else {
+        realTimeOrder.addBound(transaction.endTime, new Bound(orderedVersion, transaction.id));
+      }
       return;
     }
     String prefix =
@@ -304,6 +318,21 @@ public final class HistoryChecker {
           Kind.STALE_READ,
           prefix + " after version " + freshVersion + " of one of these keys was acknowledged");
     }
+  }
+
+  /** {@code subject} follows exactly the commits up to {@code visibleVersion}. */
+  private void checkRealTimeOrder(Object subject, long startTime, long visibleVersion) {
+    Bound bound = realTimeOrder.getBound(startTime);
+    if (visibleVersion < bound.version()) {
+      reportRealTimeViolation(subject, bound);
+    }
+  }
+
+  private void reportRealTimeViolation(Object subject, Bound bound) {
+    addViolation(
+        Kind.REAL_TIME_ORDER,
+        "%s started after version %d of transaction %d was acknowledged, but is ordered before it"
+            .formatted(subject, bound.version(), bound.transactionId()));
   }
 
   /** Returns the lowest version from {@code minVersion} at which all reads are valid. */

@@ -14,6 +14,10 @@ public record Violation(Kind kind, String message) {
     INCONSISTENT_READS,
     /** A transaction is ordered before one that its session had finished. */
     SESSION_ORDER,
+    /**
+     * A transaction is ordered before one that was acknowledged, to any session, before it started.
+     */
+    REAL_TIME_ORDER,
     /** A read missed a commit that was acknowledged before it started. */
     STALE_READ,
     /** Two reports of one attempt's outcome differ. */

@@ -193,6 +193,54 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void keepsTokenOfTransactionWithoutReadsInItsSession() {
+    addTransaction(1, 0, 1, 20, new Write(X, 1));
+    history.addSessionToken(addTransaction(2, 3, 4, 0), 1, 2);
+    history.markSnapshotTransaction(addTransaction(2, 5, 6, 0, new Read(X, 0, ABSENT)));
+    assertViolations(Kind.SESSION_ORDER);
+  }
+
+  @Test
+  void rejectsStaleReadOfFreshSnapshot() {
+    addTransaction(1, 0, 1, 20, new Write(X, 1));
+    long id = addTransaction(2, 5, 6, 0, new Read(X, 0, ABSENT));
+    history.markSnapshotTransaction(id);
+    assertViolations();
+    history.markFreshSnapshot(id, 2);
+    assertViolations(Kind.STALE_READ);
+  }
+
+  @Test
+  void rejectsReaderThatOnlyFitsBeforeAnAcknowledgedCommit() {
+    addTransaction(1, 0, 30, 10, new Read(X, 0, ABSENT), new Write(Y, 1));
+    addTransaction(2, 1, 2, 20, new Write(X, 2));
+    addTransaction(3, 12, 13, 0, new Read(Y, 0, ABSENT));
+    assertViolations();
+    history.requireRealTimeOrder(10);
+    assertViolations();
+    history.requireRealTimeOrder(9);
+    assertViolations(Kind.REAL_TIME_ORDER);
+  }
+
+  @Test
+  void ordersCommitAfterAcknowledgedRead() {
+    history.requireRealTimeOrder(0);
+    addConcurrent(20, new Write(X, 1));
+    addTransaction(1, 5, 6, 20, new Write(Y, 2));
+    assertViolations();
+    addTransaction(2, 3, 4, 0, new Read(X, 20, 1));
+    assertViolations(Kind.REAL_TIME_ORDER);
+  }
+
+  @Test
+  void ordersCommitAfterAnsweredOutcomeQuery() {
+    history.requireRealTimeOrder(0);
+    history.addAcknowledgement(addConcurrent(20, new Write(X, 1)), 4, 20);
+    addTransaction(1, 5, 6, 10, new Write(Y, 2));
+    assertViolations(Kind.REAL_TIME_ORDER);
+  }
+
+  @Test
   void rejectsChangedOutcome() {
     long id = addUnknown(new Write(X, 1));
     history.addOutcomeReport(id, 0);
