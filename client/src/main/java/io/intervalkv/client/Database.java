@@ -66,7 +66,15 @@ public interface Database extends AutoCloseable {
   /**
    * Like {@link #beginSnapshotTransaction()}. The timeout of {@code options} applies to each call.
    */
-  SnapshotTransaction beginSnapshotTransaction(TransactionOptions options);
+  default SnapshotTransaction beginSnapshotTransaction(TransactionOptions options) {
+    return beginSnapshotTransaction(options, SnapshotFreshness.SESSION_START);
+  }
+
+  /**
+   * Like {@link #beginSnapshotTransaction(TransactionOptions)}, with the given {@code freshness}.
+   */
+  SnapshotTransaction beginSnapshotTransaction(
+      TransactionOptions options, SnapshotFreshness freshness);
 
   /**
    * Runs {@code body} on the calling thread and commits. After an abort it runs {@code body} again,
@@ -148,7 +156,7 @@ public interface Database extends AutoCloseable {
 
   CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id);
 
-  /** Returns a token that orders each transaction that it is passed to after this session's. */
+  /** Returns a token that orders another session's transactions after this session's. */
   SessionToken getSessionToken();
 
   /**

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param tlsDirectory holds {@code ca.crt}, {@code tls.crt} and {@code tls.key} for mutual TLS, and
  *     overrides the directory of the connect string. If both are absent, connections are plaintext.
  * @param slowThreshold the duration from which a step of a transaction is logged at level INFO
+ * @param isShared see {@link #withSharedSession}
  */
 public record DatabaseOptions(
     Duration connectTimeout,
     Duration timeout,
     Duration statusTimeout,
     @Nullable Path tlsDirectory,
-    Duration slowThreshold) {
+    Duration slowThreshold,
+    boolean isShared) {
   public static final DatabaseOptions DEFAULT =
       new DatabaseOptions(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofSeconds(2));
 
@@ -31,28 +33,48 @@ public record DatabaseOptions(
   }
 
   public DatabaseOptions(Duration connectTimeout, Duration timeout, Duration statusTimeout) {
-    this(connectTimeout, timeout, statusTimeout, null, SlowLog.DEFAULT_THRESHOLD);
+    this(
+        connectTimeout,
+        timeout,
+        statusTimeout,
+        null,
+        SlowLog.DEFAULT_THRESHOLD,
+        /* isShared= */ false);
   }
 
   public DatabaseOptions withTlsDirectory(Path newDirectory) {
-    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, newDirectory, slowThreshold);
+    return new DatabaseOptions(
+        connectTimeout, timeout, statusTimeout, newDirectory, slowThreshold, isShared);
   }
 
   public DatabaseOptions withSlowThreshold(Duration newThreshold) {
-    return new DatabaseOptions(connectTimeout, timeout, statusTimeout, tlsDirectory, newThreshold);
+    return new DatabaseOptions(
+        connectTimeout, timeout, statusTimeout, tlsDirectory, newThreshold, isShared);
   }
 
   public DatabaseOptions withConnectTimeout(Duration newTimeout) {
-    return new DatabaseOptions(newTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold);
+    return new DatabaseOptions(
+        newTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold, isShared);
   }
 
   public DatabaseOptions withTimeout(Duration newTimeout) {
     return new DatabaseOptions(
-        connectTimeout, newTimeout, statusTimeout, tlsDirectory, slowThreshold);
+        connectTimeout, newTimeout, statusTimeout, tlsDirectory, slowThreshold, isShared);
   }
 
   public DatabaseOptions withStatusTimeout(Duration newTimeout) {
-    return new DatabaseOptions(connectTimeout, timeout, newTimeout, tlsDirectory, slowThreshold);
+    return new DatabaseOptions(
+        connectTimeout, timeout, newTimeout, tlsDirectory, slowThreshold, isShared);
+  }
+
+  /**
+   * For a session that serves unrelated callers, each of which keeps its own session token. The
+   * session then does not keep the tokens of its transactions, so one caller's invalid token cannot
+   * reach another caller.
+   */
+  public DatabaseOptions withSharedSession() {
+    return new DatabaseOptions(
+        connectTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold, /* isShared= */ true);
   }
 
   static void checkTimeout(String name, Duration value) {

@@ -86,20 +86,6 @@ class ReadTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void adoptsATokenOnlyAfterAShardAcceptedIt() {
-    long clusterId = cluster.map.getClusterId();
-    var refused = beginWithToken(new SessionToken(clusterId, Long.MAX_VALUE)).getAsync(KEY_1);
-    takeCall(Request.Read.class, 1).sendReply(new Reply.Failure(ErrorCode.FUTURE_VERSION, "ahead"));
-    assertThatThrownBy(() -> getResult(refused)).hasMessageContaining("FUTURE_VERSION");
-    var accepted = beginWithToken(new SessionToken(clusterId, 70)).getAsync(KEY_1);
-    assertThat(answerRead(1, createRead(5, 80)).sessionVersion()).isEqualTo(70);
-    getResult(accepted);
-    assertThat(database.getSessionToken().version()).isEqualTo(70);
-    assertThatThrownBy(() -> beginWithToken(new SessionToken(clusterId + 1, 1)))
-        .hasMessageContaining("belongs to cluster");
-  }
-
-  @Test
   void exceededLimitsLeaveTheTransactionUsable() {
     assertThatThrownBy(() -> transaction.put(KEY_1, new byte[Limits.MAX_VALUE_BYTES + 1]))
         .isInstanceOf(LimitExceededException.class);
@@ -126,9 +112,5 @@ class ReadTest extends ScriptedSessionFixture {
     assertThatThrownBy(() -> getResult(value))
         .hasCauseInstanceOf(DatabaseUnavailableException.class)
         .hasMessageContaining("shard 1");
-  }
-
-  private Transaction beginWithToken(SessionToken token) {
-    return database.beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
   }
 }

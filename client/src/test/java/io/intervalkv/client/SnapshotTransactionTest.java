@@ -13,13 +13,14 @@ import org.junit.jupiter.api.Test;
 class SnapshotTransactionTest extends ScriptedSessionFixture {
   @Test
   void keepsTheVersionOfItsFirstReads() {
-    SnapshotTransaction snapshot = database.beginSnapshotTransaction();
+    SnapshotTransaction snapshot =
+        database.beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
     var first = snapshot.getAllAsync(List.of(KEY_1, KEY_2));
     var second = snapshot.getAsync(OTHER_KEY_1);
     answerRead(1, createRead(10, 20));
     answerRead(2, createRead(30, 40));
     Call refused = takeCall(Request.Read.class, 1);
-    assertThat(refused.getRequest()).isEqualTo(new Request.Read(0, 30, List.of(OTHER_KEY_1)));
+    assertThat(refused.getRequest()).isEqualTo(new Request.Read(30, 30, List.of(OTHER_KEY_1)));
     assertThat(answerRead(1, createRead(25, 30)).atVersion()).isEqualTo(30);
     refused.sendReply(new Reply.Failure(ErrorCode.SNAPSHOT_TOO_OLD, "collected"));
     assertThat(getResult(first)).map(value -> (int) value.orElseThrow()[0]).containsExactly(25, 30);

@@ -105,6 +105,9 @@ class TransientRefusalTest extends ScriptedSessionFixture {
     if (request instanceof Request.Pin) {
       return new Reply.PinReply(VERSION);
     }
+    if (request instanceof Request.GetFreshVersion) {
+      return new Reply.VersionReply(VERSION);
+    }
     if (request instanceof Request.GetOutcome) {
       return new Reply.StateReply(new ParticipantState.Committed(VERSION));
     }

@@ -26,7 +26,9 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
           loop,
           CompletableFuture.completedFuture(seeds)
               .thenComposeAsync(
-                  nodes -> Database.connectOnLoop(loop, loop, nodes, DatabaseOptions.DEFAULT),
+                  nodes ->
+                      Database.connectOnLoop(
+                          loop, loop, nodes, DatabaseOptions.DEFAULT.withSharedSession()),
                   loop::execute)
               .join());
     } catch (CompletionException exception) {

@@ -6,6 +6,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
@@ -156,7 +157,13 @@ final class TransactionStream implements GatewayCall {
         Requests.decodeOptions(message).withReadSizeListener(memory::chargeReply);
     callerToken = options.sessionToken();
     if (message.getSnapshot()) {
-      view = database.beginSnapshotTransaction(options);
+      // Without a token, any acknowledged commit may be one of this caller.
+      view =
+          database.beginSnapshotTransaction(
+              options,
+              callerToken == null
+                  ? SnapshotFreshness.SNAPSHOT_START
+                  : SnapshotFreshness.FIRST_READ);
       startTimer(Objects.requireNonNull(options.timeout()), "before the snapshot was closed");
       state = State.IDLE;
       return;

@@ -7,7 +7,9 @@ import io.intervalkv.cli.FieldEscaper;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotTransaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.ArgumentChecks;
@@ -56,7 +58,10 @@ public final class ScanCommand implements Callable<Integer> {
     ArgumentChecks.checkMinimum("--limit", maxRowCount, 1);
     Optional<ScanQuery> query = Optional.of(createQuery());
     try (Database database = clientOptions.connect()) {
-      SnapshotTransaction snapshot = database.beginSnapshotTransaction();
+      // The first page selects a version that is fresh for the whole range.
+      SnapshotTransaction snapshot =
+          database.beginSnapshotTransaction(
+              TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
       for (long remainingCount = maxRowCount; remainingCount > 0 && query.isPresent(); ) {
         int pageRowCount = (int) Math.min(remainingCount, Limits.MAX_PAGE_ROW_COUNT);
         ScanPage page = snapshot.scan(query.get().withLimit(pageRowCount));

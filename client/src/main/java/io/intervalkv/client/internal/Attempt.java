@@ -48,6 +48,9 @@ final class Attempt implements Transaction {
   /** Confined to the event loop. */
   private boolean areCallsCancelled;
 
+  /** Includes the tokens of the session's earlier transactions; 0 once the reader covers them. */
+  private long inheritedVersion;
+
   private volatile Consumer<CommitResult> resultListener = result -> {};
 
   Attempt(Session session, AttemptContext context, int attemptNumber) {
@@ -55,8 +58,7 @@ final class Attempt implements Transaction {
     this.context = context;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = session.getLoop().getMonotonicNanos() + Limits.MAX_TRANSACTION_NANOS;
-    // The token reaches the session only after a shard has accepted it, so that a token from the
-    // future cannot make the whole session fail.
+    this.inheritedVersion = session.getTokenVersion();
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
     this.intents = new IntentSet(session, context);
     this.reader =
@@ -133,6 +135,9 @@ final class Attempt implements Transaction {
           if (areCallsCancelled) {
             // A commit or rollback of another thread has reached the loop before this call.
             call.result.completeExceptionally(ConsistentReader.createEndedException());
+          } else if (inheritedVersion > reader.getReadVersion()) {
+            applyInheritedVersion(
+                deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
           } else if (admissionCheck.getAsBoolean()) {
             start.run();
           } else {
@@ -140,6 +145,21 @@ final class Attempt implements Transaction {
                 deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
           }
         });
+  }
+
+  private void applyInheritedVersion(long deadlineNanos, Runnable continuation) {
+    session
+        .getPendingTokens()
+        .resolveVersion(
+            inheritedVersion,
+            deadlineNanos,
+            version -> {
+              if (inheritedVersion > 0) {
+                inheritedVersion = 0;
+                reader.raiseStartVersion(version);
+              }
+              continuation.run();
+            });
   }
 
   @Override
@@ -288,6 +308,14 @@ final class Attempt implements Transaction {
   void startCommit(Consumer<CommitResult> resultHandler) {
     cancelCalls();
     long deadlineNanos = context.getDeadlineNanos();
+    if (inheritedVersion > reader.getReadVersion() && accesses.hasWrites()) {
+      applyInheritedVersion(deadlineNanos, () -> admitCommit(deadlineNanos, resultHandler));
+    } else {
+      admitCommit(deadlineNanos, resultHandler);
+    }
+  }
+
+  private void admitCommit(long deadlineNanos, Consumer<CommitResult> resultHandler) {
     AttemptCommit commit =
         new AttemptCommit(
             this,

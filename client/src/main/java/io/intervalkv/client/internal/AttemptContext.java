@@ -32,7 +32,7 @@ final class AttemptContext {
     this.session = session;
     this.startNanos = session.getLoop().getMonotonicNanos();
     this.timeoutNanos = session.getTimeoutNanos(options);
-    this.tokenVersion = session.getTokenVersion(options);
+    this.tokenVersion = session.adoptToken(options);
     this.hasRunner = hasRunner;
     this.options = options;
   }

@@ -198,6 +198,11 @@ final class CommitCoordinator {
     }
     if (decision instanceof ParticipantState.Committed committed) {
       session.raiseVersion(committed.version());
+      long delayNanos = session.computeAcknowledgementDelayNanos(committed.version());
+      if (delayNanos > 0) {
+        session.schedule(delayNanos, () -> completeCommit(result));
+        return;
+      }
     }
     completeCommit(result);
   }

@@ -7,7 +7,6 @@ import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.IntentClaim.ReadMode;
@@ -17,7 +16,6 @@ import io.intervalkv.protocol.message.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +29,6 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 final class ConsistentReader {
-  /** A common order of acquisition prevents deadlocks within a shard. */
-  private static final Comparator<KeyEntry> CLAIM_ORDER =
-      Comparator.<KeyEntry, Boolean>comparing(entry -> !entry.isClaimed)
-          .thenComparing(entry -> entry.key);
-
   private final Session session;
   private final IntentSet intents;
 
@@ -52,6 +45,9 @@ final class ConsistentReader {
 
   /** The session version at the start, raised to the highest {@code validFrom} that was read. */
   private long readVersion;
+
+  /** The highest view whose acknowledgement was delayed, and is now due. */
+  private long awaitedVersion;
 
   /** Not above the {@code validThrough} of any entry or scan. */
   private long minValidThrough = Long.MAX_VALUE;
@@ -82,6 +78,11 @@ final class ConsistentReader {
   /** Returns a version that the commit version must exceed. */
   long getReadVersion() {
     return readVersion;
+  }
+
+  /** Must precede the first read. */
+  void raiseStartVersion(long version) {
+    readVersion = Math.max(readVersion, version);
   }
 
   List<ScanCall> getScans() {
@@ -170,10 +171,32 @@ final class ConsistentReader {
     while (!scope.hasPendingRequests() && !pendingCalls.isEmpty()) {
       if (minValidThrough < readVersion) {
         rereadLaggingData();
-      } else {
-        session.raiseVersion(minValidThrough == Long.MAX_VALUE ? 0 : readVersion);
+      } else if (minValidThrough == Long.MAX_VALUE || tryAcknowledgeView()) {
         pendingCalls.remove().completeCall(readVersion);
+      } else {
+        return;
       }
+    }
+  }
+
+  /**
+   * Any read may be the last of a transaction without writes, which has no other acknowledgement.
+   */
+  private boolean tryAcknowledgeView() {
+    long version = readVersion;
+    session.raiseVersion(version);
+    long delayNanos =
+        version == awaitedVersion ? 0 : session.computeAcknowledgementDelayNanos(version);
+    if (delayNanos > 0) {
+      session.schedule(delayNanos, () -> resumeCalls(version));
+    }
+    return delayNanos == 0;
+  }
+
+  private void resumeCalls(long version) {
+    awaitedVersion = Math.max(awaitedVersion, version);
+    if (!pendingCalls.isEmpty()) {
+      advanceCalls();
     }
   }
 
@@ -211,7 +234,12 @@ final class ConsistentReader {
     queueStartNanos = session.getLoop().getMonotonicNanos();
     intents.updateQueueDelay(sentEntries, unsentEntries, entry, scope.deadlineNanos);
     queueListener.run();
-    new GrantRequest(entry.key).sendClaim();
+    new GrantRequest(scope, entry.key, this::handleGrant).sendClaim(intents);
+  }
+
+  private void handleGrant() {
+    finishQueueWait();
+    advanceCalls();
   }
 
   private void finishQueueWait() {
@@ -227,22 +255,8 @@ final class ConsistentReader {
     }
     for (ScanCall scan : scans.stream().filter(candidate -> !candidate.isRequested).toList()) {
       scan.isRequested = true;
-      sendScan(scan, selectScanVersion(scan.query.range()));
+      sendScan(scan, scan.selectVersion(scans));
     }
-  }
-
-  /**
-   * Returns the version of an observed scan whose query included {@code range}, or else {@code
-   * LATEST}. So a continuation or a repetition does not move the view, and cannot abort the
-   * attempt.
-   */
-  private long selectScanVersion(ScanRange range) {
-    for (ScanCall scan : scans) {
-      if (scan.isObserved() && scan.query.range().containsRange(range)) {
-        return scan.getValidThrough();
-      }
-    }
-    return Request.Read.LATEST;
   }
 
   private void sendScan(ScanCall scan, long atVersion) {
@@ -395,43 +409,6 @@ final class ConsistentReader {
     }
   }
 
-  /**
-   * Queues for the intent of a hot key, without reading it. All reads of the attempt then overlap
-   * the commit of the previous owner. A read of the hot key would wait for that commit first, and
-   * so nearly double the time for which the attempt holds the key.
-   */
-  private final class GrantRequest extends ReadScope.ShardRead {
-    private final Key key;
-
-    GrantRequest(Key key) {
-      super(ConsistentReader.this.scope, session.findShardId(key.getHashPosition()));
-      this.key = key;
-    }
-
-    void sendClaim() {
-      IntentClaim claim =
-          intents.createClaim(shardId, /* isLongWait= */ true, ReadMode.NEVER, scope.deadlineNanos);
-      sendRequest(
-          new Request.Read(
-              scope.getSessionVersion(),
-              Request.Read.LATEST,
-              List.of(key),
-              claim,
-              1,
-              scope.options.tag()));
-    }
-
-    @Override
-    boolean acceptReply(Reply reply) {
-      if (!(reply instanceof Reply.ReadReply)) {
-        return false;
-      }
-      finishQueueWait();
-      advanceCalls();
-      return true;
-    }
-  }
-
   /** Reads the entries of one shard. */
   private final class EntryRead extends KeyRead {
     private final List<KeyEntry> entries = new ArrayList<>(2);
@@ -451,7 +428,7 @@ final class ConsistentReader {
     void sendEntries(ReadMode readMode) {
       IntentClaim claim = null;
       if (claimedKeyCount > 0 && failure == null) {
-        entries.sort(CLAIM_ORDER);
+        entries.sort(KeyEntry.CLAIM_ORDER);
         claim = intents.createClaim(shardId, queuedEntry != null, readMode, scope.deadlineNanos);
       }
       List<Key> keys = new ArrayList<>(entries.size());

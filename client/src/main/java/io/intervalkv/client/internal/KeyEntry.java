@@ -4,11 +4,17 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one attempt knows about one key. */
 final class KeyEntry {
+  /** A common order of acquisition prevents deadlocks within a shard. */
+  static final Comparator<KeyEntry> CLAIM_ORDER =
+      Comparator.<KeyEntry, Boolean>comparing(entry -> !entry.isClaimed)
+          .thenComparing(entry -> entry.key);
+
   final Key key;
 
   /** Guarded by the AccessSet, and constant once it is sealed. */

@@ -30,9 +30,11 @@ final class OutcomeQuery {
                 reply instanceof Reply.StateReply stateReply ? stateReply.state() : null;
             if (state instanceof Decision decision) {
               if (decision instanceof ParticipantState.Committed committed) {
-                session.raiseVersion(committed.version());
+                session.acknowledgeVersion(
+                    committed.version(), () -> decisionHandler.accept(decision));
+              } else {
+                decisionHandler.accept(decision);
               }
-              decisionHandler.accept(decision);
             } else if (state instanceof ParticipantState.Forgotten) {
               errorHandler.accept(new OutcomeExpiredException(id));
             } else {

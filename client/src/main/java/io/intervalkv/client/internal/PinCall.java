@@ -78,8 +78,11 @@ final class PinCall {
     RuntimeException creationFailure = failure;
     if (creationFailure == null) {
       // Only the highest reply covers every acknowledged commit. Each pin is at or below it.
-      session.raiseVersion(maxVersion);
-      result.complete(new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion));
+      session.acknowledgeVersion(
+          maxVersion,
+          () ->
+              result.complete(
+                  new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion)));
       return;
     }
     // The removal continues after the call's deadline. At worst the pins expire.

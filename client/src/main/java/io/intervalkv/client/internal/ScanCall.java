@@ -4,6 +4,7 @@ import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,10 @@ final class ScanCall extends PendingCall<ScanPage> {
   private List<ScanRange> observedPageRanges = List.of();
   private List<RowVersion> observedRows = List.of();
   private ScanRange coveredRange;
+
+  /** The part of {@link #coveredRange} that the page returned; null until it is observed. */
+  private @Nullable ScanRange returnedRange;
+
   private long validFrom;
   private long validThrough;
 
@@ -45,6 +50,20 @@ final class ScanCall extends PendingCall<ScanPage> {
 
   long getValidThrough() {
     return validThrough;
+  }
+
+  /**
+   * Returns the version of one of {@code earlierScans} that has returned this whole range, so that
+   * a repetition cannot abort the attempt. Otherwise returns {@code LATEST}, because a key that the
+   * attempt reads for the first time must be fresh.
+   */
+  long selectVersion(List<ScanCall> earlierScans) {
+    for (ScanCall scan : earlierScans) {
+      if (scan.returnedRange != null && scan.returnedRange.containsRange(query.range())) {
+        return scan.validThrough;
+      }
+    }
+    return Request.Read.LATEST;
   }
 
   /** Returns the request for the first rows, or, once they are observed, for the covered range. */
@@ -119,7 +138,14 @@ final class ScanCall extends PendingCall<ScanPage> {
     observedPageRanges = rangeResult.pageRanges();
     observedRows = listVersions(rangeResult);
     coveredRange = rangeResult.getCoveredRange(query);
-    return rangeResult.createPage(query, ownWrites);
+    ScanPage page = rangeResult.createPage(query, ownWrites);
+    returnedRange =
+        page.continuation().isPresent() && page.rows().size() == query.limit()
+            ? query
+                .range()
+                .getPartThrough(page.rows().get(query.limit() - 1).key(), query.isReverse())
+            : coveredRange;
+    return page;
   }
 
   /** Returns what the commit must validate; nothing unless the result was observed. */

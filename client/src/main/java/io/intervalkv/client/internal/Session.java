@@ -29,6 +29,8 @@ final class Session {
   private final SlowLog slowLog;
   private final AdmissionQueue admissionQueue;
   private final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
+  private final FreshVersionQuery freshVersionQuery;
+  private final PendingTokens pendingTokens;
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -54,6 +56,8 @@ final class Session {
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
+    this.freshVersionQuery = new FreshVersionQuery(this);
+    this.pendingTokens = new PendingTokens(this);
     this.conflictBudget = new RetryBudget(this);
     this.failureBudget = new RetryBudget(this);
   }
@@ -128,6 +132,41 @@ final class Session {
     }
   }
 
+  /** Returns the highest version that the session has observed or was given in a token. */
+  long getTokenVersion() {
+    return Math.max(pendingTokens.getMaxVersion(), version);
+  }
+
+  PendingTokens getPendingTokens() {
+    return pendingTokens;
+  }
+
+  FreshVersionQuery getFreshVersionQuery() {
+    return freshVersionQuery;
+  }
+
+  /**
+   * Returns how long a result at {@code resultVersion} must be withheld, so that each transaction
+   * that begins after its acknowledgement gets a higher version. That is nearly always 0.
+   */
+  long computeAcknowledgementDelayNanos(long resultVersion) {
+    return router.getPastVersionBound().computeDelayNanos(resultVersion);
+  }
+
+  /**
+   * Raises the session version, and runs {@code acknowledgement} after the delay for {@code
+   * resultVersion}.
+   */
+  void acknowledgeVersion(long resultVersion, Runnable acknowledgement) {
+    raiseVersion(resultVersion);
+    long delayNanos = computeAcknowledgementDelayNanos(resultVersion);
+    if (delayNanos == 0) {
+      acknowledgement.run();
+    } else {
+      schedule(delayNanos, acknowledgement);
+    }
+  }
+
   int findShardId(int hashPosition) {
     return router.getClusterMap().findShard(hashPosition).shardId();
   }
@@ -151,13 +190,16 @@ final class Session {
     return Objects.requireNonNullElse(transactionOptions.timeout(), options.timeout()).toNanos();
   }
 
-  /** Returns the version of the options' session token, or 0. */
-  long getTokenVersion(TransactionOptions transactionOptions) {
+  /** Orders all later transactions after the options' session token. Returns its version, or 0. */
+  long adoptToken(TransactionOptions transactionOptions) {
     SessionToken token = transactionOptions.sessionToken();
     if (token == null) {
       return 0;
     }
     checkClusterId(token.clusterId(), "session token");
+    if (!options.isShared()) {
+      pendingTokens.addVersion(token.version());
+    }
     return token.version();
   }
 

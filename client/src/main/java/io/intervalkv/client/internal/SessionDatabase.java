@@ -8,6 +8,7 @@ import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
@@ -19,6 +20,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -39,10 +41,11 @@ final class SessionDatabase implements Database {
   }
 
   @Override
-  public SnapshotTransaction beginSnapshotTransaction(TransactionOptions options) {
+  public SnapshotTransaction beginSnapshotTransaction(
+      TransactionOptions options, SnapshotFreshness freshness) {
     checkCanBegin(options);
-    long startVersion = Math.max(session.getVersion(), session.getTokenVersion(options));
-    return SnapshotReader.createFresh(session, startVersion, options);
+    return SnapshotReader.createFresh(
+        session, options, Objects.requireNonNull(freshness, "freshness"));
   }
 
   @Override
@@ -128,7 +131,7 @@ final class SessionDatabase implements Database {
 
   @Override
   public SessionToken getSessionToken() {
-    return new SessionToken(session.getClusterId(), session.getVersion());
+    return new SessionToken(session.getClusterId(), session.getTokenVersion());
   }
 
   @Override

@@ -75,6 +75,10 @@ final class SnapshotCall extends ReadScope {
         .startRead(null, resultHandler);
   }
 
+  void failCall(RuntimeException failure) {
+    errorHandler.accept(failure);
+  }
+
   @Override
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
     ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler);

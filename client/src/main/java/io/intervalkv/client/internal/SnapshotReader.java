@@ -1,7 +1,9 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
@@ -16,6 +18,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and scans at one version, and keeps no state per key. Public methods may be called on any
@@ -24,7 +28,12 @@ import java.util.function.Consumer;
 final class SnapshotReader implements SnapshotTransaction {
   private final Session session;
   private final long timeoutNanos;
-  private final long startVersion;
+  private final long tokenVersion;
+
+  /** Includes the tokens that the session had been given when the snapshot began. */
+  private final long inheritedVersion;
+
+  private final SnapshotFreshness freshness;
   private final TransactionOptions options;
 
   /** The calls that wait while an earlier one selects the version. */
@@ -32,27 +41,35 @@ final class SnapshotReader implements SnapshotTransaction {
 
   private boolean isSelectingVersion;
 
+  /**
+   * Why the version may be below a commit that {@link #freshness} requires, or null if it is not.
+   */
+  private @Nullable String freshnessFailure;
+
   /** {@link Request.Read#LATEST} until it is selected. Written on the loop. */
   private volatile long version;
 
   private SnapshotReader(
-      Session session, long version, long startVersion, TransactionOptions options) {
+      Session session, long version, TransactionOptions options, SnapshotFreshness freshness) {
     this.session = session;
     this.options = options;
     this.version = version;
-    this.startVersion = startVersion;
+    this.freshness = freshness;
+    this.tokenVersion = session.adoptToken(options);
+    this.inheritedVersion = session.getTokenVersion();
     this.timeoutNanos = session.getTimeoutNanos(options);
   }
 
   /** Returns a reader at the positive {@code version}. */
   static SnapshotReader createAtVersion(Session session, long version) {
-    return new SnapshotReader(session, version, 0, TransactionOptions.DEFAULT);
+    return new SnapshotReader(
+        session, version, TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
   }
 
-  /** Returns a reader whose first call selects a fresh version of at least {@code startVersion}. */
+  /** Returns a reader whose first call selects a fresh version. */
   static SnapshotReader createFresh(
-      Session session, long startVersion, TransactionOptions options) {
-    return new SnapshotReader(session, Request.Read.LATEST, startVersion, options);
+      Session session, TransactionOptions options, SnapshotFreshness freshness) {
+    return new SnapshotReader(session, Request.Read.LATEST, options, freshness);
   }
 
   @Override
@@ -77,7 +94,10 @@ final class SnapshotReader implements SnapshotTransaction {
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
         (call, resultHandler) ->
-            call.readKeys(copiedKeys, version, values -> alignValues(call, values, resultHandler)));
+            call.readKeys(
+                copiedKeys,
+                getRequestVersion(),
+                values -> alignValues(call, values, resultHandler)));
   }
 
   @Override
@@ -95,13 +115,31 @@ final class SnapshotReader implements SnapshotTransaction {
         (call, resultHandler) ->
             call.readRange(
                 query,
-                version,
+                getRequestVersion(),
                 range -> {
                   if (version == Request.Read.LATEST) {
                     selectVersion(range.validThrough());
                   }
-                  resultHandler.accept(range.createPage(query, Map.of()));
+                  if (checkUnchanged(call, range.validFrom())) {
+                    resultHandler.accept(range.createPage(query, Map.of()));
+                  }
                 }));
+  }
+
+  /** After a {@link #freshnessFailure}, only the latest state proves that a result is fresh. */
+  private long getRequestVersion() {
+    return freshnessFailure == null ? version : Request.Read.LATEST;
+  }
+
+  /** Fails {@code call} and returns false if its result is not valid at the snapshot's version. */
+  private boolean checkUnchanged(SnapshotCall call, long validFrom) {
+    if (validFrom > version) {
+      call.failCall(
+          new DatabaseUnavailableException(
+              "the snapshot cannot order a write at version %d, because %s; begin a new snapshot"
+                  .formatted(validFrom, freshnessFailure)));
+    }
+    return validFrom <= version;
   }
 
   /** Selects the version if {@code values} are the first ones, and replaces those that lag it. */
@@ -109,15 +147,18 @@ final class SnapshotReader implements SnapshotTransaction {
       SnapshotCall call,
       List<VersionedValue> values,
       Consumer<List<VersionedValue>> resultHandler) {
+    long maxValidFrom = values.stream().mapToLong(VersionedValue::validFrom).max().orElseThrow();
     if (version != Request.Read.LATEST) {
-      resultHandler.accept(values);
+      if (checkUnchanged(call, maxValidFrom)) {
+        resultHandler.accept(values);
+      }
       return;
     }
     // Not below any validFrom: the first read would miss a commit that was acknowledged before it.
     selectVersion(
         Math.max(
             values.stream().mapToLong(VersionedValue::validThrough).min().orElseThrow(),
-            values.stream().mapToLong(VersionedValue::validFrom).max().orElseThrow()));
+            maxValidFrom));
     List<Key> laggingKeys =
         values.stream().filter(this::isLagging).map(VersionedValue::key).toList();
     call.readKeys(
@@ -143,21 +184,54 @@ final class SnapshotReader implements SnapshotTransaction {
   private <T> CompletableFuture<T> submitCall(BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
-    SnapshotCall call =
-        new SnapshotCall(
-            session, startVersion, deadlineNanos, options, error -> failCall(result, error));
-    Consumer<T> resultHandler =
-        value -> {
-          session.raiseVersion(version);
-          result.complete(value);
-        };
+    LongConsumer start =
+        startVersion ->
+            operation.accept(
+                new SnapshotCall(
+                    session,
+                    startVersion,
+                    deadlineNanos,
+                    options,
+                    error -> failCall(result, error)),
+                value -> session.acknowledgeVersion(version, () -> result.complete(value)));
     session.submitOperation(
         result,
         () -> {
-          waitingCalls.add(() -> operation.accept(call, resultHandler));
+          waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();
         });
     return result;
+  }
+
+  /** Passes the lowest version that the snapshot can have to {@code handler}. */
+  private void resolveStartVersion(long deadlineNanos, LongConsumer handler) {
+    FreshVersionQuery query = session.getFreshVersionQuery();
+    if (version != Request.Read.LATEST) {
+      handler.accept(version);
+    } else if (freshness == SnapshotFreshness.SNAPSHOT_START
+        || (freshness == SnapshotFreshness.SESSION_START && !query.hasSucceeded())) {
+      query.raiseSessionVersion(
+          deadlineNanos,
+          failure -> {
+            freshnessFailure = failure;
+            resolveTokens(deadlineNanos, handler);
+          });
+    } else {
+      freshnessFailure = null;
+      resolveTokens(deadlineNanos, handler);
+    }
+  }
+
+  /** The snapshot's own token goes to the shards unchanged, which refuse it if it is invalid. */
+  private void resolveTokens(long deadlineNanos, LongConsumer handler) {
+    session
+        .getPendingTokens()
+        .resolveVersion(
+            inheritedVersion > tokenVersion ? inheritedVersion : 0,
+            deadlineNanos,
+            resolvedVersion ->
+                handler.accept(
+                    Math.max(Math.max(resolvedVersion, tokenVersion), session.getVersion())));
   }
 
   private void failCall(CompletableFuture<?> result, RuntimeException error) {
