@@ -5,10 +5,13 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.server.replica.ReplicaDriver;
+import io.intervalkv.server.replica.ReplicaEnvironment;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
+import io.intervalkv.storage.wal.RecoveryHost;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +107,27 @@ final class LoopStorage {
         WriteAheadLog.openLog(
             resources.logDirectory(),
             tuning.log(),
-            appliedPositions,
+            new RecoveryHost() {
+              @Override
+              public Set<Integer> getGroupIds() {
+                return appliedPositions.keySet();
+              }
+
+              @Override
+              public boolean isLogExpected() {
+                return false;
+              }
+
+              @Override
+              public LogPosition selectAppliedPosition(int groupId, long baseIndex) {
+                return appliedPositions.getOrDefault(groupId, LogPosition.START);
+              }
+
+              @Override
+              public void recordLoss(Set<Integer> groupIds, CorruptStorageException cause) {
+                throw cause;
+              }
+            },
             saltSeed,
             resources.eventLoop(),
             timers.logWrites,

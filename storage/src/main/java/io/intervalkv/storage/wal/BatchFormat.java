@@ -21,7 +21,7 @@ final class BatchFormat {
   private static final int MAX_RECORD_BYTES = 1 << 30;
   private static final byte[] ZEROS = new byte[HEADER_BYTES];
 
-  /** A verified batch. Its {@code records} are valid until the next use of the segment reader. */
+  /** Its {@code records} are valid until the next use of the segment reader. */
   record Batch(long sequence, BinaryReader records, int sizeBytes) {}
 
   private BatchFormat() {}
@@ -48,6 +48,17 @@ final class BatchFormat {
 
   /** Returns the batch at {@code fileOffset}, or null if no valid batch starts there. */
   static @Nullable Batch readBatch(SegmentReader reader, long salt, long fileOffset) {
+    Batch batch = readUnverifiedBatch(reader, salt, fileOffset);
+    if (batch == null) {
+      return null;
+    }
+    int start = reader.loadRange(fileOffset, batch.sizeBytes);
+    int checksum = new BinaryReader(reader.getBuffer(), start, Integer.BYTES).readInt();
+    return checksum == computeChecksum(reader.getBuffer(), start, batch.sizeBytes) ? batch : null;
+  }
+
+  /** Is like {@link #readBatch}, but ignores the checksum. */
+  static @Nullable Batch readUnverifiedBatch(SegmentReader reader, long salt, long fileOffset) {
     long remainingBytes = reader.getEndOffset() - fileOffset;
     if (remainingBytes < HEADER_BYTES) {
       return null;
@@ -57,7 +68,7 @@ final class BatchFormat {
       return null;
     }
     BinaryReader header = new BinaryReader(reader.getBuffer(), start, HEADER_BYTES);
-    int checksum = header.readInt();
+    header.skipBytes(RECORD_BYTES_OFFSET);
     int recordBytes = header.readInt();
     long sequence = reader.getLong(start + SEQUENCE_OFFSET);
     int sizeBytes = alignSize(HEADER_BYTES + recordBytes);
@@ -65,13 +76,18 @@ final class BatchFormat {
       return null;
     }
     start = reader.loadRange(fileOffset, sizeBytes);
-    if (checksum != computeChecksum(reader.getBuffer(), start, sizeBytes)) {
-      return null;
-    }
+
     return new Batch(
         sequence,
         new BinaryReader(reader.getBuffer(), start + HEADER_BYTES, recordBytes),
         sizeBytes);
+  }
+
+  /** Returns the salt field of a batch at {@code fileOffset}, or 0 if the file ends before it. */
+  static long readSalt(SegmentReader reader, long fileOffset) {
+    return reader.getEndOffset() - fileOffset < HEADER_BYTES
+        ? 0
+        : reader.getLong(reader.loadRange(fileOffset, HEADER_BYTES) + SALT_OFFSET);
   }
 
   private static int computeChecksum(byte[] bytes, int start, int sizeBytes) {

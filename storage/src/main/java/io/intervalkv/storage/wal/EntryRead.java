@@ -5,9 +5,11 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One read of consecutive durable entries. It keeps their segments from being recycled. */
 final class EntryRead {
+  private final SegmentChain chain;
   private final int groupId;
   private final GroupLog group;
   private final long firstIndex;
@@ -15,6 +17,9 @@ final class EntryRead {
   private final long[] addresses;
   private final int[] recordSizes;
   private final long[] segmentEndOffsets;
+
+  /** Why {@link #loadEntries} has ended early. */
+  private @Nullable CorruptStorageException error;
 
   /** Selects the entries. The one at {@code firstIndex} must be stored and durable. */
   EntryRead(
@@ -24,6 +29,7 @@ final class EntryRead {
       long firstIndex,
       long lastIndex,
       int maxBytes) {
+    this.chain = chain;
     this.groupId = groupId;
     this.group = group;
     this.firstIndex = firstIndex;
@@ -56,7 +62,7 @@ final class EntryRead {
     segments[0].readerCount++;
   }
 
-  /** Reads and verifies the entries. Blocking; may run on any thread. */
+  /** Reads the entries up to the first damaged one. Blocking; may run on any thread. */
   List<LogEntry> loadEntries() {
     List<LogEntry> entries = new ArrayList<>(addresses.length);
     SegmentReader reader = null;
@@ -71,17 +77,30 @@ final class EntryRead {
             LogRecords.readEntry(
                 reader.getBuffer(), start, recordSizes[offset], groupId, firstIndex + offset));
       } catch (MalformedDataException exception) {
-        throw new CorruptStorageException(segment.path, exception);
+        error = new CorruptStorageException(segment.path, exception);
+        break;
       }
     }
     return entries;
   }
 
+  /** Is like {@link #loadEntries} and {@link #finishRead}, but throws at a damaged entry. */
+  List<LogEntry> readAllEntries() {
+    List<LogEntry> entries = loadEntries();
+    if (error != null) {
+      throw error;
+    }
+    return finishRead(entries);
+  }
+
   /** Ends the read, and returns those of {@code entries} that were not discarded meanwhile. */
   List<LogEntry> finishRead(List<LogEntry> entries) {
     segments[0].readerCount--;
+    if (error != null) {
+      chain.markDamaged(segments[entries.size()], error);
+    }
     int validCount = 0;
-    while (validCount < addresses.length
+    while (validCount < entries.size()
         && group.containsEntry(firstIndex + validCount)
         && group.getAddress(firstIndex + validCount) == addresses[validCount]) {
       validCount++;

@@ -17,6 +17,9 @@ final class GroupLog {
   /** The state machine is durable through this index. */
   long flushedIndex;
 
+  /** During recovery: whether a record after the latest damage has shown the last position. */
+  boolean isEndKnown;
+
   /** The first index of each run of equal terms, from {@link #baseIndex} on. */
   private final TreeMap<Long, Long> termsByFirstIndex = new TreeMap<>();
 

@@ -7,6 +7,7 @@ import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.Checksums;
+import java.util.List;
 
 /** The encoding and the replay of the records inside a batch. See docs/storage.md. */
 final class LogRecords {
@@ -24,6 +25,13 @@ final class LogRecords {
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
   private static final LogEntry.Type[] ENTRY_TYPES = LogEntry.Type.values();
+
+  /** Selects the entry records that a replay applies. */
+  interface EntryFilter {
+    EntryFilter ALL = (_, _) -> true;
+
+    boolean isIntact(long address, int recordSize);
+  }
 
   private LogRecords() {}
 
@@ -114,21 +122,31 @@ final class LogRecords {
         });
   }
 
-  /** Applies the records in {@code reader}, which end at {@code endAddress}, to {@code state}. */
-  static void replayRecords(BinaryReader reader, long endAddress, LogState state) {
+  /**
+   * Applies the records in {@code reader}, which start at {@code startAddress}, to {@code state}.
+   */
+  static void replayRecords(
+      BinaryReader reader, long startAddress, LogState state, EntryFilter filter) {
+    long endAddress = startAddress + reader.getRemainingBytes();
     while (reader.hasRemaining()) {
       long address = endAddress - reader.getRemainingBytes();
       switch (reader.readEnum(RECORD_TYPES)) {
-        case ENTRY -> replayEntry(reader, address, endAddress, state);
+        case ENTRY -> replayEntry(reader, address, endAddress, state, filter);
         case HARD_STATE -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
           group.hardState = new HardState(reader.readVarLong(), reader.readVarInt());
         }
-        case RESET -> state.getOrCreateGroup(reader.readVarInt()).resetTo(readPosition(reader));
+        case RESET -> {
+          GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+          group.resetTo(readPosition(reader));
+          group.isEndKnown = true;
+        }
         case LAST_POSITION -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
           LogPosition position = readPosition(reader);
-          // They differ only if all of the group's entries were in recycled segments.
+          group.isEndKnown = true;
+          // They differ only if all of the group's entries were in recycled segments, or after
+          // damage.
           if (!position.equals(group.getLastPosition())) {
             group.resetTo(position);
           }
@@ -145,22 +163,32 @@ final class LogRecords {
   }
 
   private static void replayEntry(
-      BinaryReader reader, long address, long endAddress, LogState state) {
-    GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+      BinaryReader reader, long address, long endAddress, LogState state, EntryFilter filter) {
+    int groupId = reader.readVarInt();
     long index = reader.readVarLong();
     long term = reader.readVarLong();
     long previousTerm = reader.readVarLong();
-    if (index < 1 || index == Long.MAX_VALUE) {
-      throw new MalformedDataException("entry has the index " + index);
-    }
     reader.readEnum(ENTRY_TYPES);
     reader.skipBytes(reader.readVarInt());
     reader.skipBytes(Integer.BYTES);
+    int recordSize = (int) (endAddress - reader.getRemainingBytes() - address);
+    if (!filter.isIntact(address, recordSize)) {
+      GroupLog damagedGroup = state.groups.get(groupId);
+      // An unknown id may itself be damaged.
+      (damagedGroup == null ? state.groups.values() : List.of(damagedGroup))
+          .forEach(group -> group.isEndKnown = false);
+      return;
+    }
+    if (index < 1 || index == Long.MAX_VALUE) {
+      throw new MalformedDataException("entry has the index " + index);
+    }
+    GroupLog group = state.getOrCreateGroup(groupId);
+    group.isEndKnown = true;
     if (!group.canAppendAt(index) || group.getTerm(index - 1) != previousTerm) {
-      // The preceding entry was in a recycled segment.
+      // The preceding entry was in a recycled segment, or is damaged.
       group.resetTo(new LogPosition(index - 1, previousTerm));
     }
-    group.addEntry(index, term, address, (int) (endAddress - reader.getRemainingBytes() - address));
+    group.addEntry(index, term, address, recordSize);
   }
 
   private static void writePosition(

@@ -5,20 +5,27 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.wal.BatchFormat.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the segments of a log, one batch in memory at a time. A batch is written only after its
- * predecessor is durable, so only the last one can be torn: damage before a valid batch is
- * corruption. Blocking.
+ * predecessor is durable, so only the last one can be torn: damage before a valid batch is a gap,
+ * after which each group's last position is unknown until a record shows it. Blocking.
  */
 final class LogRecovery {
   private final LogState state;
 
-  /** The segments that hold batches. Only empty ones follow them. */
+  /** The segments that hold batches. */
   private final List<Segment> usedSegments = new ArrayList<>();
 
   private long lastSequence;
   private int lastBatchBytes;
+
+  /** A finding since the last valid batch. The next one shows whether it has cost a batch. */
+  private @Nullable CorruptStorageException pendingError;
+
+  private @Nullable CorruptStorageException gapError;
 
   LogRecovery(LogState state) {
     this.state = state;
@@ -32,29 +39,33 @@ final class LogRecovery {
     return lastSequence;
   }
 
+  /** Returns the cause of the last gap in the replayed records, or null if they are complete. */
+  @Nullable CorruptStorageException getGapError() {
+    return gapError;
+  }
+
   /** Applies all valid batches to the state. Modifies no file. */
-  void replaySegments(List<Segment> segments) {
-    long address = 0;
-    for (Segment segment : segments) {
-      segment.startAddress = address;
-      replaySegment(segment);
-      address = segment.getEndAddress();
-      if (segment.batchBytes > 0) {
-        Segment expectedSegment = segments.get(usedSegments.size());
-        if (expectedSegment.number != segment.number) {
-          throw createNoBatchFailure(expectedSegment);
-        }
-        usedSegments.add(segment);
+  void replaySegments(SegmentFiles files) {
+    List<Long> numbers = files.readSegmentNumbers();
+    for (long number : numbers) {
+      Segment segment = files.openSegment(number);
+      if (segment == null) {
+        pendingError = new CorruptStorageException(files.describeSegment(number), "it is missing");
+      } else {
+        replaySegment(segment);
       }
     }
-    // Segments are recycled only behind one that holds a durable batch.
-    if (usedSegments.isEmpty() && !segments.isEmpty() && segments.getFirst().number > 1) {
-      throw createNoBatchFailure(segments.getFirst());
+    if (pendingError != null) {
+      recordGap(pendingError);
     }
-    // In earlier segments, damage shows as a gap in the sequence numbers.
-    segments
-        .subList(Math.max(0, usedSegments.size() - 1), segments.size())
-        .forEach(LogRecovery::verifyTornTail);
+    // Segments are recycled only behind one that holds a durable batch.
+    if (gapError == null
+        && !numbers.isEmpty()
+        && numbers.getFirst() != (usedSegments.isEmpty() ? 1 : usedSegments.getFirst().number)) {
+      gapError =
+          new CorruptStorageException(
+              files.describeSegment(numbers.getFirst()), "its first batch is damaged");
+    }
   }
 
   /**
@@ -74,40 +85,93 @@ final class LogRecovery {
 
   private void replaySegment(Segment segment) {
     SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
-    Batch batch;
-    while ((batch = BatchFormat.readBatch(reader, segment.salt, segment.getEndOffset())) != null) {
-      if (lastSequence != 0 && batch.sequence() != lastSequence + 1) {
-        throw new CorruptStorageException(
-            segment.path, "batch " + batch.sequence() + " follows batch " + lastSequence);
+    boolean isSaltConfirmed = segment.headerError == null;
+    long fileOffset = Segment.HEADER_BYTES;
+    while (fileOffset < segment.initialFileBytes) {
+      Batch batch = BatchFormat.readBatch(reader, segment.salt, fileOffset);
+      if (batch == null) {
+        fileOffset += BatchFormat.ALIGNMENT_BYTES;
+        continue;
       }
-      long endAddress =
-          segment.getEndAddress() + BatchFormat.HEADER_BYTES + batch.records().getRemainingBytes();
-      try {
-        LogRecords.replayRecords(batch.records(), endAddress, state);
-      } catch (MalformedDataException exception) {
-        throw new CorruptStorageException(segment.path, exception);
+      if (segment.headerError != null && batch.sequence() <= lastSequence) {
+        // The file was recycled, and has no batch of this segment.
+        return;
       }
-      lastSequence = batch.sequence();
-      lastBatchBytes = batch.sizeBytes();
-      segment.batchBytes += lastBatchBytes;
+      isSaltConfirmed = true;
+      checkContinuity(segment, fileOffset, batch.sequence());
+      replayBatch(segment, fileOffset, batch, Set.of());
+      fileOffset += batch.sizeBytes();
+    }
+    segment.isDamaged |= segment.headerError != null;
+    if (!isSaltConfirmed) {
+      pendingError = segment.headerError;
     }
   }
 
-  private static void verifyTornTail(Segment segment) {
-    SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
-    for (long offset = segment.getEndOffset() + BatchFormat.ALIGNMENT_BYTES;
-        offset < segment.initialFileBytes;
-        offset += BatchFormat.ALIGNMENT_BYTES) {
-      if (BatchFormat.readBatch(reader, segment.salt, offset) != null) {
-        throw new CorruptStorageException(
-            segment.path,
-            "the batch at offset %d is damaged, and a valid one follows at offset %d"
-                .formatted(segment.getEndOffset(), offset));
+  /** Handles whatever is missing before the valid batch at {@code fileOffset}. */
+  private void checkContinuity(Segment segment, long fileOffset, long sequence) {
+    CorruptStorageException error = pendingError;
+    pendingError = null;
+    Segment damagedSegment = segment;
+    if (fileOffset > segment.getEndOffset()) {
+      error =
+          new CorruptStorageException(
+              segment.path,
+              "the batch at offset %d is damaged, and a valid one follows at offset %d"
+                  .formatted(segment.getEndOffset(), fileOffset));
+    } else if (usedSegments.isEmpty()) {
+      gapError = error;
+      return;
+    } else if (sequence == lastSequence + 1) {
+      return;
+    } else {
+      damagedSegment = usedSegments.getLast();
+      if (error == null) {
+        error =
+            new CorruptStorageException(
+                segment.path, "batch " + sequence + " follows batch " + lastSequence);
       }
+    }
+    damagedSegment.isDamaged = true;
+    DamagedBatch damaged = DamagedBatch.readBatch(damagedSegment, damagedSegment.getEndOffset());
+    if (damaged != null
+        && damaged.batch().sequence() == sequence - 1
+        && (usedSegments.isEmpty() || lastSequence == sequence - 2)) {
+      gapError = error;
+      replayBatch(
+          damagedSegment, damagedSegment.getEndOffset(), damaged.batch(), damaged.damagedOffsets());
+    } else {
+      recordGap(error);
     }
   }
 
-  private static CorruptStorageException createNoBatchFailure(Segment segment) {
-    return new CorruptStorageException(segment.path, "its first batch is damaged");
+  private void replayBatch(
+      Segment segment, long fileOffset, Batch batch, Set<Long> damagedOffsets) {
+    if (segment.batchBytes == 0) {
+      segment.startAddress = usedSegments.isEmpty() ? 0 : usedSegments.getLast().getEndAddress();
+      usedSegments.add(segment);
+    }
+    segment.batchBytes = fileOffset - Segment.HEADER_BYTES;
+    long batchAddress = segment.getEndAddress();
+    try {
+      LogRecords.replayRecords(
+          batch.records(),
+          batchAddress + BatchFormat.HEADER_BYTES,
+          state,
+          damagedOffsets.isEmpty()
+              ? LogRecords.EntryFilter.ALL
+              : (address, _) -> !damagedOffsets.contains(address - batchAddress));
+    } catch (MalformedDataException exception) {
+      segment.isDamaged = true;
+      recordGap(new CorruptStorageException(segment.path, exception));
+    }
+    lastSequence = batch.sequence();
+    lastBatchBytes = batch.sizeBytes();
+    segment.batchBytes += lastBatchBytes;
+  }
+
+  private void recordGap(CorruptStorageException error) {
+    gapError = error;
+    state.groups.values().forEach(group -> group.isEndKnown = false);
   }
 }

@@ -1,7 +1,9 @@
 package io.intervalkv.storage.wal;
 
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.StorageFile;
+import org.jspecify.annotations.Nullable;
 
 /** An open segment file. Its mutable fields belong to the event loop. */
 final class Segment {
@@ -12,6 +14,9 @@ final class Segment {
   final long salt;
   final String path;
   final StorageFile file;
+
+  /** If not null, {@link #salt} is that of the first batch, which may be from an earlier use. */
+  final @Nullable CorruptStorageException headerError;
 
   /** The size of the file when it was opened or prepared. */
   final long initialFileBytes;
@@ -25,11 +30,20 @@ final class Segment {
   /** The number of reads in progress, which prevent recycling. */
   int readerCount;
 
-  Segment(long number, long salt, String path, StorageFile file) {
+  /** If true, the segment gets no further batch, and is released as soon as the state allows. */
+  boolean isDamaged;
+
+  Segment(
+      long number,
+      long salt,
+      String path,
+      StorageFile file,
+      @Nullable CorruptStorageException headerError) {
     this.number = number;
     this.salt = salt;
     this.path = path;
     this.file = file;
+    this.headerError = headerError;
     this.initialFileBytes = file.getSizeBytes();
   }
 

@@ -5,12 +5,16 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segments of a log, as its event loop sees them. It selects the segment for each batch, and
  * prepares and releases segments in the background, so that no batch waits for a directory change.
  */
 final class SegmentChain {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentChain.class);
+
   /**
    * The next segment is prepared once the active one is filled to this fraction, so that a log with
    * almost no traffic never pays for preallocation.
@@ -64,12 +68,28 @@ final class SegmentChain {
     boolean isPreallocated = activeSegment.initialFileBytes >= settings.segmentBytes();
     if (nextSegment != null
         && (!isPreallocated
+            || activeSegment.isDamaged
             || activeSegment.getEndOffset() + batchBytes > settings.segmentBytes())) {
       nextSegment.startAddress = activeSegment.getEndAddress();
       segments.add(nextSegment);
       nextSegment = null;
     }
     return segments.getLast();
+  }
+
+  /** Returns the segments in log order. */
+  List<Segment> listSegments() {
+    return List.copyOf(segments);
+  }
+
+  /** Loses nothing, because all entries that the state lacks are also in memory. */
+  void markDamaged(Segment segment, RuntimeException cause) {
+    if (!segment.isDamaged && segments.contains(segment)) {
+      LOGGER.error(
+          "{}. The segment is released after the next flush of the state", cause.getMessage());
+      segment.isDamaged = true;
+      startMaintenance();
+    }
   }
 
   /** Returns the segment that holds {@code address}. */
@@ -89,14 +109,15 @@ final class SegmentChain {
     startMaintenance();
   }
 
-  /** Returns the address below which all segments exceed the retained bytes, or 0 if none does. */
+  /** Returns the address below which no segment is retained for followers, or 0. */
   long getRetentionAddress() {
     long retainedBytes = 0;
     for (int index = segments.size() - 1; index > 0; index--) {
       Segment segment = segments.get(index);
       retainedBytes += segment.getFileBytes();
       // The first batch of the oldest remaining segment must be durable: it holds the checkpoint.
-      if (retainedBytes >= settings.retainedBytes() && segment.startAddress < durableAddress) {
+      if ((retainedBytes >= settings.retainedBytes() || segments.get(index - 1).isDamaged)
+          && segment.startAddress < durableAddress) {
         return segment.startAddress;
       }
     }
@@ -111,8 +132,9 @@ final class SegmentChain {
     Segment activeSegment = segments.getLast();
     if (!isMaintenanceRunning
         && nextSegment == null
-        && durableAddress - activeSegment.startAddress
-            >= settings.segmentBytes() / PREPARATION_FILL_DIVISOR) {
+        && (activeSegment.isDamaged
+            || durableAddress - activeSegment.startAddress
+                >= settings.segmentBytes() / PREPARATION_FILL_DIVISOR)) {
       isMaintenanceRunning = true;
       backgroundExecutor.submit(
           () -> files.addSegment(true),

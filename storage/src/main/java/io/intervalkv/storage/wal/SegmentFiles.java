@@ -19,6 +19,10 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates, recycles and deletes segment files. The manifest names the segments of the log, so that
@@ -28,6 +32,8 @@ import java.util.regex.Pattern;
  * <p>All methods block. After recovery, one background task at a time calls them.
  */
 final class SegmentFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
+
   static final String MANIFEST_NAME = "manifest";
   static final FileFormat MANIFEST_FORMAT = new FileFormat(0x494B564D, 1); // "IKVM"
   static final FileFormat SEGMENT_FORMAT = new FileFormat(0x494B5653, 1); // "IKVS"
@@ -84,50 +90,82 @@ final class SegmentFiles {
     this.saltGenerator = saltGenerator;
   }
 
-  /** Opens the segments that the manifest names, in order. Modifies nothing. */
-  List<Segment> openSegments() {
-    List<String> names = directory.listFiles();
-    Optional<Manifest> storedManifest = manifestFile.readContent(Manifest::decode);
+  /**
+   * Returns the numbers of the log's segments, in order. Modifies nothing. Without an intact
+   * manifest, these include the free files, which hold earlier parts of the log or no batch.
+   */
+  List<Long> readSegmentNumbers() {
+    Optional<Manifest> storedManifest = readIntactManifest();
     if (storedManifest.isPresent()) {
       manifest = storedManifest.get();
-    } else if (names.stream().anyMatch(SEGMENT_NAME.asMatchPredicate())) {
-      throw new CorruptStorageException(directory.describeFile(MANIFEST_NAME), "it is missing");
+      return LongStream.range(manifest.firstNumber(), manifest.endNumber()).boxed().toList();
     }
-    for (long number = manifest.firstNumber(); number < manifest.endNumber(); number++) {
-      if (!names.contains(formatName(number))) {
-        throw new CorruptStorageException(
-            directory.describeFile(formatName(number)), "it is missing");
-      }
-      openSegments.put(number, openSegment(number));
+    List<Long> numbers = listSegmentNumbers();
+    if (!numbers.isEmpty()) {
+      LOGGER.warn("{} is damaged or missing, and is rebuilt from the segments", describeManifest());
     }
-    return List.copyOf(openSegments.values());
+    return numbers;
   }
 
-  /** Keeps the first {@code retainedCount} segments in the log and frees all other files. */
-  void finishRecovery(int retainedCount) {
+  /** Returns the numbers of all segment files, in order. May be called at any time. */
+  List<Long> listSegmentNumbers() {
+    return directory.listFiles().stream()
+        .map(SEGMENT_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .toList();
+  }
+
+  /** May be called at any time. */
+  boolean hasIntactManifest() {
+    return readIntactManifest().isPresent();
+  }
+
+  private Optional<Manifest> readIntactManifest() {
+    try {
+      return manifestFile.readContent(Manifest::decode);
+    } catch (CorruptStorageException _) {
+      return Optional.empty();
+    }
+  }
+
+  String describeManifest() {
+    return directory.describeFile(MANIFEST_NAME);
+  }
+
+  String describeSegment(long number) {
+    return directory.describeFile(formatName(number));
+  }
+
+  /** Keeps {@code retainedSegments} in the log and frees all other files. */
+  void finishRecovery(List<Segment> retainedSegments) {
     if (!hasOriginFile()) {
       try (StorageFile file = directory.createFile(ORIGIN_NAME)) {
         file.syncData();
       }
     }
-    writeManifest(new Manifest(manifest.firstNumber(), manifest.firstNumber() + retainedCount));
-    closeAll(openSegments.tailMap(manifest.endNumber(), true));
-    for (String name : directory.listFiles()) {
-      Matcher matcher = SEGMENT_NAME.matcher(name);
-      if (matcher.matches() && !openSegments.containsKey(Long.parseLong(matcher.group(1)))) {
-        freeFile(name);
+    writeManifest(
+        retainedSegments.isEmpty()
+            ? new Manifest(1, 1)
+            : new Manifest(
+                retainedSegments.getFirst().number, retainedSegments.getLast().number + 1));
+    for (long number : listSegmentNumbers()) {
+      if (retainedSegments.stream().noneMatch(segment -> segment.number == number)) {
+        closeAll(openSegments.subMap(number, number + 1));
+        freeFile(formatName(number));
       }
     }
   }
 
   /** Removes the segments below {@code firstNumber} from the log. */
   void releaseSegmentsBelow(long firstNumber) {
-    long oldFirstNumber = manifest.firstNumber();
+    List<Long> releasedNumbers =
+        listSegmentNumbers().stream()
+            .filter(openSegments.headMap(firstNumber)::containsKey)
+            .toList();
     writeManifest(new Manifest(firstNumber, manifest.endNumber()));
     closeAll(openSegments.headMap(firstNumber, false));
-    for (long number = oldFirstNumber; number < firstNumber; number++) {
-      freeFile(formatName(number));
-    }
+    releasedNumbers.forEach(number -> freeFile(formatName(number)));
   }
 
   /**
@@ -150,7 +188,7 @@ final class SegmentFiles {
       if (shouldZeroFill) {
         zeroFill(file);
       }
-      segment = new Segment(number, salt, directory.describeFile(name), file);
+      segment = new Segment(number, salt, directory.describeFile(name), file, null);
     } catch (RuntimeException exception) {
       file.close();
       throw exception;
@@ -168,6 +206,7 @@ final class SegmentFiles {
   /** Returns whether {@code segment} is the file that this log wrote, and not a restored copy. */
   boolean isOriginal(Segment segment) {
     return hasOriginFile()
+        && segment.headerError == null
         && readHeader(segment.path, segment.file).fingerprint()
             == computeFingerprint(formatName(segment.number));
   }
@@ -192,22 +231,41 @@ final class SegmentFiles {
     return SEGMENT_FORMAT.decodeEnvelope(path, bytes, SegmentHeader::decode);
   }
 
-  private Segment openSegment(long number) {
-    String path = directory.describeFile(formatName(number));
+  /** Returns null if the file is missing. Modifies nothing. */
+  @Nullable Segment openSegment(long number) {
+    if (!directory.listFiles().contains(formatName(number))) {
+      return null;
+    }
     StorageFile file = directory.openFile(formatName(number));
     try {
-      SegmentHeader header = readHeader(path, file);
-      if (header.number() != number) {
-        throw new CorruptStorageException(path, "its header names segment " + header.number());
-      }
-      return new Segment(number, header.salt(), path, file);
+      Segment segment = readSegment(number, describeSegment(number), file);
+      openSegments.put(number, segment);
+      return segment;
     } catch (RuntimeException exception) {
       file.close();
       throw exception;
     }
   }
 
+  /** Decodes the header of {@code file}. */
+  static Segment readSegment(long number, String path, StorageFile file) {
+    CorruptStorageException error;
+    try {
+      SegmentHeader header = readHeader(path, file);
+      if (header.number() == number) {
+        return new Segment(number, header.salt(), path, file, null);
+      }
+      error = new CorruptStorageException(path, "its header names segment " + header.number());
+    } catch (CorruptStorageException exception) {
+      error = exception;
+    }
+    long salt =
+        BatchFormat.readSalt(new SegmentReader(file, file.getSizeBytes()), Segment.HEADER_BYTES);
+    return new Segment(number, salt, path, file, error);
+  }
+
   private StorageFile recycleOrCreateFile(String name) {
+    freeFileNames.retainAll(directory.listFiles());
     if (!freeFileNames.remove(name)) {
       if (freeFileNames.isEmpty()) {
         return directory.createFile(name);

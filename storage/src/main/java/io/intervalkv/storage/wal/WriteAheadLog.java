@@ -9,22 +9,31 @@ import io.intervalkv.raft.RaftLogStore;
 import io.intervalkv.raft.RecoveredLog;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log of all Raft groups of one event loop. The records of one loop iteration, and those that
  * arrive during a sync, share one write and one sync. Confined to the loop, except for {@link
  * #openLog} and {@link #close}.
  *
- * <p>A failed write or sync throws {@link StorageIoException} from an executor task, and a read of
- * a damaged entry throws {@link CorruptStorageException} there. Both stop the node.
+ * <p>A failed write or sync throws {@link StorageIoException} from an executor task, which stops
+ * the node. A damaged entry reads as no longer stored, and its segment is released early.
  */
 public final class WriteAheadLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+
   private final LogState state = new LogState();
   private final TaskGuard guard = new TaskGuard();
   private final Map<Integer, GroupLogStore> stores = new HashMap<>();
@@ -33,6 +42,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockingExecutor backgroundExecutor;
   private final SegmentChain segments;
   private final GroupCommitter committer;
+  private final LogScrubber scrubber;
   private final boolean hasOriginalFiles;
 
   /**
@@ -40,27 +50,24 @@ public final class WriteAheadLog implements AutoCloseable {
    * executors. Everything that the log then reports is durable.
    *
    * @param directory holds this log only
-   * @param appliedPositions the durable applied position of each group's state machine; a group
-   *     that is only in the log counts as {@link LogPosition#START}
    * @param saltSeed must be unpredictable to clients, and should differ for each call
    * @param syncExecutor writes and syncs batches, one task at a time
    * @param backgroundExecutor reads entries for followers and prepares segments; it should not
    *     share a single thread with {@code syncExecutor}
-   * @throws CorruptStorageException if durable data is damaged or missing; nothing is modified
+   * @throws CorruptStorageException if {@code host} refuses a loss; nothing is modified
    * @throws UnknownFormatVersionException if a file has another format version; nothing is modified
    */
   public static WriteAheadLog openLog(
       StorageDirectory directory,
       LogSettings settings,
-      Map<Integer, LogPosition> appliedPositions,
+      RecoveryHost host,
       long saltSeed,
       EventLoop loop,
       BlockingExecutor syncExecutor,
       BlockingExecutor backgroundExecutor) {
     SegmentFiles files = new SegmentFiles(directory, settings, new SplittableRandom(saltSeed));
     try {
-      return new WriteAheadLog(
-          files, settings, appliedPositions, loop, syncExecutor, backgroundExecutor);
+      return new WriteAheadLog(files, settings, host, loop, syncExecutor, backgroundExecutor);
     } catch (RuntimeException exception) {
       files.closeSegments();
       throw exception;
@@ -70,32 +77,21 @@ public final class WriteAheadLog implements AutoCloseable {
   private WriteAheadLog(
       SegmentFiles files,
       LogSettings settings,
-      Map<Integer, LogPosition> appliedPositions,
+      RecoveryHost host,
       EventLoop loop,
       BlockingExecutor syncExecutor,
       BlockingExecutor backgroundExecutor) {
     this.files = files;
     this.backgroundExecutor = guard.guardExecutor(backgroundExecutor);
     LogRecovery recovery = new LogRecovery(state);
-    recovery.replaySegments(files.openSegments());
+    recovery.replaySegments(files);
     List<Segment> usedSegments = recovery.getUsedSegments();
-    appliedPositions.keySet().forEach(state::getOrCreateGroup);
-    Function<Integer, LogPosition> getAppliedPosition =
-        groupId -> appliedPositions.getOrDefault(groupId, LogPosition.START);
-    state.groups.forEach(
-        (groupId, group) -> {
-          long appliedIndex = getAppliedPosition.apply(groupId).index();
-          if (group.getBaseIndex() > appliedIndex) {
-            throw new CorruptStorageException(
-                usedSegments.getFirst().path,
-                "group %d is applied through index %d, but its log starts after index %d"
-                    .formatted(groupId, appliedIndex, group.getBaseIndex()));
-          }
-        });
+    Map<Integer, LogPosition> appliedPositions =
+        selectAppliedPositions(host, recovery.getGapError());
 
     hasOriginalFiles = !usedSegments.isEmpty() && files.isOriginal(usedSegments.getLast());
     recovery.syncLastBatch();
-    files.finishRecovery(usedSegments.size());
+    files.finishRecovery(usedSegments);
     // A new segment has a new salt, so later writes cannot complete a torn batch.
     Segment activeSegment = files.addSegment(false);
     segments =
@@ -109,8 +105,52 @@ public final class WriteAheadLog implements AutoCloseable {
             state,
             segments,
             recovery.getLastSequence());
-    state.groups.forEach(
-        (groupId, group) -> recoverGroup(groupId, group, getAppliedPosition.apply(groupId)));
+    scrubber = new LogScrubber(segments, files, this.backgroundExecutor);
+    appliedPositions.forEach(
+        (groupId, applied) -> recoverGroup(groupId, state.getOrCreateGroup(groupId), applied));
+  }
+
+  /** Returns the applied position of each group, and reports those whose entries are incomplete. */
+  private Map<Integer, LogPosition> selectAppliedPositions(
+      RecoveryHost host, @Nullable CorruptStorageException gapError) {
+    CorruptStorageException error = gapError;
+    if (host.isLogExpected() && files.listSegmentNumbers().isEmpty()) {
+      error =
+          new CorruptStorageException(
+              files.describeManifest(), "all segments of the log are missing");
+    }
+    boolean hasGap = error != null;
+    Set<Integer> hostedGroupIds = host.getGroupIds();
+    hostedGroupIds.forEach(state::getOrCreateGroup);
+    Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
+    Set<Integer> lostGroupIds = new TreeSet<>();
+    for (int groupId : state.groups.keySet()) {
+      GroupLog group = state.getOrCreateGroup(groupId);
+      LogPosition applied = host.selectAppliedPosition(groupId, group.getBaseIndex());
+      appliedPositions.put(groupId, applied);
+      if (group.getBaseIndex() > applied.index() || (hasGap && !group.isEndKnown)) {
+        if (hostedGroupIds.contains(groupId)) {
+          lostGroupIds.add(groupId);
+        }
+        if (error == null) {
+          error =
+              new CorruptStorageException(
+                  files.describeManifest(),
+                  "group %d is applied through index %d, but its log starts after index %d"
+                      .formatted(groupId, applied.index(), group.getBaseIndex()));
+        }
+      }
+    }
+    if (error != null && !lostGroupIds.isEmpty()) {
+      host.recordLoss(lostGroupIds, error);
+    } else if (gapError != null) {
+      LOGGER.warn("{}. No replica needs the missing records", gapError.getMessage());
+    }
+    return appliedPositions;
+  }
+
+  public LogScrubber getScrubber() {
+    return scrubber;
   }
 
   /** Returns what the log held for a group at startup, and releases it. Call it once per group. */
@@ -257,9 +297,11 @@ public final class WriteAheadLog implements AutoCloseable {
   private void recoverGroup(int groupId, GroupLog group, LogPosition applied) {
     group.flushedIndex = applied.index();
     if (group.getLastIndex() < applied.index()
+        || group.getBaseIndex() > applied.index()
         || group.getTerm(applied.index()) != applied.term()) {
-      // The state came from a snapshot, so the stored entries may never have been committed. The
-      // record is deferred so that restarts do not advance the durable position of an old disk.
+      // The stored entries follow a gap, or the state came from a snapshot and they may never have
+      // been committed. The record is deferred so that restarts do not advance the durable position
+      // of an old disk.
       LogRecords.writeReset(committer.startDeferredRecord(), groupId, applied);
       group.resetTo(applied);
     }
@@ -268,7 +310,7 @@ public final class WriteAheadLog implements AutoCloseable {
     while ((nextIndex = applied.index() + entries.size() + 1) <= group.getLastIndex()) {
       EntryRead read =
           new EntryRead(segments, groupId, group, nextIndex, Long.MAX_VALUE, Integer.MAX_VALUE);
-      entries.addAll(read.finishRead(read.loadEntries()));
+      entries.addAll(read.readAllEntries());
     }
     recoveredLogs.put(groupId, new RecoveredLog(group.hardState, entries));
   }

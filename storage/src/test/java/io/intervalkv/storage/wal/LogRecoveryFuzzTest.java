@@ -11,6 +11,7 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,7 @@ public class LogRecoveryFuzzTest {
     SegmentFiles files =
         new SegmentFiles(
             directory, new LogSettings(SETTINGS.segmentBytes(), 0), new SplittableRandom(1));
-    files.finishRecovery(0);
+    files.finishRecovery(List.of());
     Segment segment = files.addSegment(false);
     try {
       for (int step = 0; step < 30; step++) {

@@ -43,12 +43,16 @@ final class ManualScheduler implements EventLoop {
       StorageDirectory directory,
       LogSettings settings,
       Map<Integer, LogPosition> appliedPositions) {
+    return openLog(directory, settings, new TestRecoveryHost(appliedPositions, null));
+  }
+
+  WriteAheadLog openLog(StorageDirectory directory, LogSettings settings, RecoveryHost host) {
     loopTasks.clear();
     syncExecutor.tasks.clear();
     backgroundExecutor.tasks.clear();
     // The constant seed is the worst case for the salts.
     return WriteAheadLog.openLog(
-        directory, settings, appliedPositions, 42, this, syncExecutor, backgroundExecutor);
+        directory, settings, host, 42, this, syncExecutor, backgroundExecutor);
   }
 
   void runLoopTasks() {

@@ -148,12 +148,16 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void detectsEveryMissingFile() {
+  void detectsEveryMissingSegmentAndRebuildsAMissingManifest() {
     appendEntries(12, 200);
     assertThat(listDataFiles(directory)).hasSizeGreaterThan(4);
     for (String name : listDataFiles(directory)) {
       InMemoryDirectory copy = directory.copyDirectory();
       copy.deleteFile(name);
+      if (name.equals(SegmentFiles.MANIFEST_NAME)) {
+        assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries);
+        continue;
+      }
       assertThatThrownBy(() -> openLog(copy, LogPosition.START))
           .isInstanceOf(CorruptStorageException.class)
           .hasMessageContaining(name);
@@ -279,7 +283,8 @@ class WriteAheadLogTest {
   void detectsADamagedEntryWhenReadingIt() {
     appendEntries(2, 200);
     directory.corruptByte(FIRST_SEGMENT, 150);
-    assertThatThrownBy(() -> readEntries(1, 2, 0)).isInstanceOf(CorruptStorageException.class);
+    assertThat(readEntries(1, 2, 0)).isEmpty();
+    assertThat(log.getScrubber().hasDamagedSegment()).isTrue();
   }
 
   @Test

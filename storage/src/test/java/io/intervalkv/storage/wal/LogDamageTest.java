@@ -1,0 +1,183 @@
+package io.intervalkv.storage.wal;
+
+import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
+import static io.intervalkv.storage.wal.TestEntries.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.StorageFile;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damages a log whose batches each hold the entries of several groups. */
+class LogDamageTest {
+  private static final LogSettings SETTINGS = new LogSettings(1024, 1 << 20);
+  private static final List<Integer> GROUP_IDS = List.of(1, 2, 3);
+  private static final int ENTRY_COUNT = 8;
+  private static final int PAYLOAD_BYTES = 60;
+  private static final HardState HARD_STATE = new HardState(1, 2);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final InMemoryDirectory directory = new InMemoryDirectory(1);
+  private final Set<Integer> lostGroupIds = new TreeSet<>();
+  private WriteAheadLog log = scheduler.openLog(directory, SETTINGS, Map.of());
+
+  @BeforeEach
+  void appendEntries() {
+    GROUP_IDS.forEach(groupId -> log.getLogStore(groupId).saveHardState(HARD_STATE));
+    scheduler.runUntilIdle();
+    for (int offset = 0; offset < ENTRY_COUNT; offset++) {
+      for (int groupId : GROUP_IDS) {
+        log.getLogStore(groupId).appendEntry(createEntries(groupId).get(offset));
+      }
+      scheduler.runUntilIdle();
+    }
+    appendUnrelatedBatch();
+  }
+
+  @Test
+  void eachGroupIsCompleteOrReportedAfterAnyDamagedByte() {
+    for (String name : directory.listFiles()) {
+      for (int offset = 0; offset < readFile(name).length(); offset++) {
+        InMemoryDirectory copy = directory.copyBlocks();
+        copy.corruptByte(name, offset);
+        reopenLog(copy, 0);
+        List<Integer> intactIds =
+            GROUP_IDS.stream().filter(id -> !lostGroupIds.contains(id)).toList();
+        intactIds.forEach(this::assertComplete);
+        appendUnrelatedBatch();
+
+        reopenLog(copy, 0);
+        assertThat(lostGroupIds).as("second loss at %s:%d", name, offset).isEmpty();
+        intactIds.forEach(this::assertComplete);
+      }
+    }
+  }
+
+  @Test
+  void damagedEntryLosesOnlyItsGroupAndNothingOnceItIsFlushed() {
+    for (LogEntry entry : createEntries(2)) {
+      InMemoryDirectory copy = directory.copyBlocks();
+      corruptPayload(copy, entry);
+      reopenLog(copy.copyBlocks(), 0);
+      assertThat(lostGroupIds).containsExactly(2);
+      assertThat(log.takeRecoveredLog(2).hardState()).isEqualTo(HARD_STATE);
+
+      if (entry.index() < ENTRY_COUNT) {
+        reopenLog(copy, entry.index());
+        assertThat(lostGroupIds).isEmpty();
+        assertSameEntries(
+            log.takeRecoveredLog(2).entries(),
+            createEntries(2).subList((int) entry.index(), ENTRY_COUNT));
+      }
+    }
+  }
+
+  @Test
+  void emptiedDirectoryLosesAllGroups() {
+    directory.listFiles().forEach(directory::deleteFile);
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).containsExactlyElementsOf(GROUP_IDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, ENTRY_COUNT - 1})
+  void scrubReleasesADamagedSegment(int entryOffset) {
+    scrubLog(ScrubPosition.START);
+    assertThat(log.getScrubber().hasDamagedSegment()).isFalse();
+    corruptPayload(directory, createEntries(2).get(entryOffset));
+    scrubLog(ScrubPosition.START);
+    assertRepairedByFlush();
+  }
+
+  @Test
+  void openLogReplacesDeletedSegments() {
+    directory.listFiles().stream()
+        .filter(name -> name.endsWith(".log"))
+        .forEach(directory::deleteFile);
+    // The second check finds the segment that was already prepared.
+    for (int checkCount = 0; checkCount < 2; checkCount++) {
+      log.getScrubber().checkFileNames(() -> {});
+      scheduler.runUntilIdle();
+      appendUnrelatedBatch();
+    }
+    assertRepairedByFlush();
+  }
+
+  private void assertRepairedByFlush() {
+    appendUnrelatedBatch();
+    assertThat(log.getScrubber().hasDamagedSegment()).isTrue();
+    assertThat(log.isTruncationBlocked()).isTrue();
+    GROUP_IDS.forEach(groupId -> log.reportFlushedIndex(groupId, ENTRY_COUNT));
+    scheduler.runUntilIdle();
+    assertThat(log.getScrubber().hasDamagedSegment()).isFalse();
+
+    reopenLog(directory, ENTRY_COUNT);
+    assertThat(lostGroupIds).isEmpty();
+    assertThat(log.getScrubber().hasDamagedSegment()).isFalse();
+    assertThat(log.takeRecoveredLog(2).hardState()).isEqualTo(HARD_STATE);
+  }
+
+  private void scrubLog(@Nullable ScrubPosition position) {
+    if (position != null) {
+      log.getScrubber().scrubFile(position, step -> scrubLog(step.nextPosition()));
+      scheduler.runUntilIdle();
+    }
+  }
+
+  private void appendUnrelatedBatch() {
+    log.getLogStore(9).saveHardState(HARD_STATE);
+    scheduler.runUntilIdle();
+  }
+
+  private void assertComplete(int groupId) {
+    assertSameEntries(log.takeRecoveredLog(groupId).entries(), createEntries(groupId));
+  }
+
+  private void reopenLog(InMemoryDirectory logDirectory, long appliedIndex) {
+    Map<Integer, LogPosition> positions = new TreeMap<>();
+    GROUP_IDS.forEach(
+        groupId ->
+            positions.put(groupId, new LogPosition(appliedIndex, appliedIndex == 0 ? 0 : groupId)));
+    lostGroupIds.clear();
+    log = scheduler.openLog(logDirectory, SETTINGS, new TestRecoveryHost(positions, lostGroupIds));
+  }
+
+  /** The term is the group id, which gives each group distinct payloads. */
+  private static List<LogEntry> createEntries(int groupId) {
+    return IntStream.rangeClosed(1, ENTRY_COUNT)
+        .mapToObj(index -> createEntry(index, groupId, PAYLOAD_BYTES))
+        .toList();
+  }
+
+  private void corruptPayload(InMemoryDirectory target, LogEntry entry) {
+    for (String name : directory.listFiles()) {
+      int offset = readFile(name).indexOf(new String(entry.payload(), StandardCharsets.ISO_8859_1));
+      if (offset >= 0) {
+        target.corruptByte(name, offset + entry.index());
+      }
+    }
+  }
+
+  private String readFile(String name) {
+    try (StorageFile file = directory.openFile(name)) {
+      byte[] bytes = new byte[(int) file.getSizeBytes()];
+      file.readBytes(0, bytes, 0, bytes.length);
+      return new String(bytes, StandardCharsets.ISO_8859_1);
+    }
+  }
+}
