@@ -34,5 +34,7 @@ public enum AbortReason {
   /** The key of an add holds a byte string. The client has confirmed this, and does not retry. */
   NOT_A_COUNTER,
   /** The queue for a key's intent is too long for the timeout. The client does not retry. */
-  KEY_OVERLOADED
+  KEY_OVERLOADED,
+  /** A restore has locked the cluster. The client does not retry. */
+  RESTORE_IN_PROGRESS
 }

@@ -294,11 +294,14 @@ final class CommitCoordinator {
       if (refusal == null || !(decision instanceof ParticipantState.Aborted aborted)) {
         return OutcomeQuery.convertDecision(decision);
       }
-      boolean isFutureVersion = Replies.hasErrorCode(refusal, ErrorCode.FUTURE_VERSION);
+      AbortReason reason = aborted.reason();
+      if (Replies.hasErrorCode(refusal, ErrorCode.FUTURE_VERSION)) {
+        reason = AbortReason.FUTURE_VERSION;
+      } else if (Replies.hasErrorCode(refusal, ErrorCode.RESTORE_IN_PROGRESS)) {
+        reason = AbortReason.RESTORE_IN_PROGRESS;
+      }
       return new CommitResult.Aborted(
-          isFutureVersion ? AbortReason.FUTURE_VERSION : aborted.reason(),
-          aborted.key(),
-          Replies.describeRefusal("the commit", shardId, refusal));
+          reason, aborted.key(), Replies.describeRefusal("the commit", shardId, refusal));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
@@ -395,7 +394,7 @@ final class ConsistentReader {
       } else if (Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)) {
         abortAttempt(AbortReason.FUTURE_VERSION, null, message);
       } else {
-        failReader(new DatabaseException(message));
+        failReader(Replies.createRefusalException("the read", shardId, reply));
       }
     }
 

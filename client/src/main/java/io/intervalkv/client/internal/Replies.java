@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -28,6 +29,9 @@ final class Replies {
   /** Returns the exception for a refusal outside a read-write attempt. */
   static DatabaseException createRefusalException(String action, int shardId, Reply reply) {
     String message = describeRefusal(action, shardId, reply);
+    if (hasErrorCode(reply, ErrorCode.RESTORE_IN_PROGRESS)) {
+      return new RestoreInProgressException(message);
+    }
     return hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)
         ? new SnapshotTooOldException(message)
         : new DatabaseException(message);

@@ -20,5 +20,7 @@ public enum ErrorCode {
    */
   FUTURE_VERSION,
   /** The request violates the protocol or a limit. A repetition fails too. */
-  INVALID_REQUEST
+  INVALID_REQUEST,
+  /** A restore has locked the shard, or the sender no longer owns its restore. */
+  RESTORE_IN_PROGRESS
 }

@@ -163,6 +163,15 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** The restore record that the shard has committed. */
+  record RestoreReply(RestoreRecord record) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(10);
+      record.encode(writer);
+    }
+  }
+
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -183,6 +192,7 @@ public sealed interface Reply extends Encodable {
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
+      case 10 -> new RestoreReply(RestoreRecord.decode(reader));
       case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
       case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);

@@ -12,12 +12,19 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param mapEpoch the epoch of the cluster map that the sender routed with
  * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach. A
  *     follower of that endpoint relays the request.
+ * @param restoreRunId the {@link RestoreRecord#runId} of the sender, or {@link
+ *     RestoreRecord#NO_RUN_ID}
  */
 public record RequestFrame(
-    long requestId, int shardId, long mapEpoch, Request request, int unreachableEndpoint)
+    long requestId,
+    int shardId,
+    long mapEpoch,
+    Request request,
+    int unreachableEndpoint,
+    long restoreRunId)
     implements Encodable {
   public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
-    this(requestId, shardId, mapEpoch, request, Endpoints.NONE);
+    this(requestId, shardId, mapEpoch, request, Endpoints.NONE, RestoreRecord.NO_RUN_ID);
   }
 
   @Override
@@ -27,6 +34,7 @@ public record RequestFrame(
     writer.writeVarLong(mapEpoch);
     request.encode(writer);
     writer.writeVarLong(unreachableEndpoint);
+    writer.writeVarLong(restoreRunId);
   }
 
   public static RequestFrame decode(BinaryReader reader) {
@@ -36,7 +44,8 @@ public record RequestFrame(
             reader.readVarInt(),
             reader.readVarLong(),
             Request.decode(reader),
-            reader.readVarInt());
+            reader.readVarInt(),
+            reader.readVarLong());
     reader.requireEnd();
     return frame;
   }

@@ -86,7 +86,15 @@ final class FrameGenerator {
             new Request.Resolve(generateId()),
             new Request.GetOutcome(generateId()),
             new Request.ReportResolved(generateInt(), generateLong(), generateLong()))
-        .map(request -> new RequestFrame(generateLong(), generateInt(), generateLong(), request))
+        .map(
+            request ->
+                new RequestFrame(
+                    generateLong(),
+                    generateInt(),
+                    generateLong(),
+                    request,
+                    generateInt(),
+                    generateLong()))
         .toList();
   }
 
@@ -113,6 +121,7 @@ final class FrameGenerator {
                 generateLong()),
             new Reply.UndecidedReply(generateList(this::generateUndecidedVote), generateInt()),
             new Reply.VersionReply(generateLong()),
+            new Reply.RestoreReply(generateRestoreRecord()),
             new Reply.PinReply(generateLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
@@ -127,6 +136,17 @@ final class FrameGenerator {
                     random.nextBoolean(),
                     reply))
         .toList();
+  }
+
+  private RestoreRecord generateRestoreRecord() {
+    return new RestoreRecord(
+        generateLong(),
+        selectConstant(RestoreRecord.Phase.values()),
+        generateLong(),
+        generateLong(),
+        generateLong(),
+        "backup",
+        "/é");
   }
 
   private ClusterMap generateMap() {

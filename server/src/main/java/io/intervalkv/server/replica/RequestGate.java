@@ -188,9 +188,8 @@ final class RequestGate {
     context.countEvent("relayed_requests");
     context
         .getRequester()
-        .sendRequest(
-            request.getFrame().shardId(),
-            request.getFrame().request(),
+        .relayRequest(
+            request.getFrame(),
             context.getEventLoop().getMonotonicNanos() + RELAY_TIMEOUT_NANOS,
             new ShardRequester.ReplyHandler() {
               @Override

@@ -121,6 +121,11 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   }
 
   @Override
+  public long getRestoreRunId() {
+    return frame.restoreRunId();
+  }
+
+  @Override
   public void reserveValueBytes(int valueBytes, Runnable lookup) {
     if (valueBytes < getConnection().getTransfers().minLargeBytes) {
       lookup.run();

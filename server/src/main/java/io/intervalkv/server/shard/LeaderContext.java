@@ -28,6 +28,7 @@ final class LeaderContext {
   final RangeTable ranges;
   final IntentTable intents;
   final PinTable pins;
+  final RestoreLock restoreLock;
   final VoteLedger ledger;
   final RecoveryService recovery;
   final ContentionTracker contention;
@@ -73,6 +74,7 @@ final class LeaderContext {
     this.ranges = new RangeTable(this, attempts);
     this.intents = new IntentTable(this);
     this.pins = new PinTable(this);
+    this.restoreLock = new RestoreLock(this);
     this.ledger = new VoteLedger(this);
     this.recovery = new RecoveryService(this);
     this.contention = new ContentionTracker(eventLoop);

@@ -29,7 +29,7 @@ abstract class PageRead extends ReadOperation {
   }
 
   final void sendPage(RowPage page) {
-    if (!refuseIfCollected()) {
+    if (!refuseIfUnreadable()) {
       // Any key of the range may have had a tombstone at or below the garbage collection version.
       long validFrom = Math.max(page.maxVersion(), context.applied.getBounds().gcVersion());
       responder.sendReply(

@@ -126,7 +126,7 @@ final class PointRead extends ReadOperation {
   }
 
   private void sendRows(List<StoredRow> rows) {
-    if (refuseIfCollected()) {
+    if (refuseIfUnreadable()) {
       return;
     }
     long gcVersion = context.applied.getBounds().gcVersion();

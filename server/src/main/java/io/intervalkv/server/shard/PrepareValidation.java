@@ -37,6 +37,7 @@ final class PrepareValidation {
   private static final int WAIT_ROUND_TRIP_COUNT = 5;
 
   final Request.Prepare request;
+  final long restoreRunId;
 
   /** The states of the request's accesses, in their order. */
   final KeyState[] states;
@@ -59,6 +60,7 @@ final class PrepareValidation {
     this.context = context;
     this.attempt = attempt;
     this.request = request;
+    this.restoreRunId = responder.getRestoreRunId();
     this.mapEpoch = responder.getMapEpoch();
     this.states = new KeyState[request.accesses().size()];
     this.scanChecks = request.scans().isEmpty() ? List.of() : new ArrayList<>();

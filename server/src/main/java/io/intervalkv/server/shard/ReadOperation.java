@@ -141,11 +141,18 @@ abstract class ReadOperation {
   }
 
   /**
-   * Refuses the read and returns true if garbage collection has passed its version. Called after
-   * the rows were read, because that may happen while the read waits.
+   * Refuses the read and returns true if garbage collection or a restore has passed its version, or
+   * a restore has locked the shard. Called after the rows were read, because that may happen while
+   * the read waits.
    */
-  final boolean refuseIfCollected() {
-    long gcVersion = context.applied.getBounds().gcVersion();
+  final boolean refuseIfUnreadable() {
+    Reply.Failure refusal = context.restoreLock.checkAccess(responder.getRestoreRunId());
+    if (refusal != null) {
+      responder.sendReply(refusal);
+      return true;
+    }
+    long gcVersion =
+        Math.max(context.applied.getBounds().gcVersion(), context.restoreLock.getMinVersion());
     if (version >= gcVersion) {
       return false;
     }

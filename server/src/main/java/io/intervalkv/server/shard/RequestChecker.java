@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.ScanAccess;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,6 +76,13 @@ final class RequestChecker {
       return createTooOld(request.version(), gcVersion);
     }
     return checkVersions(request.sessionVersion(), request.version());
+  }
+
+  Reply.@Nullable Failure checkRestore(RestoreRecord record) {
+    return Math.max(record.backupId().length(), record.path().length())
+            > RestoreRecord.MAX_TEXT_LENGTH
+        ? createInvalid("backupId or path is longer than " + RestoreRecord.MAX_TEXT_LENGTH)
+        : checkVersions(0, record.minVersion());
   }
 
   private Reply.@Nullable Failure checkPage(int maxRowCount, long sessionVersion, long atVersion) {

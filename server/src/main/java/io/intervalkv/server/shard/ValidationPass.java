@@ -61,6 +61,12 @@ final class ValidationPass {
   }
 
   void checkAccesses() {
+    // A restore may have locked the shard while the request waited.
+    if (!context.restoreLock.isVoteAllowed(validation.restoreRunId)) {
+      recordRejection(AbortReason.RESTORE_IN_PROGRESS, null);
+      return;
+    }
+    requireAbove(context.restoreLock.getMinVersion());
     requireAbove(Math.max(request.sessionVersion(), context.voteFloorVersion));
     for (int index = 0; index < validation.states.length; index++) {
       KeyAccess access = request.accesses().get(index);

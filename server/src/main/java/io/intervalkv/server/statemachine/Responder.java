@@ -1,6 +1,7 @@
 package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import org.jspecify.annotations.Nullable;
@@ -32,4 +33,9 @@ public interface Responder {
 
   /** Returns the epoch of the cluster map that the sender routed with. */
   long getMapEpoch();
+
+  /** Returns the {@link RestoreRecord#runId} of the sender. */
+  default long getRestoreRunId() {
+    return RestoreRecord.NO_RUN_ID;
+  }
 }

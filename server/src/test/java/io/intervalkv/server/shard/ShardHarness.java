@@ -22,6 +22,7 @@ import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -359,6 +360,11 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
       loop.execute(
           () -> handler.handleReply(new Reply.WatermarkReply(report.resolvedBeforeMicros(), 0)));
     }
+  }
+
+  @Override
+  public void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler) {
+    throw new UnsupportedOperationException("a leader does not relay requests");
   }
 
   @Override

@@ -32,6 +32,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final long requestId;
   final ShardRoute route;
   final Request request;
+  final long restoreRunId;
   final long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
@@ -47,11 +48,13 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
       long requestId,
       ShardRoute route,
       Request request,
+      long restoreRunId,
       long deadlineNanos,
       ShardRequester.ReplyHandler handler) {
     this.requestId = requestId;
     this.route = route;
     this.request = request;
+    this.restoreRunId = restoreRunId;
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
     this.sizeBytes = estimateSizeBytes(request);

@@ -2,6 +2,7 @@ package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 
 /** Delivers requests to shard leaders. Confined to one event loop. */
 public interface ShardRequester {
@@ -21,6 +22,9 @@ public interface ShardRequester {
    * Sends {@code request}, and repeats it until a leader answers or the monotonic deadline passes.
    */
   void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler);
+
+  /** Like {@link #sendRequest}, on behalf of the sender of {@code frame}. */
+  void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler);
 
   /** Sends a request that has no reply to the presumed leader, once. */
   void sendOneWay(int shardId, Request request);

@@ -411,7 +411,8 @@ final class ShardRoute implements ShardCapacity {
             shardId,
             mapEpoch,
             request.request,
-            target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE),
+            target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
+            request.restoreRunId),
         nowNanos)) {
       return nowNanos;
     }

@@ -7,6 +7,8 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.transport.Connector;
@@ -48,6 +50,7 @@ public final class ShardRouter implements ShardRequester {
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private ClusterMap map;
   private Consumer<ClusterMap> mapListener = newMap -> {};
+  private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private boolean isSweepScheduled;
   private boolean isClosed;
 
@@ -220,13 +223,24 @@ public final class ShardRouter implements ShardRequester {
 
   @Override
   public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
-    addRequest(getRoute(shardId), request, deadlineNanos, handler);
+    addRequest(getRoute(shardId), request, restoreRunId, deadlineNanos, handler);
+  }
+
+  @Override
+  public void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler) {
+    addRequest(
+        getRoute(frame.shardId()), frame.request(), frame.restoreRunId(), deadlineNanos, handler);
+  }
+
+  /** Sets the {@link RequestFrame#restoreRunId} of later requests. */
+  public void setRestoreRunId(long runId) {
+    restoreRunId = runId;
   }
 
   /** Like {@link #sendRequest}, but to loop 0 of one node, for requests that concern no shard. */
   public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
     if (map.hasNode(nodeId)) {
-      addRequest(getNodeRoute(nodeId), request, deadlineNanos, handler);
+      addRequest(getNodeRoute(nodeId), request, restoreRunId, deadlineNanos, handler);
     } else {
       failRequest(handler, describeAbsentNode(nodeId));
     }
@@ -266,13 +280,14 @@ public final class ShardRouter implements ShardRequester {
   }
 
   private void addRequest(
-      ShardRoute route, Request request, long deadlineNanos, ReplyHandler handler) {
+      ShardRoute route, Request request, long runId, long deadlineNanos, ReplyHandler handler) {
     if (isClosed || requests.isFull()) {
       failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
       return;
     }
     PendingRequest pending =
-        new PendingRequest(requests.allocateRequestId(), route, request, deadlineNanos, handler);
+        new PendingRequest(
+            requests.allocateRequestId(), route, request, runId, deadlineNanos, handler);
     requests.addRequest(pending);
     route.addRequest(pending, loop.getMonotonicNanos());
     scheduleSweep();
@@ -440,7 +455,7 @@ public final class ShardRouter implements ShardRequester {
           route.handleOverload(request, channel, failure, loop.getRandom(), nowNanos);
           yield true;
         }
-        case SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST -> false;
+        case SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST, RESTORE_IN_PROGRESS -> false;
       };
     }
   }

@@ -1,0 +1,44 @@
+package io.intervalkv.client;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.RestoreRecord;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Locks a cluster for a tool that restores a backup. While this run owns the restore, nodes serve
+ * only its session, which must therefore have no other user. Each step can be repeated after a
+ * {@link DatabaseUnavailableException}, and fails with {@link RestoreRefusedException} if the
+ * cluster's state excludes it. Run one step at a time.
+ */
+public interface RestoreRun extends AutoCloseable {
+  /** Holds the progress of restores and imports. A cluster with no other rows is empty. */
+  String PROGRESS_NAMESPACE = Key.RESERVED_NAMESPACE_PREFIX + "transfer";
+
+  /** Fails if {@link #beginWriting} would be refused now. Locks nothing. */
+  CompletableFuture<RestoreRecord> checkCluster(String backupId, boolean isResumeAllowed);
+
+  /**
+   * Locks an empty cluster, or with {@code isResumeAllowed} takes over the restore of {@code
+   * backupId} from its owner.
+   *
+   * @return a record in the phase {@code WRITING}, or {@code COMPLETE} if the resumed restore was
+   *     complete
+   */
+  CompletableFuture<RestoreRecord> beginWriting(
+      String backupId, String path, boolean isResumeAllowed);
+
+  /**
+   * Takes over an incomplete restore to abandon it.
+   *
+   * @return a record in the phase {@code DELETING}, in which the caller must delete all rows. In
+   *     any other phase, the cluster is unlocked and its rows belong to applications.
+   */
+  CompletableFuture<RestoreRecord> beginDeleting();
+
+  /** Returns the cluster to applications, after the caller has written or deleted all rows. */
+  CompletableFuture<RestoreRecord> unlockCluster();
+
+  /** Makes the session an ordinary one again. The cluster of an incomplete restore stays locked. */
+  @Override
+  void close();
+}
