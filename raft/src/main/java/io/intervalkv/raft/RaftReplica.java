@@ -186,6 +186,22 @@ public final class RaftReplica {
   }
 
   /**
+   * Reports that the state machine cannot be read. The replica stops leading and applying, and
+   * demands a snapshot, but still votes and acknowledges. No install may be running.
+   */
+  public void suspendStateMachine() {
+    context.stateMachineStatus = StateMachineStatus.SNAPSHOT_REQUIRED;
+    roles.abandonRole();
+    scheduleFlush();
+  }
+
+  /** Reverses {@link #suspendStateMachine} for a state machine that has proved intact. */
+  public void resumeStateMachine() {
+    context.stateMachineStatus = StateMachineStatus.USABLE;
+    scheduleFlush();
+  }
+
+  /**
    * Leaves recovery mode because the host has proved that the disk holds every vote and
    * acknowledgement that this member ever sent, or has covered the rest with {@link #forfeitVote}
    * and {@link #setVoteFloor}. No notification follows.
