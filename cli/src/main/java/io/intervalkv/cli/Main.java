@@ -10,6 +10,7 @@ import io.intervalkv.cli.data.PutCommand;
 import io.intervalkv.cli.data.ScanCommand;
 import io.intervalkv.cli.node.NodeCommand;
 import io.intervalkv.cli.server.GatewayCommand;
+import io.intervalkv.cli.server.InitCommand;
 import io.intervalkv.cli.server.ServerCommand;
 import io.intervalkv.cli.status.LocateCommand;
 import io.intervalkv.cli.status.StatusCommand;
@@ -39,6 +40,7 @@ public final class Main {
           SimulateCommand.class,
           CertificatesCommand.class,
           ServerCommand.class,
+          InitCommand.class,
           GatewayCommand.class,
           GetCommand.class,
           PutCommand.class,

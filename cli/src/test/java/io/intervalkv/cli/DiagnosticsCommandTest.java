@@ -48,6 +48,7 @@ class DiagnosticsCommandTest {
   void namesTheShardTheBlockerAndTheTagButNoValue() throws IOException {
     startServer(1);
     startServer(2);
+    Commands.runClient(connectString, "init").assertSuccess();
     Commands.runClient(connectString, "status", "--wait=60").assertSuccess();
     try (Database database = Database.connect(connectString)) {
       ClusterMap map = database.getClusterMap();

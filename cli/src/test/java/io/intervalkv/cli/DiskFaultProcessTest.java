@@ -151,6 +151,7 @@ class DiskFaultProcessTest {
                 mountPoint.toString()));
     Path logFile = directory.resolve("server.log");
     Process server = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
+    Commands.runClient(address, "init").assertSuccess();
     try (Database database = Database.connect(address, SHORT_TIMEOUT)) {
       try (Database firstDatabase = Database.connect(address, LONG_TIMEOUT)) {
         commitValues(firstDatabase, 100);

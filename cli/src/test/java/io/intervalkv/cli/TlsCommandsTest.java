@@ -93,6 +93,10 @@ class TlsCommandsTest {
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=trace",
             (first, second) -> first + " " + second);
     server = builder.start();
+    Commands.runClient(address.toString(), "init", createFlag("tls-directory", "client"))
+        .assertError(ExitCode.FAILURE, "permission denied", "administrator");
+    Commands.runClient(address.toString(), "init", createFlag("tls-directory", "administrator"))
+        .assertSuccess();
     try (Database database = connectAs("client")) {
       database.runTransaction(transaction -> transaction.get(Key.of("a")));
     }

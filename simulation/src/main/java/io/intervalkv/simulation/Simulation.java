@@ -12,6 +12,7 @@ import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import io.intervalkv.simulation.workload.Workload;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -78,6 +79,7 @@ public final class Simulation {
     for (SimulatedNode node : cluster.getNodes()) {
       scheduler.schedule(random.nextLong(MAX_START_DELAY_NANOS), node::start);
     }
+    CompletableFuture<Long> _ = cluster.initializeCluster();
     if (!Draws.drawChance(random, EARLY_FAULT_PROBABILITY)) {
       cluster.waitUntilHealthy();
     }

@@ -203,6 +203,7 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
                     frame.source().equals(founder.getMachine())
                         && frame.message().getClass().getSimpleName().equals("FormationReport"));
     forming.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = forming.initializeCluster();
     forming.waitUntil("the founder to create a cluster", () -> !founder.getReplicas().isEmpty());
     CompletableFuture<Database> session = forming.startClient().connect(DatabaseOptions.DEFAULT);
     forming.getScheduler().advanceTime(Duration.ofSeconds(1));

@@ -9,6 +9,7 @@ import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.transport.netty.NettyInitializer;
 import io.intervalkv.transport.netty.PortAllocator;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
@@ -56,8 +57,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       throws IOException {
     this.tls = TlsDirectory.openIfPresent(tlsDirectory);
     this.addresses = addresses;
-    this.settings =
-        new ClusterSettings(addresses, shardCount, ClusterSettings.DEFAULT_REPLICATION_FACTOR);
+    this.settings = new ClusterSettings(addresses, shardCount);
     this.directory = Files.createTempDirectory(parentDirectory, "intervalkv-embedded-");
   }
 
@@ -102,6 +102,8 @@ public final class EmbeddedCluster implements AutoCloseable {
       for (int index = 0; index < cluster.addresses.size(); index++) {
         cluster.startNode(index);
       }
+      NettyInitializer.initializeCluster(
+          ConnectString.parse(cluster.getConnectString()), START_TIMEOUT);
       cluster.waitUntilHealthy();
       return cluster;
     } catch (RuntimeException exception) {

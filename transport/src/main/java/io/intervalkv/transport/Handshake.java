@@ -34,6 +34,8 @@ public record Handshake(
     /** Cluster formation. */
     BOOTSTRAP,
     /** The exchange of cluster maps between nodes. */
-    GOSSIP
+    GOSSIP,
+    /** The requests of the {@code init} command. */
+    INITIALIZATION
   }
 }

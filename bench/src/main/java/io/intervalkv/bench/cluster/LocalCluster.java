@@ -5,6 +5,8 @@ import io.intervalkv.bench.network.NetworkConditions;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.formation.InitException;
+import io.intervalkv.transport.netty.NettyInitializer;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Exists from the creation of a directory until its cluster has formed. */
+  private static final String INIT_MARKER_NAME = "init.pending";
 
   private final Path directory;
   private final LocalClusterSettings settings;
@@ -139,6 +144,7 @@ public final class LocalCluster implements AutoCloseable {
                   .toList();
           // Otherwise another cluster on these ports could pass for this one.
           missingNodes.forEach(LocalCluster::checkPortIsFree);
+          boolean isInitPending = prepareInit();
           storeSettings();
           if (settings.hasTls()) {
             LocalCertificates.createIfAbsent(directory);
@@ -149,6 +155,9 @@ public final class LocalCluster implements AutoCloseable {
             missingNodes.stream()
                 .filter(node -> !newNodes.contains(node))
                 .forEach(NodeProcess::start);
+            if (isInitPending) {
+              initializeCluster();
+            }
             // One at a time, so that the id of each node equals its number.
             for (NodeProcess node : newNodes) {
               node.start();
@@ -160,6 +169,55 @@ public final class LocalCluster implements AutoCloseable {
             throw exception;
           }
         });
+  }
+
+  /** Returns whether the directory is new, or its first start was interrupted. */
+  private boolean prepareInit() {
+    Path marker = directory.resolve(INIT_MARKER_NAME);
+    if (Files.exists(marker)) {
+      return true;
+    }
+    if (nodes.stream().anyMatch(node -> Files.exists(node.getDataDirectory()))) {
+      return false;
+    }
+    if (LocalClusterSettings.loadSettings(directory).isPresent()) {
+      throw new LocalClusterException(
+          "all nodes of the cluster in %s have lost their data directories; delete that directory to create a new cluster"
+              .formatted(directory));
+    }
+    try {
+      Files.createFile(marker);
+      return true;
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot create " + marker + ": " + exception, exception);
+    }
+  }
+
+  private void initializeCluster() {
+    ConnectString allNodes = ConnectString.parse(getConnectString());
+    ConnectString firstNode =
+        new ConnectString(allNodes.seeds().subList(0, 1), 0, allNodes.tlsDirectory());
+    try (NettyInitializer initializer = new NettyInitializer(firstNode, START_TIMEOUT)) {
+      Polling.waitUntil(
+          () -> {
+            checkNoNodeFailed();
+            return initializer.isDone();
+          },
+          START_TIMEOUT);
+      initializer.awaitClusterId();
+    } catch (InitException exception) {
+      // An interrupted start may have formed the cluster.
+      if (exception.getReason() != InitException.Reason.CLUSTER_EXISTS) {
+        throw new LocalClusterException(
+            "cannot form the cluster in " + directory + ": " + exception.getMessage(), exception);
+      }
+    }
+    Path marker = directory.resolve(INIT_MARKER_NAME);
+    try {
+      Files.delete(marker);
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot delete " + marker + ": " + exception, exception);
+    }
   }
 
   /**

@@ -3,9 +3,12 @@ package io.intervalkv.cli.server;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.transport.tls.TlsDirectory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,8 +56,9 @@ public final class ServerCommand implements Callable<Integer> {
     NodeConfig config = options.createNodeConfig();
     Path dataDirectory = options.getDataDirectory();
     TlsDirectory tls = options.openTlsDirectory();
+    checkReplicationFactor(options, config);
     if (isCheckOnly) {
-      printSettings(options);
+      printSettings(options, config);
       return ExitCode.SUCCESS;
     }
     if (options.warmupSeconds > 0) {
@@ -75,7 +79,27 @@ public final class ServerCommand implements Callable<Integer> {
     }
   }
 
-  private static void printSettings(ServerOptions options) {
+  /**
+   * Refuses early what {@code init} would refuse. A node that has a record or lists no initial
+   * nodes starts, because it may belong to a cluster that exists.
+   */
+  private void checkReplicationFactor(ServerOptions options, NodeConfig config) {
+    String error =
+        config.cluster() instanceof ClusterSettings settings
+            ? settings.findReplicationError()
+            : null;
+    boolean isNewInitialNode =
+        options.initialNodes != null
+            && Files.notExists(options.getDataDirectory().resolve(NodeRecordFile.FILE_NAME));
+    if (error != null && (isCheckOnly || isNewInitialNode)) {
+      throw new IllegalArgumentException(error);
+    }
+  }
+
+  private static void printSettings(ServerOptions options, NodeConfig config) {
+    if (config.cluster() instanceof ClusterSettings settings) {
+      options.replicationFactor = settings.replicationFactor();
+    }
     for (OptionSpec option : CommandSpec.forAnnotatedObject(options).options()) {
       Object value = option.getValue();
       if (value != null) {

@@ -63,7 +63,7 @@ final class ServerOptions {
       names = "--initial-nodes",
       paramLabel = "ADDRESSES",
       description =
-          "Advertised addresses of the nodes that form the cluster, separated by commas. Default: this node.")
+          "Advertised addresses of the nodes from which 'init' forms the cluster, separated by commas. Default: this node.")
   @Nullable String initialNodes;
 
   @Option(
@@ -82,8 +82,9 @@ final class ServerOptions {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "Replicas per shard, capped at the node count. Default: ${DEFAULT-VALUE}.")
-  int replicationFactor = ClusterSettings.DEFAULT_REPLICATION_FACTOR;
+      description =
+          "Replicas per shard. Default: 3, or the count of initial nodes if that is lower.")
+  @Nullable Integer replicationFactor;
 
   @Option(
       names = "--loops",
@@ -179,7 +180,9 @@ final class ServerOptions {
     if (joinAddresses == null) {
       List<NodeAddress> nodes =
           initialNodes == null ? List.of(address) : NodeAddress.parseList(initialNodes);
-      return new ClusterSettings(nodes, shardCount, replicationFactor);
+      return replicationFactor == null
+          ? new ClusterSettings(nodes, shardCount)
+          : new ClusterSettings(nodes, shardCount, replicationFactor);
     }
     if (initialNodes != null) {
       throw new IllegalArgumentException("--join and --initial-nodes exclude each other");

@@ -73,7 +73,7 @@ class MonitoringServerTest {
           .isEqualTo(new Response(503, "not ready\n"));
       assertThat(fetchUri(anonymousContext, uri + "/metrics").statusCode()).isEqualTo(403);
       assertThat(fetchUri(client.getContext(), uri + "/ready").body())
-          .contains("waits for the other initial nodes");
+          .contains("'intervalkv init'");
       assertThat(fetchUri(client.getContext(), uri + "/other").statusCode()).isEqualTo(404);
       node.close();
       assertThat(fetchUri(client.getContext(), uri + "/health").statusCode()).isEqualTo(503);

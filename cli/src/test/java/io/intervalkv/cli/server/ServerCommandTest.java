@@ -44,6 +44,7 @@ class ServerCommandTest {
             .redirectOutput(logFile.toFile())
             .start();
     try {
+      Commands.runClient(address, "init").assertSuccess();
       Commands.runClient(address, "put", "a", "b", "--timeout=60").assertSuccess();
       assertThat(Commands.runClient(address, "status").getStdout()).contains("2 data shards");
       runCommand("server", configFlag, "--listen=127.0.0.1:" + (port + 1))
@@ -88,6 +89,7 @@ class ServerCommandTest {
 
     Process server = startServer(temporaryDirectory, "--warmup-seconds=1");
     try {
+      Commands.runClient(address, "init").assertSuccess();
       Commands.runClient(address, "put", "a", "b", "--timeout=60").assertSuccess();
       assertThat(listWarmupDirectories(temporaryDirectory)).isEmpty();
     } finally {
@@ -147,14 +149,14 @@ class ServerCommandTest {
     Path dataDirectory = directory.resolve("data");
     String configFlag = "--config=" + writeConfig("data-directory=" + dataDirectory, "shards=7");
     assertThat(runCommand("server", configFlag, "--zone=b", "--check").assertSuccess())
-        .contains("shards=7\n", "zone=b\n", "replicas=3\n");
+        .contains("shards=7\n", "zone=b\n", "replicas=1\n");
     runCommand("server", configFlag, "--zone=", "--check")
         .assertError(ExitCode.USAGE_ERROR, "zone");
     assertThat(dataDirectory).doesNotExist();
   }
 
   @Test
-  void tellsClientsThatItWaitsForOtherInitialNodes() throws Exception {
+  void tellsClientsThatItWaitsForInit() throws Exception {
     Process server =
         Commands.createCommand(
                 "server",
@@ -169,7 +171,7 @@ class ServerCommandTest {
     try {
       long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
       String stderr = "";
-      while (!stderr.contains("waits for the other initial nodes")) {
+      while (!stderr.contains("'intervalkv init'")) {
         assertThat(System.nanoTime() - deadlineNanos).as(stderr).isNegative();
         stderr = Commands.runClient(address, "get", "a", "--timeout=1").stderr();
       }

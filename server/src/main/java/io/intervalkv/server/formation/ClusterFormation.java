@@ -1,48 +1,49 @@
 package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.message.InitReply;
+import io.intervalkv.protocol.message.InitRequest;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
-import io.intervalkv.transport.Handshake;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a node its cluster: from its own disk, from another node, or by creating it. Runs on loop
- * 0.
+ * Gives a node its cluster: from its own disk, from another node, or by creating it on behalf of
+ * {@code init}. Runs on loop 0.
  *
- * <p>An unformatted node polls other initial nodes, and adopts a cluster that any of them reports.
- * Only the <em>founder</em>, node 1, polls all of them and creates a cluster. Three rules prevent a
- * second cluster while any node holds the first, also if the founder has lost its disk:
+ * <p>An unformatted node polls its configured contacts, and any member that has sent it a map with
+ * its address. It adopts the cluster that they report. Only the {@link Founder} creates a cluster.
+ * Three rules prevent a second one while any initial node holds the first, also if {@code init} is
+ * repeated after the founder has lost its disk:
  *
  * <ol>
- *   <li>A node reports only durable state, and does not answer while it stores a cluster.
+ *   <li>A node reports only durable state, and does not answer while it joins a cluster.
  *   <li>A node that tells the founder that it is unformatted starts a new round, and so ignores
  *       clusters in reports that were already in flight.
  *   <li>The founder needs two consecutive rounds in which all nodes are unformatted and keep their
  *       disk ids. All of them were then unformatted at one instant, between the rounds.
  * </ol>
  *
- * <p>A node with {@link ClusterSource.Join} polls its contacts, and answers no poll until it has a
- * cluster. If the metadata shard's map lacks its address, it registers as a new member.
+ * <p>A node with {@link ClusterSource.Join} answers no poll until it has a cluster. If the metadata
+ * shard's map lacks its address, it registers as a new member.
  */
 public final class ClusterFormation {
-  static final int FOUNDER_NODE_ID = 1;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
   private static final long FIRST_LOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -55,14 +56,16 @@ public final class ClusterFormation {
   private final NodeInfo localNode;
   private final Consumer<NodeRecord> onJoined;
   private final PollSchedule schedule;
+  private @Nullable Founder founder;
 
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
 
+  /** The cluster that lists or is adding this unformatted node, or 0. It rules out a formation. */
+  private long pendingClusterId;
+
   private boolean isJoinRequestPending;
-  private boolean hasWarnedOfLaterNodes;
-  private long roundId;
-  private List<Long> previousRoundDiskIds = List.of();
+  private long nonce;
   private long nextLogNanos;
 
   /**
@@ -83,11 +86,17 @@ public final class ClusterFormation {
     this.onJoined = onJoined;
     this.schedule =
         new PollSchedule(
-            loop, address -> new PolledNode(loop, connector, address, this::handleReport));
+            loop,
+            localNode,
+            address -> new PolledNode(loop, connector, address, this::handleReport));
   }
 
   /** Starts formation. A contradiction throws {@link NodeStartupException} on the loop. */
   public void start() {
+    nonce = loop.getRandom().nextLong();
+    if (source instanceof ClusterSettings settings && localNode.nodeId() == Founder.NODE_ID) {
+      founder = new Founder(loop, settings, localNode, schedule);
+    }
     store.loadRecord(
         storedRecord ->
             storedRecord.ifPresentOrElse(
@@ -98,27 +107,44 @@ public final class ClusterFormation {
   /** Makes later reports hold {@code record}, which is durable and has a cluster. */
   public void updateRecord(NodeRecord record) {
     durableRecord = record;
-    warnOfLaterNodes(record);
   }
 
-  /** The three rules cover only the initial nodes, since an empty disk knows no other address. */
-  private void warnOfLaterNodes(NodeRecord record) {
-    if (!hasWarnedOfLaterNodes
-        && source instanceof ClusterSettings settings
-        && record.requireCluster().map().getNodes().stream()
-            .anyMatch(node -> settings.findNodeId(node.address()) == 0)) {
-      hasWarnedOfLaterNodes = true;
-      LOGGER.warn(
-          "The cluster has nodes that --initial-nodes does not list. Replace that option with --join before the next start, or the initial nodes form a second, empty cluster if all of them lose their disks");
+  /**
+   * Handles a map that a member has sent to this unformatted node. So a node also finds a cluster
+   * that none of its configured contacts belongs to.
+   */
+  public void handleMemberMap(int senderNodeId, ClusterMap map) {
+    if (durableRecord == null
+        || durableRecord.cluster() != null
+        || !map.hasNode(senderNodeId)
+        || map.findNode(localNode.address()).isEmpty()) {
+      return;
+    }
+    NodeAddress sender = map.getNode(senderNodeId).address();
+    if (!source.contacts().contains(sender)) {
+      pendingClusterId = map.getClusterId();
+      schedule.addDiscoveredNode(sender);
     }
   }
 
   /** Serves the polls of a {@link Handshake.Purpose#BOOTSTRAP} connection. */
   public ConnectionListener acceptConnection(Connection connection) {
+    return createResponder(connection, frame -> answerPoll(FormationPoll.decode(frame)));
+  }
+
+  /** Serves a {@link Handshake.Purpose#INITIALIZATION} connection. */
+  public ConnectionListener acceptInitConnection(Connection connection) {
+    return createResponder(connection, frame -> answerInit(InitRequest.decode(frame)));
+  }
+
+  private static ConnectionListener createResponder(
+      Connection connection, Function<BinaryReader, Optional<Encodable>> handler) {
     return new ConnectionListener() {
       @Override
       public void handleFrame(BinaryReader frame) {
-        answerPoll(FormationPoll.decode(frame), connection);
+        if (connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+          handler.apply(frame).ifPresent(connection::send);
+        }
       }
 
       @Override
@@ -126,23 +152,69 @@ public final class ClusterFormation {
     };
   }
 
-  private void answerPoll(FormationPoll poll, Connection connection) {
+  private boolean canFormCluster(NodeRecord record) {
+    return record.cluster() == null && !record.isLostMember() && pendingClusterId == 0;
+  }
+
+  private Optional<Encodable> answerPoll(FormationPoll poll) {
     NodeRecord record = durableRecord;
-    if (record == null || record.isLostMember() || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-      return;
+    if (record == null) {
+      return Optional.empty();
     }
     KnownCluster cluster = record.cluster();
     if (cluster != null) {
-      connection.send(
+      return Optional.of(
           new FormationReport(
               poll.roundId(), record.diskId(), localNode, cluster.founding().settings(), cluster));
-    } else if (source instanceof ClusterSettings settings) {
-      if (settings.findNodeId(poll.sender()) == FOUNDER_NODE_ID
-          && localNode.nodeId() != FOUNDER_NODE_ID) {
-        roundId = loop.getRandom().nextLong();
-      }
-      connection.send(
-          new FormationReport(poll.roundId(), record.diskId(), localNode, settings, null));
+    }
+    if (!canFormCluster(record) || !(source instanceof ClusterSettings settings)) {
+      return Optional.empty();
+    }
+    if (founder == null && settings.findNodeId(poll.sender()) == Founder.NODE_ID) {
+      schedule.startRound();
+    }
+    return Optional.of(
+        new FormationReport(poll.roundId(), record.diskId(), localNode, settings, null));
+  }
+
+  private Optional<Encodable> answerInit(InitRequest request) {
+    NodeRecord record = durableRecord;
+    if (record == null) {
+      return Optional.empty();
+    }
+    if (record.cluster() != null) {
+      return createInitReply(InitReply.State.MEMBER, record.cluster().map().getClusterId());
+    }
+    if (!canFormCluster(record)) {
+      return createInitReply(
+          pendingClusterId != 0 ? InitReply.State.JOINING : InitReply.State.DAMAGED_MEMBER,
+          pendingClusterId);
+    }
+    if (founder != null && request.clusterId() != 0 && request.nonce() == nonce) {
+      founder.authorizeCluster(request.clusterId());
+      tryCreateCluster(record);
+    }
+    return createInitReply(InitReply.State.WAITING, 0);
+  }
+
+  private Optional<Encodable> createInitReply(InitReply.State state, long clusterId) {
+    return Optional.of(
+        source instanceof ClusterSettings(var initialNodes, int shardCount, int replicationFactor)
+            ? new InitReply(state, clusterId, nonce, initialNodes, shardCount, replicationFactor)
+            : new InitReply(state, clusterId, nonce, List.of(), 0, 0));
+  }
+
+  private void tryCreateCluster(NodeRecord record) {
+    KnownCluster cluster =
+        founder != null && canFormCluster(record)
+            ? founder.tryCreateCluster(record.diskId())
+            : null;
+    if (cluster != null) {
+      LOGGER.info(
+          "Creating cluster {} with {}",
+          HexFormat.of().toHexDigits(cluster.map().getClusterId()),
+          source);
+      storeRecord(record.joinCluster(cluster, Founder.NODE_ID));
     }
   }
 
@@ -156,80 +228,70 @@ public final class ClusterFormation {
     SettingsCheck.verifyRecord(record, source, localNode);
     durableRecord = record;
     if (record.cluster() != null) {
-      warnOfLaterNodes(record);
+      SettingsCheck.warnOfMissingReplicas(record.cluster(), source);
       onJoined.accept(record);
       return;
     }
-    schedule.selectNodes(source, localNode);
-    if (schedule.getPolledNodes().isEmpty() && source instanceof ClusterSettings settings) {
-      createCluster(settings, record, List.of(localNode), List.of(record.diskId()));
-      return;
-    }
-    roundId = loop.getRandom().nextLong();
+    schedule.selectNodes(source);
     nextLogNanos = loop.getMonotonicNanos() + FIRST_LOG_DELAY_NANOS;
     pollPeriodically();
   }
 
   private void pollPeriodically() {
-    if (schedule.getPolledNodes().isEmpty()) {
+    NodeRecord record = durableRecord;
+    if (record == null || record.cluster() != null) {
       return;
     }
     schedule.rotateNodesIfDue();
     if (!isJoinRequestPending) {
-      sendPolls();
+      schedule.sendPolls();
     }
     if (loop.getMonotonicNanos() >= nextLogNanos) {
       nextLogNanos = loop.getMonotonicNanos() + LOG_INTERVAL_NANOS;
-      LOGGER.info(
-          "{} is waiting for {}",
-          source instanceof ClusterSettings ? "Cluster formation" : "The join",
-          describeWaitReasons());
+      logWaitReasons(record);
     }
     loop.schedule(schedule.computeIntervalNanos(), this::pollPeriodically);
   }
 
-  private void sendPolls() {
-    FormationPoll poll = new FormationPoll(roundId, localNode.address());
-    schedule.getPolledNodes().forEach(node -> node.sendPoll(poll));
-  }
-
-  private String describeWaitReasons() {
-    String waitReasons =
-        schedule.getPolledNodes().stream()
-            .filter(node -> node.waitReason != null)
-            .map(node -> node.address + " (" + node.waitReason + ")")
-            .collect(Collectors.joining(", "));
-    return waitReasons.isEmpty() && source instanceof ClusterSettings settings
-        ? settings.initialNodes().getFirst() + " to create the cluster"
-        : waitReasons;
+  private void logWaitReasons(NodeRecord record) {
+    String waitReasons = schedule.describeWaitReasons();
+    if (source instanceof ClusterSettings && canFormCluster(record)) {
+      LOGGER.info(
+          "The data directory is empty. The node is waiting for {}a member of its cluster or, if the cluster is new, for 'intervalkv init'",
+          waitReasons.isEmpty() ? "" : waitReasons + ", and for ");
+    } else {
+      LOGGER.info(
+          "The join is waiting for {}",
+          waitReasons.isEmpty() ? "a member of the cluster" : waitReasons);
+    }
   }
 
   private void handleReport(PolledNode sender, FormationReport report) {
     NodeRecord record = durableRecord;
-    if (record == null || record.cluster() != null || isJoinRequestPending) {
+    if (record == null || record.cluster() != null) {
       return;
     }
     KnownCluster cluster = report.cluster();
-    if (cluster != null) {
-      if (report.roundId() != roundId) {
-        return;
-      }
+    if (cluster == null) {
+      sender.waitReason =
+          source instanceof ClusterSettings settings
+              ? SettingsCheck.findMismatch(settings, sender.address, report)
+              : "its cluster has not formed yet";
+    }
+    if (!schedule.recordReport(sender, report) || isJoinRequestPending) {
+      return;
+    }
+    if (cluster == null) {
+      tryCreateCluster(record);
+    } else if (cluster.founding().diskIds().contains(record.diskId())) {
+      adoptCluster(record, sender, cluster);
+    } else if (schedule.hasComparedClusterIds()) {
       if (source instanceof ClusterSource.Join
           && cluster.map().findNode(localNode.address()).isPresent()) {
         confirmMembership(record, sender, cluster);
       } else {
         adoptCluster(record, sender, cluster);
       }
-    } else if (source instanceof ClusterSettings settings) {
-      sender.waitReason = SettingsCheck.findMismatch(settings, sender.address, report);
-      if (report.roundId() == roundId
-          && localNode.nodeId() == FOUNDER_NODE_ID
-          && !record.isLostMember()) {
-        sender.roundReport = sender.waitReason == null ? report : null;
-        completeRound(settings, record);
-      }
-    } else {
-      sender.waitReason = "its cluster has not formed yet";
     }
   }
 
@@ -272,6 +334,7 @@ public final class ClusterFormation {
       Request.MembershipRequest request,
       Consumer<ClusterMap> onReply,
       BiConsumer<ClusterMap, String> onTimeout) {
+    pendingClusterId = cluster.map().getClusterId();
     isJoinRequestPending = true;
     JoinRequest.sendRequest(
         loop,
@@ -286,37 +349,5 @@ public final class ClusterFormation {
           isJoinRequestPending = false;
           onTimeout.accept(map, error);
         });
-  }
-
-  /** Ends the founder's round if all nodes have reported that they are unformatted. */
-  private void completeRound(ClusterSettings settings, NodeRecord record) {
-    List<NodeInfo> nodes = new ArrayList<>(List.of(localNode));
-    List<Long> diskIds = new ArrayList<>(List.of(record.diskId()));
-    for (PolledNode node : schedule.getPolledNodes()) {
-      if (node.roundReport == null) {
-        return;
-      }
-      nodes.add(node.roundReport.node());
-      diskIds.add(node.roundReport.diskId());
-    }
-    if (diskIds.equals(previousRoundDiskIds)) {
-      createCluster(settings, record, nodes, diskIds);
-      return;
-    }
-    previousRoundDiskIds = diskIds;
-    roundId = loop.getRandom().nextLong();
-    schedule.getPolledNodes().forEach(node -> node.roundReport = null);
-    sendPolls();
-  }
-
-  private void createCluster(
-      ClusterSettings settings, NodeRecord record, List<NodeInfo> nodes, List<Long> diskIds) {
-    long clusterId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-    ClusterMap map =
-        Placement.createMap(clusterId, nodes, settings.shardCount(), settings.replicationFactor());
-    LOGGER.info("Creating cluster {} with {}", HexFormat.of().toHexDigits(clusterId), settings);
-    storeRecord(
-        record.joinCluster(
-            new KnownCluster(new FoundingRecord(settings, map, diskIds), map), FOUNDER_NODE_ID));
   }
 }

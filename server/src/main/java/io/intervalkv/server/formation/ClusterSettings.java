@@ -5,16 +5,18 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.formation.ClusterInitializer;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that all initial nodes must share. They are fixed when the cluster forms.
  *
  * @param initialNodes the advertised addresses of the initial nodes. They are sorted by host, then
  *     by port; node ids follow this order, starting at 1.
- * @param replicationFactor capped at the count of initial nodes
+ * @param replicationFactor no cluster forms if it exceeds the count of initial nodes
  */
 public record ClusterSettings(List<NodeAddress> initialNodes, int shardCount, int replicationFactor)
     implements ClusterSource, Encodable {
@@ -37,7 +39,16 @@ public record ClusterSettings(List<NodeAddress> initialNodes, int shardCount, in
     if (replicationFactor < 1) {
       throw new IllegalArgumentException("replication factor " + replicationFactor + " is below 1");
     }
-    replicationFactor = Math.min(replicationFactor, initialNodes.size());
+  }
+
+  /** Has the default replication factor, or one replica on each node if there are fewer. */
+  public ClusterSettings(List<NodeAddress> initialNodes, int shardCount) {
+    this(initialNodes, shardCount, Math.min(DEFAULT_REPLICATION_FACTOR, initialNodes.size()));
+  }
+
+  /** Returns why the initial nodes cannot hold {@link #replicationFactor} replicas, or null. */
+  public @Nullable String findReplicationError() {
+    return ClusterInitializer.findReplicationError(replicationFactor, initialNodes.size());
   }
 
   @Override

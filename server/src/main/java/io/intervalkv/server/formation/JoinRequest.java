@@ -39,7 +39,11 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
       Request.MembershipRequest request,
       Consumer<ClusterMap> onReply,
       BiConsumer<ClusterMap, String> onTimeout) {
-    ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE);
+    // A node must be able to join a cluster that has reached its limit of client connections.
+    Connector administrativeConnector =
+        (address, handshake, listener) ->
+            connector.connect(address, handshake.toAdministrative(), listener);
+    ShardRouter router = new ShardRouter(loop, administrativeConnector, map, Endpoints.NONE);
     router.sendRequest(
         ClusterMap.METADATA_SHARD_ID,
         request,

@@ -8,13 +8,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Selects the nodes that an unformatted node polls, and the interval. The founder polls all initial
- * nodes, and a joining node all its contacts. Each other node polls its parent in a tree below the
- * founder, and a few nodes in rotation.
+ * Sends the polls of an unformatted node, and keeps the reports of the current round. The founder
+ * polls all initial nodes, and a joining node all its contacts. Each other node polls its parent in
+ * a tree below the founder, and a few nodes in rotation.
  */
 final class PollSchedule {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -26,17 +29,29 @@ final class PollSchedule {
   /** The size of a report grows with the node count. */
   private static final long POLL_INTERVAL_PER_ADDRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private static final int MAX_DISCOVERED_NODE_COUNT = 4;
+
+  /** How long a silent node, which may belong to another cluster, delays a join. */
+  private static final long COMPARISON_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EventLoop loop;
+  private final NodeInfo localNode;
   private final Function<NodeAddress, PolledNode> nodeFactory;
   private final List<PolledNode> polledNodes = new ArrayList<>();
 
   /** The initial nodes that are not polled at present, in the order of their turns. */
   private final Deque<NodeAddress> waitingAddresses = new ArrayDeque<>();
 
-  private long nextRotationNanos;
+  /** The polled members that are not configured contacts, oldest first. */
+  private final Deque<PolledNode> discoveredNodes = new ArrayDeque<>();
 
-  PollSchedule(EventLoop loop, Function<NodeAddress, PolledNode> nodeFactory) {
+  private long nextRotationNanos;
+  private long roundId;
+  private OptionalLong firstClusterReportNanos = OptionalLong.empty();
+
+  PollSchedule(EventLoop loop, NodeInfo localNode, Function<NodeAddress, PolledNode> nodeFactory) {
     this.loop = loop;
+    this.localNode = localNode;
     this.nodeFactory = nodeFactory;
   }
 
@@ -44,11 +59,11 @@ final class PollSchedule {
     return polledNodes;
   }
 
-  void selectNodes(ClusterSource source, NodeInfo localNode) {
+  void selectNodes(ClusterSource source) {
+    startRound();
     List<NodeAddress> addresses = new ArrayList<>(source.contacts());
     addresses.removeIf(localNode.address()::equals);
-    if (source instanceof ClusterSource.Join
-        || localNode.nodeId() == ClusterFormation.FOUNDER_NODE_ID) {
+    if (source instanceof ClusterSource.Join || localNode.nodeId() == Founder.NODE_ID) {
       addresses.forEach(this::addNode);
       return;
     }
@@ -61,6 +76,76 @@ final class PollSchedule {
     nextRotationNanos = loop.getMonotonicNanos() + ROTATING_NODE_COUNT * ROTATION_INTERVAL_NANOS;
   }
 
+  /** Also polls {@code address}, in place of the oldest such node if there are too many. */
+  void addDiscoveredNode(NodeAddress address) {
+    if (discoveredNodes.stream().anyMatch(node -> node.address.equals(address))) {
+      return;
+    }
+    if (discoveredNodes.size() == MAX_DISCOVERED_NODE_COUNT) {
+      discoveredNodes.remove().connection.close();
+    }
+    discoveredNodes.add(nodeFactory.apply(address));
+  }
+
+  /** Discards all reports, including those in flight. */
+  void startRound() {
+    roundId = loop.getRandom().nextLong();
+    streamNodes().forEach(node -> node.roundReport = null);
+  }
+
+  void sendPolls() {
+    FormationPoll poll = new FormationPoll(roundId, localNode.address());
+    streamNodes().forEach(node -> node.connection.sendPoll(poll));
+  }
+
+  /**
+   * Keeps {@code report} and returns true if it belongs to the current round.
+   *
+   * @throws NodeStartupException if another node has reported another cluster in this round
+   */
+  boolean recordReport(PolledNode sender, FormationReport report) {
+    if (report.roundId() != roundId) {
+      return false;
+    }
+    sender.roundReport = report;
+    KnownCluster cluster = report.cluster();
+    if (cluster != null) {
+      streamNodes().forEach(other -> verifyClusterId(sender, cluster.map().getClusterId(), other));
+      if (firstClusterReportNanos.isEmpty()) {
+        firstClusterReportNanos = OptionalLong.of(loop.getMonotonicNanos());
+      }
+    }
+    return true;
+  }
+
+  private static void verifyClusterId(PolledNode sender, long clusterId, PolledNode other) {
+    KnownCluster otherCluster = other.roundReport == null ? null : other.roundReport.cluster();
+    if (otherCluster != null && otherCluster.map().getClusterId() != clusterId) {
+      throw new NodeStartupException(
+          "cannot choose between two clusters: %s belongs to cluster %016x, and %s to cluster %016x. Stop the wrong one, or list only members of the right one in --join"
+              .formatted(
+                  sender.address, clusterId, other.address, otherCluster.map().getClusterId()));
+    }
+  }
+
+  /** Returns whether each node has answered or failed, or has had the time to report a cluster. */
+  boolean hasComparedClusterIds() {
+    long nowNanos = loop.getMonotonicNanos();
+    return streamNodes().noneMatch(node -> node.isSilent)
+        || nowNanos - firstClusterReportNanos.orElse(nowNanos) >= COMPARISON_TIMEOUT_NANOS;
+  }
+
+  String describeWaitReasons() {
+    return streamNodes()
+        .filter(node -> node.waitReason != null)
+        .map(node -> node.address + " (" + node.waitReason + ")")
+        .collect(Collectors.joining(", "));
+  }
+
+  private Stream<PolledNode> streamNodes() {
+    return Stream.concat(polledNodes.stream(), discoveredNodes.stream());
+  }
+
   /** Replaces the oldest polled node after the parent, so that any holder of a cluster is found. */
   void rotateNodesIfDue() {
     if (waitingAddresses.isEmpty() || loop.getMonotonicNanos() < nextRotationNanos) {
@@ -68,7 +153,7 @@ final class PollSchedule {
     }
     nextRotationNanos = loop.getMonotonicNanos() + ROTATION_INTERVAL_NANOS;
     PolledNode oldest = polledNodes.remove(1);
-    oldest.disconnect();
+    oldest.connection.close();
     waitingAddresses.add(oldest.address);
     addNode(waitingAddresses.remove());
   }
@@ -83,7 +168,8 @@ final class PollSchedule {
   }
 
   void disconnectNodes() {
-    polledNodes.forEach(PolledNode::disconnect);
+    streamNodes().forEach(node -> node.connection.close());
+    discoveredNodes.clear();
     polledNodes.clear();
   }
 

@@ -3,9 +3,13 @@ package io.intervalkv.server.formation;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares the settings of a node with those that its disk or another node holds. */
 public final class SettingsCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SettingsCheck.class);
+
   private SettingsCheck() {}
 
   /**
@@ -22,10 +26,32 @@ public final class SettingsCheck {
 
   static void verifySettings(String holder, KnownCluster cluster, ClusterSource source) {
     ClusterSettings foundingSettings = cluster.founding().settings();
-    if (source instanceof ClusterSettings settings && !settings.equals(foundingSettings)) {
+    if (source instanceof ClusterSettings settings && !isCompatible(settings, foundingSettings)) {
       throw new NodeStartupException(
           "%s belongs to cluster %016x with %s, but this node was started with %s. A node that was added later needs --join"
               .formatted(holder, cluster.map().getClusterId(), foundingSettings, settings));
+    }
+  }
+
+  private static boolean isCompatible(ClusterSettings settings, ClusterSettings founding) {
+    int nodeCount = settings.initialNodes().size();
+    if (!settings.initialNodes().equals(founding.initialNodes())) {
+      // The flags name no other node, so they describe no cluster that has found this one.
+      return nodeCount == 1;
+    }
+    // Release 0.1.0 lowered the replication factor to the node count.
+    return settings.shardCount() == founding.shardCount()
+        && Math.min(settings.replicationFactor(), nodeCount) == founding.replicationFactor();
+  }
+
+  static void warnOfMissingReplicas(KnownCluster cluster, ClusterSource source) {
+    int replicationFactor = cluster.founding().settings().replicationFactor();
+    if (source instanceof ClusterSettings settings
+        && settings.replicationFactor() > replicationFactor) {
+      LOGGER.warn(
+          "--replicas is {}, but the cluster was formed with {}. Only a backup and a restore into a new cluster change that",
+          settings.replicationFactor(),
+          replicationFactor);
     }
   }
 

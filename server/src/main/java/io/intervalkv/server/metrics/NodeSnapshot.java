@@ -43,7 +43,7 @@ public record NodeSnapshot(
   /** Returns why the shards of this node could not yet lose another replica, or null. */
   public @Nullable String findReadinessError() {
     if (status.loops().size() < loopCount) {
-      return "the node is starting, or waits for the other initial nodes";
+      return "the node is starting, or has an empty data directory and waits for its cluster or for 'intervalkv init'";
     }
     if (status.loops().stream().anyMatch(LoopStatus::isStopping)) {
       return "the node is stopping";

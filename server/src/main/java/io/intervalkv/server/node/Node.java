@@ -11,12 +11,14 @@ import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
 import io.intervalkv.server.gossip.MapGossip;
+import io.intervalkv.server.gossip.MapReceiver;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -168,8 +170,15 @@ public final class Node {
   }
 
   /** Called on loop 0. */
-  ConnectionListener acceptFormationConnection(Connection connection) {
-    return formation.acceptConnection(connection);
+  ConnectionListener acceptFormationConnection(Handshake.Purpose purpose, Connection connection) {
+    return purpose == Handshake.Purpose.INITIALIZATION
+        ? formation.acceptInitConnection(connection)
+        : formation.acceptConnection(connection);
+  }
+
+  /** Serves a gossip connection on loop 0, until the node has joined its cluster. */
+  ConnectionListener acceptFirstMap(int senderNodeId, Connection connection) {
+    return new MapReceiver(connection, map -> formation.handleMemberMap(senderNodeId, map));
   }
 
   /**

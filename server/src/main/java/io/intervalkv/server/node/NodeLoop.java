@@ -107,6 +107,11 @@ final class NodeLoop implements Acceptor {
   @Override
   public ConnectionListener accept(Handshake handshake, Connection connection) {
     AccessPolicy.checkHandshake(handshake, connection);
+    if (clusterId == 0
+        && handshake.purpose() == Handshake.Purpose.GOSSIP
+        && Endpoints.getLoopIndex(endpoint) == 0) {
+      return node.acceptFirstMap(Endpoints.getNodeId(handshake.sourceEndpoint()), connection);
+    }
     // While clusterId is 0, this also refuses a sender whose cluster id cannot be checked yet.
     if (handshake.clusterId() != 0 && handshake.clusterId() != clusterId) {
       throw new ConnectionRefusedException(
@@ -124,11 +129,11 @@ final class NodeLoop implements Acceptor {
     }
     return switch (handshake.purpose()) {
       case REQUESTS -> dispatcher.acceptConnection(connection);
-      case BOOTSTRAP -> {
+      case BOOTSTRAP, INITIALIZATION -> {
         if (Endpoints.getLoopIndex(endpoint) != 0) {
           throw new ConnectionRefusedException("only loop 0 takes part in cluster formation");
         }
-        yield node.acceptFormationConnection(connection);
+        yield node.acceptFormationConnection(handshake.purpose(), connection);
       }
       case GOSSIP -> {
         if (Endpoints.getLoopIndex(endpoint) != 0 || handshake.clusterId() == 0) {

@@ -20,6 +20,7 @@ public final class AccessPolicy {
         switch (handshake.purpose()) {
           case REQUESTS ->
               handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.MONITOR : AccessRole.NODE;
+          case INITIALIZATION -> AccessRole.ADMINISTRATOR;
           case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
         };
     if (!connection.getPeerRole().includesRole(requiredRole)) {

@@ -25,7 +25,8 @@ public final class RequestDispatcher {
       new Reply.Failure(ErrorCode.OVERLOADED, "the node has too many unanswered requests");
   private static final Reply NOT_STARTED =
       new Reply.Failure(
-          ErrorCode.OVERLOADED, "the node is starting, or waits for the other initial nodes");
+          ErrorCode.OVERLOADED,
+          "the node is starting, or has an empty data directory and waits for its cluster or for 'intervalkv init'");
 
   /** A quarter of the largest value that a read copies without a reservation. */
   private static final int ESTIMATED_BYTES_PER_READ_KEY = 1024;

@@ -11,6 +11,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.formation.ClusterInitializer;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -18,13 +19,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** A script repeats {@code init} without a pause, which is the worst case for safety. */
 class ClusterFormationTest {
   private static final List<NodeAddress> ADDRESSES = NodeAddress.parseList("a:9,a:10,b:1");
   private static final ClusterSettings SETTINGS = new ClusterSettings(ADDRESSES.reversed(), 4, 3);
@@ -33,6 +37,15 @@ class ClusterFormationTest {
   private ManualEventLoop loop = new ManualEventLoop();
   private final Map<Integer, NodeRecord> disks = new TreeMap<>();
   private final Map<Integer, NodeProcess> processes = new TreeMap<>();
+
+  @BeforeEach
+  void repeatInit() {
+    CompletableFuture<Long> _ =
+        ClusterInitializer.initializeCluster(
+                loop, new NodeProcess(0, SETTINGS), ADDRESSES.subList(0, 1), FORMATION_TIMEOUT)
+            .whenComplete(
+                (_, _) -> loop.schedule(TimeUnit.MILLISECONDS.toNanos(100), this::repeatInit));
+  }
 
   @Test
   void formsOnlyAfterAllInitialNodesHaveStarted() {
@@ -112,6 +125,7 @@ class ClusterFormationTest {
     for (int seed = 0; seed < 300; seed++) {
       loop = new ManualEventLoop(seed);
       disks.clear();
+      repeatInit();
       RandomGenerator random = loop.getRandom();
       IntStream.rangeClosed(1, 3).forEach(id -> processes.put(id, new NodeProcess(id, SETTINGS)));
       for (int step = 0; step < 30; step++) {
@@ -145,7 +159,10 @@ class ClusterFormationTest {
         .collect(Collectors.toSet());
   }
 
-  /** One run of a node. It ends when {@link #processes} no longer holds it. */
+  /**
+   * One run of a node. It ends when {@link #processes} no longer holds it. Id 0 is the process of
+   * {@code init}.
+   */
   private final class NodeProcess implements NodeRecordStore, Connector {
     private final int nodeId;
     private final ClusterFormation formation;
@@ -153,13 +170,15 @@ class ClusterFormationTest {
 
     NodeProcess(int nodeId, ClusterSource settings) {
       this.nodeId = nodeId;
-      NodeInfo node = new NodeInfo(nodeId, ADDRESSES.get(nodeId - 1), "zone", 1);
+      NodeInfo node = new NodeInfo(nodeId, ADDRESSES.get(Math.max(0, nodeId - 1)), "zone", 1);
       formation = new ClusterFormation(loop, this, this, settings, node, _ -> hasJoined = true);
-      formation.start();
+      if (nodeId != 0) {
+        formation.start();
+      }
     }
 
     private boolean isRunning() {
-      return processes.get(nodeId) == this;
+      return nodeId == 0 || processes.get(nodeId) == this;
     }
 
     private void runAfterRandomDelay(Runnable task) {
@@ -195,12 +214,15 @@ class ClusterFormationTest {
           poll -> {
             NodeProcess target = processes.get(SETTINGS.findNodeId(address));
             // No metadata shard runs, so the requests of a joining node time out.
-            if (target != null && handshake.purpose() == Handshake.Purpose.BOOTSTRAP) {
+            if (target != null && handshake.purpose() != Handshake.Purpose.REQUESTS) {
               Connection replyConnection =
                   target.createConnection(
                       report -> runAfterRandomDelay(() -> listener.handleFrame(report)));
-              target.runAfterRandomDelay(
-                  () -> target.formation.acceptConnection(replyConnection).handleFrame(poll));
+              ConnectionListener responder =
+                  nodeId == 0
+                      ? target.formation.acceptInitConnection(replyConnection)
+                      : target.formation.acceptConnection(replyConnection);
+              target.runAfterRandomDelay(() -> responder.handleFrame(poll));
             }
           });
     }

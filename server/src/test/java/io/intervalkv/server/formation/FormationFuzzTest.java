@@ -1,5 +1,7 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.protocol.message.InitReply;
+import io.intervalkv.protocol.message.InitRequest;
 import io.intervalkv.server.testing.DecoderCheck;
 import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +12,8 @@ public class FormationFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     DecoderCheck.verifyDecoder(input, FormationPoll::decode);
     DecoderCheck.verifyDecoder(input, FormationReport::decode);
+    DecoderCheck.verifyDecoder(input, InitRequest::decode);
+    DecoderCheck.verifyDecoder(input, InitReply::decode);
     DecoderCheck.verifyDecoder(input, NodeRecord::decode);
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.server.formation.ClusterSettings;
@@ -11,6 +12,7 @@ import io.intervalkv.server.request.RequestLimits;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
+import io.intervalkv.transport.netty.NettyInitializer;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ final class TestCluster implements AutoCloseable {
   private final NodeTuning tuning;
   private final ClusterSettings settings;
   private final Map<Integer, NodeServer> servers = new TreeMap<>();
+  private boolean isInitialized;
 
   /** Has a short log, so that a node that misses a few megabytes needs snapshots. */
   TestCluster(Path directory, int nodeCount) throws IOException {
@@ -45,7 +48,7 @@ final class TestCluster implements AutoCloseable {
     for (int index = 0; index < nodeCount; index++) {
       addresses.add(new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1)));
     }
-    settings = new ClusterSettings(addresses, SHARD_COUNT, 3);
+    settings = new ClusterSettings(addresses, SHARD_COUNT);
   }
 
   private static NodeTuning createTuning(int retainedSegmentCount) {
@@ -88,11 +91,21 @@ final class TestCluster implements AutoCloseable {
     return new TestClient(settings.initialNodes());
   }
 
+  /** Forms the cluster when all nodes run for the first time. */
   void startNodes(int... nodeIds) {
     for (int nodeId : nodeIds) {
       NodeConfig config = createConfig(nodeId, settings, LOOP_COUNT);
       servers.put(nodeId, NodeServer.start(config, getAddress(nodeId), getDirectory(nodeId)));
     }
+    if (!isInitialized && servers.size() == settings.initialNodes().size()) {
+      initializeCluster();
+    }
+  }
+
+  private void initializeCluster() {
+    isInitialized = true;
+    NettyInitializer.initializeCluster(
+        new ConnectString(settings.initialNodes()), Duration.ofMinutes(1));
   }
 
   void stopNodes(int... nodeIds) {

@@ -10,7 +10,10 @@ import io.intervalkv.simulation.check.ProtocolObserver;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulatedEventLoop;
+import io.intervalkv.simulation.runtime.SimulatedProcess;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.transport.formation.ClusterInitializer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,8 +59,23 @@ public final class SimulatedCluster {
     SimulatedCluster cluster =
         new SimulatedCluster(new Scheduler(seed, new Trace(null)), configuration);
     cluster.nodes.forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = cluster.initializeCluster();
     cluster.waitUntilHealthy();
     return cluster;
+  }
+
+  /** Runs {@code init} against all nodes, and returns the id of the new cluster. */
+  public CompletableFuture<Long> initializeCluster() {
+    return initializeCluster(listAddresses(), PROGRESS_TIMEOUT);
+  }
+
+  /** Runs {@code init} on a machine of its own. */
+  public CompletableFuture<Long> initializeCluster(List<NodeAddress> seeds, Duration timeout) {
+    SimulatedProcess process = new SimulatedProcess(new Machine("init", scheduler), 1);
+    network.attachProcess(process);
+    SimulatedEventLoop loop = process.getLoops().getFirst();
+    return ClusterInitializer.initializeCluster(
+        loop, network.createConnector(loop), seeds, timeout);
   }
 
   public Scheduler getScheduler() {

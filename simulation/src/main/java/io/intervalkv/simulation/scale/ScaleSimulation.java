@@ -67,6 +67,7 @@ public final class ScaleSimulation {
     int shardCount = cluster.getConfiguration().shardCount();
     meter.startCounting(frame -> frame.purpose() == Handshake.Purpose.BOOTSTRAP);
     cluster.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = cluster.initializeCluster();
     cluster.waitUntil("all shards to serve", () -> isServingAtCheckTime(shardCount + 1));
     double formationSeconds = scheduler.getNowNanos() / 1e9;
     PerNode formationPackets = PerNode.divideCounts(meter.summarizeNodes(), 1);

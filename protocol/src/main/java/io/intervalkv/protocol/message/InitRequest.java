@@ -1,0 +1,27 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/**
+ * Asks a node for an {@link InitReply}, and may authorize the first initial node to form a cluster.
+ *
+ * @param clusterId the id of the cluster to form, or 0 for no authorization
+ * @param nonce from that node's reply, so that a delayed request has no effect on a later process
+ */
+public record InitRequest(long clusterId, long nonce) implements Encodable {
+  public static final InitRequest QUERY = new InitRequest(0, 0);
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(clusterId);
+    writer.writeLong(nonce);
+  }
+
+  public static InitRequest decode(BinaryReader reader) {
+    InitRequest request = new InitRequest(reader.readNonNegativeLong(), reader.readLong());
+    reader.requireEnd();
+    return request;
+  }
+}
