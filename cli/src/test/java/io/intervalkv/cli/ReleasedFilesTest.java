@@ -1,0 +1,244 @@
+package io.intervalkv.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.formation.NodeRemovedException;
+import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.node.NodeTuning;
+import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.testkit.EmbeddedCluster;
+import io.intervalkv.transport.netty.PortAllocator;
+import java.io.IOException;
+import java.io.Reader;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens what release 0.1.0 has stored. The README beside the archive describes its content. */
+class ReleasedFilesTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final List<String> PHASES = List.of("flushed", "logged");
+  private static final List<NodeAddress> INITIAL_NODES =
+      List.of(getAddress(1), getAddress(2), getAddress(3));
+
+  @TempDir static Path directory;
+
+  private final List<NodeServer> servers = new ArrayList<>();
+
+  @BeforeAll
+  static void extractArchive() {
+    String archive = "src/test/resources/release-0.1.0/files.tar.gz";
+    Commands.runProcess(new ProcessBuilder("tar", "-xmzf", archive, "-C", directory.toString()))
+        .assertSuccess();
+  }
+
+  @AfterEach
+  void stopNodes() {
+    servers.forEach(NodeServer::close);
+    assertThat(servers).allSatisfy(server -> assertThat(server.awaitTermination()).isEmpty());
+    servers.clear();
+  }
+
+  @Test
+  void opensDataDirectoriesAndThenItsOwnAdditions() throws Exception {
+    for (int startCount = 0; startCount < 2; startCount++) {
+      for (int nodeId = 2; nodeId <= 4; nodeId++) {
+        servers.add(startNode(nodeId));
+      }
+      try (Database database =
+          Database.connect(
+              new ConnectString(INITIAL_NODES).toString(),
+              DatabaseOptions.DEFAULT.withConnectTimeout(TIMEOUT))) {
+        Conditions.waitUntil(TIMEOUT, () -> database.getClusterStatus().isHealthy());
+        assertThat(database.getClusterMap().getNodes())
+            .extracting(NodeInfo::nodeId)
+            .containsExactly(2, 3, 4);
+        verifyIdempotencyRows(database);
+        verifyRows(database);
+        verifyOutcomes(database);
+        assertThat(incrementCounter(database)).isEqualTo(startCount);
+      }
+      stopNodes();
+    }
+  }
+
+  @Test
+  void refusesDataDirectoryOfRemovedNode() {
+    assertThatThrownBy(() -> startNode(1)).isInstanceOf(NodeRemovedException.class);
+  }
+
+  @Test
+  void restoresBackup() {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start();
+        Database database = cluster.connect()) {
+      Commands.runClient(
+              cluster.getConnectString(), "restore", directory.resolve("backup").toString())
+          .assertSuccess();
+      verifyIdempotencyRows(database);
+      verifyRows(database);
+    }
+  }
+
+  @Test
+  void importsExportWithCertificates() throws IOException {
+    List<Integer> ports = List.of(PortAllocator.allocateRange(1));
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.start(ports, 2, directory, directory.resolve("tls/node"));
+        Database database = cluster.connect()) {
+      Commands.runClient(
+              cluster.getConnectString(),
+              "import",
+              directory.resolve("export.jsonl").toString(),
+              "--tls-directory=" + directory.resolve("tls/client"))
+          .assertSuccess();
+      Commands.runClient(
+              cluster.getConnectString(),
+              "undecided",
+              "--tls-directory=" + directory.resolve("tls/administrator"))
+          .assertSuccess();
+      verifyRows(database);
+    }
+  }
+
+  private static void verifyRows(Database database) {
+    ReadView view = database.beginSnapshotTransaction();
+    for (String phase : PHASES) {
+      verifyValues(view, phase, 40);
+      assertThat(view.scan(ScanQuery.of(Key.of(phase + "/sorted"))).rows())
+          .map(row -> new String(row.value().orElseThrow(), UTF_8))
+          .isEqualTo(IntStream.range(0, 40).mapToObj(index -> "row" + index).toList());
+      assertThat(view.get(Key.of(phase + "/large")))
+          .hasValue("0123456789".repeat(60_000).getBytes(UTF_8));
+      assertThat(view.get(Key.of("other", phase.getBytes(UTF_8), new byte[] {0, -1})))
+          .hasValue(new byte[] {-1, 0});
+      assertThat(view.get(Key.of(phase + "/deleted"))).isEmpty();
+      assertThat(view.getCounter(Key.of(phase + "/counter"))).hasValue(90);
+    }
+    assertThat(view.get(Key.of("filler"))).isEmpty();
+  }
+
+  private static void verifyValues(ReadView view, String phase, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      assertThat(view.get(Key.of(phase + "/value" + index)))
+          .hasValue(("new" + index).getBytes(UTF_8));
+    }
+  }
+
+  private static void verifyIdempotencyRows(Database database) {
+    for (String phase : PHASES) {
+      String result =
+          database.runTransaction(
+              TransactionOptions.DEFAULT.withIdempotencyKey(
+                  phase + "/order", "request".getBytes(UTF_8)),
+              ResultCodec.STRING,
+              _ -> "the result of a second run");
+      assertThat(result).isEqualTo(phase + " result");
+    }
+  }
+
+  private static void verifyOutcomes(Database database) throws IOException {
+    verifyValues(database.beginSnapshotTransaction(), "undecided", 12);
+    Properties ids = new Properties();
+    try (Reader reader = Files.newBufferedReader(directory.resolve("ids.properties"))) {
+      ids.load(reader);
+    }
+    Map.of(
+            "flushed.committed", CommitResult.Status.COMMITTED,
+            "flushed.aborted", CommitResult.Status.ABORTED,
+            "logged.committed", CommitResult.Status.COMMITTED,
+            "logged.aborted", CommitResult.Status.ABORTED,
+            "undecided.committed", CommitResult.Status.COMMITTED)
+        .forEach(
+            (name, expectedStatus) ->
+                assertThat(
+                        database.getOutcome(TransactionId.parse(ids.getProperty(name))).getStatus())
+                    .as(name)
+                    .isEqualTo(expectedStatus));
+  }
+
+  /** Returns the previous value. */
+  private static long incrementCounter(Database database) {
+    Key key = Key.of("start count");
+    return database.runTransaction(
+        transaction -> {
+          long value = transaction.getCounter(key).orElse(0);
+          transaction.putCounter(key, value + 1);
+          return value;
+        });
+  }
+
+  private static NodeAddress getAddress(int nodeId) {
+    return new NodeAddress("node" + nodeId + ".loopback.test", 8290);
+  }
+
+  /** Uses the node's original flags. */
+  private static NodeServer startNode(int nodeId) throws ReflectiveOperationException {
+    NodeConfig config =
+        new NodeConfig(
+            getAddress(nodeId),
+            "zone" + (nodeId == 4 ? 1 : nodeId),
+            nodeId == 4
+                ? new ClusterSource.Join(INITIAL_NODES)
+                : new ClusterSettings(INITIAL_NODES, 3, 3),
+            1,
+            64 << 20,
+            createTuningWithoutExpiry());
+    return NodeServer.start(config, getAddress(nodeId), directory.resolve("node" + nodeId));
+  }
+
+  /** The stored outcomes and idempotency rows are older than their default retention. */
+  private static NodeTuning createTuningWithoutExpiry() throws ReflectiveOperationException {
+    Duration retention = Duration.ofDays(100 * 365);
+    ShardSettings shard =
+        replaceComponents(
+            ShardSettings.DEFAULT,
+            Map.of(
+                "outcomeRetention", retention,
+                "resolvedOutcomeRetention", retention,
+                "idempotencyRetention", retention));
+    return replaceComponents(NodeTuning.DEFAULT, Map.of("shard", shard));
+  }
+
+  @SuppressWarnings("unchecked") // The constructor belongs to the class of the original.
+  private static <T extends Record> T replaceComponents(T original, Map<String, Object> values)
+      throws ReflectiveOperationException {
+    RecordComponent[] components = original.getClass().getRecordComponents();
+    assertThat(components).extracting(RecordComponent::getName).containsAll(values.keySet());
+    Class<?>[] types = new Class<?>[components.length];
+    Object[] arguments = new Object[components.length];
+    for (int index = 0; index < components.length; index++) {
+      RecordComponent component = components[index];
+      types[index] = component.getType();
+      arguments[index] =
+          values.getOrDefault(component.getName(), component.getAccessor().invoke(original));
+    }
+    return (T) original.getClass().getConstructor(types).newInstance(arguments);
+  }
+}
