@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -189,6 +190,56 @@ class TlsConnectionTest {
 
     authority.renewCertificate(root.resolve("old"), createForRole(AccessRole.NODE));
     assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
+  }
+
+  @Test
+  void endsOpenConnectionsAndRefusesResumedSessionsAfterAnExpiry() throws Exception {
+    NodeAddress address = startServer(node);
+    assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
+    TlsDirectory expiring =
+        issueDirectory(
+            authority,
+            "old",
+            new CertificateRequest(
+                AccessRole.NODE, "old", List.of(), Instant.now().plusSeconds(5)));
+    Instant expiry = expiring.loadCredentials().getIdentity().getExpiry();
+    List<BlockingQueue<String>> eventsByConnection =
+        List.of(
+            sendFrame(startLoop(expiring), address, "a"),
+            sendFrame(startLoop(client), startServer(expiring), "a"));
+    byte[] handshake = captureHandshake();
+    assertThat(isHandshakeAccepted(expiring, address, handshake)).isTrue();
+
+    for (BlockingQueue<String> events : eventsByConnection) {
+      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
+    }
+    assertThat(eventsByConnection.get(0).poll(30, TimeUnit.SECONDS)).startsWith("closed: ");
+    assertThat(Instant.now()).isAfter(expiry.minusMillis(100));
+    assertThat(eventsByConnection.get(1).poll(30, TimeUnit.SECONDS))
+        .contains("\"CN=old,OU=node\" expires at " + expiry);
+    Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
+    assertThat(isHandshakeAccepted(expiring, address, handshake)).isFalse();
+  }
+
+  /** Returns the bytes with which a connection begins. */
+  private byte[] captureHandshake() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+      sendFrame(startLoop(null), new NodeAddress(HOST, server.getLocalPort()), "a");
+      try (Socket socket = server.accept()) {
+        byte[] bytes = new byte[1024];
+        return Arrays.copyOf(bytes, socket.getInputStream().read(bytes));
+      }
+    }
+  }
+
+  /** Unlike the transport, a socket resumes sessions. A failure of the TLS handshake throws. */
+  private static boolean isHandshakeAccepted(
+      TlsDirectory tls, NodeAddress address, byte[] handshake) throws IOException {
+    try (Socket socket =
+        tls.loadCredentials().getContext().getSocketFactory().createSocket(HOST, address.port())) {
+      socket.getOutputStream().write(handshake);
+      return socket.getInputStream().read() >= 0;
+    }
   }
 
   @Test

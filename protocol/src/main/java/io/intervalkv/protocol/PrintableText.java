@@ -22,7 +22,7 @@ public final class PrintableText {
         + HexFormat.of().toHexDigits(text.hashCode());
   }
 
-  static String quoteBytes(byte[] bytes) {
+  public static String quoteBytes(byte[] bytes) {
     StringBuilder text = new StringBuilder("\"");
     for (byte value : bytes) {
       if (value >= ' ' && value <= '~' && value != '"' && value != '\\') {

@@ -6,12 +6,10 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.netty.WireFormat.ControlType;
-import io.intervalkv.transport.tls.Certificates;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.security.cert.CertificateException;
 import java.util.List;
@@ -74,16 +72,14 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     int length = Math.min(message.readableBytes(), input.length - inputBytes);
     message.readBytes(input, inputBytes, length);
     inputBytes += length;
-    AccessRole peerRole = AccessRole.NODE;
+    TlsHandler tlsHandler = context.pipeline().get(TlsHandler.class);
     if (isTlsRequired) {
-      SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
       if (tlsHandler == null) {
         refuseConnection(
             ControlType.UNAUTHENTICATED,
             "the node requires TLS, but the connection is plaintext; set tls-directory");
         return;
       }
-      peerRole = Certificates.getPeerRole(tlsHandler.engine().getSession());
     } else if (TlsDetector.isTlsHandshake(input[0])) {
       refuseConnection(
           ControlType.UNAUTHENTICATED,
@@ -94,7 +90,8 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
       WireFormat.Negotiation request =
           WireFormat.decodeHandshake(new BinaryReader(input, 0, inputBytes));
       if (request != null) {
-        moveChannel(request, peerRole);
+        moveChannel(
+            request, tlsHandler == null ? AccessRole.NODE : tlsHandler.authenticatePeer(channel));
       }
     } catch (MalformedDataException exception) {
       refuseConnection(ControlType.REFUSED, "invalid handshake: " + exception.getMessage());

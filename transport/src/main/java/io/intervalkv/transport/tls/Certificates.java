@@ -7,20 +7,10 @@ import java.time.Instant;
 import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 
 /** Interprets certificates. A subject's one organizational unit (OU) is its role. */
 public final class Certificates {
   private Certificates() {}
-
-  /** Returns the role of the other side. A resumed session can outlast its certificate. */
-  public static AccessRole getPeerRole(SSLSession session)
-      throws SSLPeerUnverifiedException, CertificateException {
-    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-    checkValidity(certificate);
-    return getRole(certificate);
-  }
 
   public static AccessRole getRole(X509Certificate certificate) throws CertificateException {
     List<String> units;
