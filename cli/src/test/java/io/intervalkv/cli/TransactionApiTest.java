@@ -225,7 +225,8 @@ class TransactionApiTest {
   void duplicateRequestsForTheLastUnitAllGetTheFirstResult() {
     Key counter = Key.of("last unit");
     commitWrites(transaction -> transaction.putCounter(counter, 1));
-    TransactionOptions options = TransactionOptions.DEFAULT.withIdempotencyKey("order 1", VALUE);
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withIdempotencyKey("booking", "order 1", VALUE);
     List<TransactionResult<String>> results = Collections.synchronizedList(new ArrayList<>());
     runClients(
         10,
@@ -243,7 +244,7 @@ class TransactionApiTest {
     assertThatThrownBy(
             () ->
                 database.runTransaction(
-                    options.withIdempotencyKey("order 1", new byte[0]),
+                    options.withIdempotencyKey("booking", "order 1", new byte[0]),
                     ResultCodec.STRING,
                     transaction -> ""))
         .isInstanceOf(IdempotencyMismatchException.class);
@@ -251,7 +252,8 @@ class TransactionApiTest {
 
   @Test
   void storesTheResultOfABodyWithoutWritesInAReservedRow() {
-    TransactionOptions options = TransactionOptions.DEFAULT.withIdempotencyKey("order 2", VALUE);
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withIdempotencyKey("booking", "order 2", VALUE);
     database.runTransaction(options, ResultCodec.STRING, transaction -> "first");
     assertThat(database.runTransaction(options, ResultCodec.STRING, transaction -> "second"))
         .isEqualTo("first");

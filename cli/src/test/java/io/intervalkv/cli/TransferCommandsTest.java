@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TransferCommandsTest {
   private static final String[] NAMESPACES = {Key.DEFAULT_NAMESPACE, "bulk", "dépôt"};
   private static final TransactionOptions IDEMPOTENT =
-      TransactionOptions.DEFAULT.withIdempotencyKey("order 1", new byte[] {1});
+      TransactionOptions.DEFAULT.withIdempotencyKey("booking", "order 1", new byte[] {1});
   private static final Map<Key, Value> ROWS = new HashMap<>();
 
   /** A page of 1,000 rows then takes 10 s, so the command cannot finish before it is killed. */

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * before the transaction began.
  *
  * <p>Futures complete on the client's event loop. Their callbacks must not block, and a blocking
- * method that they call throws {@link IllegalStateException}.
+ * method that they call throws {@link IllegalStateException}, as do {@code join} and {@code get} of
+ * an incomplete future.
+ *
+ * <p>{@code cancel}, {@code complete} and {@code completeExceptionally} of a transaction's future
+ * return true only if the transaction never commits. Once its commit has begun, {@code orTimeout}
+ * and {@code completeOnTimeout} fail the future with {@link OutcomeUnknownException}.
  */
 public interface Database extends AutoCloseable {
   /**
@@ -101,8 +106,10 @@ public interface Database extends AutoCloseable {
    * Like {@link #runTransaction(Function)}, but commits once per idempotency key, if {@code
    * options} has one. For 24 hours after the commit, a repetition from any process returns the
    * first result without running {@code body}. An exception is not a result: a repetition runs the
-   * body again.
+   * body again. After any exception but {@link OutcomeUnknownException}, no earlier attempt of the
+   * request can commit.
    *
+   * @throws UnsettledRequestException if this call wrote nothing, but an earlier one may commit
    * @throws IdempotencyMismatchException if the key was used with other request bytes
    */
   default <T extends @Nullable Object> T runTransaction(
@@ -124,17 +131,13 @@ public interface Database extends AutoCloseable {
   }
 
   /** Like {@link #runTransactionAsync(Function)}. The timeout covers all attempts together. */
-  default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
-      TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
-    return runTransactionForResultAsync(options, body).thenApply(TransactionResult::value);
-  }
+  <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      TransactionOptions options, Function<Transaction, CompletionStage<T>> body);
 
-  default <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+  <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
       TransactionOptions options,
       ResultCodec<T> codec,
-      Function<Transaction, CompletionStage<T>> body) {
-    return runTransactionForResultAsync(options, codec, body).thenApply(TransactionResult::value);
-  }
+      Function<Transaction, CompletionStage<T>> body);
 
   <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
       TransactionOptions options,

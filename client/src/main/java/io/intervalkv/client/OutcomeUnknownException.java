@@ -1,11 +1,18 @@
 package io.intervalkv.client;
 
-/** The transaction may have committed. Call {@link Database#getOutcome} before repeating it. */
-public final class OutcomeUnknownException extends DatabaseException {
+/**
+ * The transaction may have committed. If it has an idempotency key, repeat the request. Otherwise
+ * call {@link Database#getOutcome} before repeating it.
+ */
+public sealed class OutcomeUnknownException extends DatabaseException
+    permits UnsettledRequestException {
   private final transient TransactionId transactionId;
 
   public OutcomeUnknownException(TransactionId transactionId, String detail) {
-    super("the outcome of transaction " + transactionId + " is unknown: " + detail);
+    super(
+        transactionId.isPlaceholder()
+            ? "the outcome of the idempotent request is unknown until it is repeated: " + detail
+            : "the outcome of transaction " + transactionId + " is unknown: " + detail);
     this.transactionId = transactionId;
   }
 

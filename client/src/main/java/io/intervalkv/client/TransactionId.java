@@ -5,6 +5,21 @@ import java.util.HexFormat;
 
 /** Identifies one commit attempt. Any process can parse the text form and query the outcome. */
 public record TransactionId(long clusterId, AttemptId attemptId) {
+  private static final AttemptId PLACEHOLDER = new AttemptId(0, 0, 0);
+
+  /**
+   * Returns the id that stands for the attempts of all calls with one idempotency key. Only a
+   * repetition of the request can determine their outcome, so {@link Database#getOutcome} fails.
+   */
+  public static TransactionId createPlaceholder(long clusterId) {
+    return new TransactionId(clusterId, PLACEHOLDER);
+  }
+
+  /** Returns whether this id is from {@link #createPlaceholder}. */
+  public boolean isPlaceholder() {
+    return attemptId.equals(PLACEHOLDER);
+  }
+
   /** Parses the result of {@link #toString}. */
   public static TransactionId parse(String text) {
     if (!text.matches("\\p{XDigit}{16}-[0-7]\\p{XDigit}{15}-\\p{XDigit}{16}-\\p{XDigit}{8}")) {

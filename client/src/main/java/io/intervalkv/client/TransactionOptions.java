@@ -38,10 +38,10 @@ public record TransactionOptions(
     return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener, tag);
   }
 
-  /** See {@link IdempotencyKey#IdempotencyKey(String, byte[])} for the parameters. */
-  public TransactionOptions withIdempotencyKey(String name, byte[] request) {
+  /** See {@link IdempotencyKey#IdempotencyKey(String, String, byte[])} for the parameters. */
+  public TransactionOptions withIdempotencyKey(String scope, String name, byte[] request) {
     return new TransactionOptions(
-        timeout, sessionToken, new IdempotencyKey(name, request), readSizeListener, tag);
+        timeout, sessionToken, new IdempotencyKey(scope, name, request), readSizeListener, tag);
   }
 
   /**

@@ -20,13 +20,19 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyServer;
 import io.intervalkv.transport.testing.ScriptedCluster;
+import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +46,7 @@ class BlockingApiTest {
 
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request> decisions = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request.UpdateIntents> intentUpdates = new LinkedBlockingQueue<>();
   private final NettyEventLoop serverLoop = new NettyEventLoop("node", true, fatalErrors::add);
   private NettyServer server;
   private volatile NodeAddress address;
@@ -100,6 +107,92 @@ class BlockingApiTest {
   }
 
   @Test
+  void refusesToWaitForAnIncompleteFutureOnTheLoop() {
+    try (Database database = Database.connect(address.toString())) {
+      List<Function<Transaction, CompletableFuture<?>>> calls =
+          List.of(
+              transaction -> transaction.getAsync(KEY),
+              transaction -> transaction.getAsync(KEY).thenApply(Optional::isEmpty).copy(),
+              transaction -> database.beginSnapshotTransaction().getAsync(KEY),
+              transaction -> database.runTransactionAsync(other -> other.getAsync(KEY)),
+              transaction -> database.getOutcomeAsync(transaction.getId()),
+              transaction -> database.getClusterStatusAsync(),
+              transaction -> database.pinSnapshotAsync(Duration.ofMinutes(1)));
+      for (var call : calls) {
+        var result =
+            database.runTransactionAsync(
+                transaction -> {
+                  CompletableFuture<?> future = call.apply(transaction);
+                  assertThatThrownBy(future::get).isInstanceOf(IllegalStateException.class);
+                  assertThatThrownBy(() -> future.get(1, TimeUnit.DAYS))
+                      .isInstanceOf(IllegalStateException.class);
+                  return CompletableFuture.completedFuture(future.join());
+                });
+        assertThatThrownBy(result::join)
+            .hasCauseInstanceOf(IllegalStateException.class)
+            .hasMessageContaining("would deadlock");
+      }
+      assertThat(database.beginTransaction().get(KEY)).isEmpty();
+    }
+  }
+
+  @Test
+  void releasesIntentsAfterACheckedExceptionOrAnError() throws InterruptedException {
+    try (Database database = Database.connect(address.toString())) {
+      for (Throwable error : List.of(new IOException("body"), new StackOverflowError())) {
+        assertThatThrownBy(
+                () ->
+                    database.runTransaction(
+                        transaction -> {
+                          assertThat(transaction.getForUpdate(KEY)).isEmpty();
+                          return throwUndeclared(error);
+                        }))
+            .isSameAs(error);
+        assertThat(intentUpdates.take().isRelease()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void rollsBackWhenTheTimeoutOfItsFutureExpiresBeforeTheCommit() throws InterruptedException {
+    try (Database database = Database.connect(address.toString())) {
+      CountDownLatch readSignal = new CountDownLatch(1);
+      var result =
+          database.runTransactionAsync(
+              transaction ->
+                  transaction
+                      .getForUpdateAsync(KEY)
+                      .thenRun(readSignal::countDown)
+                      .thenCompose(ignored -> new CompletableFuture<String>()));
+      readSignal.await();
+      assertThatThrownBy(result.copy().orTimeout(1, TimeUnit.MILLISECONDS)::join)
+          .hasCauseInstanceOf(TimeoutException.class);
+      assertThat(intentUpdates.take().isRelease()).isTrue();
+      assertThat(result).isCancelled();
+    }
+  }
+
+  @Test
+  void returnsTheCommitToAnInterruptedCaller() {
+    try (Database database = Database.connect(address.toString())) {
+      String result =
+          database.runTransaction(
+              transaction -> {
+                transaction.put(KEY, new byte[1]);
+                Thread.currentThread().interrupt();
+                return "committed";
+              });
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(result).isEqualTo("committed");
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <E extends Throwable> String throwUndeclared(Throwable error) throws E {
+    throw (E) error;
+  }
+
+  @Test
   void namesTheAddressThatDoesNotAnswer() {
     server.close();
     DatabaseOptions options = DatabaseOptions.DEFAULT.withConnectTimeout(Duration.ofMillis(200));
@@ -124,6 +217,8 @@ class BlockingApiTest {
         RequestFrame frame = RequestFrame.decode(reader);
         if (frame.request() instanceof Request.Decide) {
           decisions.add(frame.request());
+        } else if (frame.request() instanceof Request.UpdateIntents update) {
+          intentUpdates.add(update);
         } else {
           connection.send(
               new ReplyFrame(frame.requestId(), 0, 0, 0, false, createReply(frame.request())));

@@ -76,14 +76,15 @@ class CounterTest extends ScriptedSessionFixture {
 
   @Test
   void returnsTheStoredResultIfADuplicateRequestTookTheLastUnit() {
-    var options = TransactionOptions.DEFAULT.withIdempotencyKey("order", VALUE);
+    var options = TransactionOptions.DEFAULT.withIdempotencyKey("booking", "order", VALUE);
     int rowShardId = cluster.map.findShard(Key.of("order").getHashPosition()).shardId();
     var first =
         database.runTransactionForResultAsync(options, ResultCodec.STRING, CounterTest::takeUnit);
     var second =
         database.runTransactionForResultAsync(options, ResultCodec.STRING, CounterTest::takeUnit);
-    answerRead(rowShardId, new ReadResult(null, 0, 0, 9));
-    answerRead(rowShardId, new ReadResult(null, 0, 0, 9));
+    ReadResult absent = new ReadResult(null, 0, 0, 9);
+    answerRead(rowShardId, absent, absent);
+    answerRead(rowShardId, absent, absent);
     List<KeyAccess> accesses = answerState(Prepare.class, rowShardId, createVote(15)).accesses();
     if (rowShardId != 1) {
       answerState(Prepare.class, 1, createVote(15));
@@ -91,9 +92,10 @@ class CounterTest extends ScriptedSessionFixture {
     ReadResult row = new ReadResult(accesses.get(0).value(), 15, 15, 19);
     answerState(Prepare.class, 1, REJECTION);
     answerRead(1, createCounterRead(0, 15, 19));
-    assertThat(answerRead(rowShardId, row).atVersion()).isEqualTo(15);
+    ReadResult unscopedRow = new ReadResult(null, 0, 0, 19);
+    assertThat(answerRead(rowShardId, row, unscopedRow).atVersion()).isEqualTo(15);
     loop.advanceMillis(2);
-    answerRead(rowShardId, row);
+    answerRead(rowShardId, row, unscopedRow);
     assertThat(getResult(first))
         .isEqualTo(new TransactionResult<>("taken", OptionalLong.of(15), 1, false));
     assertThat(getResult(second))

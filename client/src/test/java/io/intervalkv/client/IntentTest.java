@@ -219,6 +219,51 @@ class IntentTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void renewsIntentsOnlyAfterProgress() {
+    List<Transaction> attempts = new ArrayList<>();
+    var result =
+        database.runTransactionAsync(
+            attempt -> {
+              attempts.add(attempt);
+              var update = attempt.getAsync(KEY_1).thenRun(() -> attempt.put(KEY_1, VALUE));
+              return attempts.size() < 3 ? update : new CompletableFuture<Void>();
+            });
+    for (int conflictCount = 0; conflictCount < 2; conflictCount++) {
+      answerRead(1, createRead(1, 9));
+      answerState(Prepare.class, 1, CONFLICT);
+      loop.advanceMillis(2);
+    }
+    answerRead(1, createRead(1, 9));
+    assertRenewalCount(1);
+
+    Transaction third = attempts.get(2);
+    third.put(KEY_1, VALUE);
+    getResult(third.getAsync(KEY_1));
+    assertRenewalCount(0);
+    third.put(OTHER_KEY_1, VALUE);
+    assertRenewalCount(1);
+
+    var value = third.getAsync(KEY_2);
+    Call slowRead = takeCall(Read.class, 2);
+    assertRenewalCount(1);
+    slowRead.sendReply(new Reply.ReadReply(List.of(createRead(1, 9))));
+    getResult(value);
+    assertRenewalCount(1);
+    assertThat(result).isNotDone();
+  }
+
+  /** Expects this many renewals on shard 1 within one renewal interval, and then no more. */
+  private void assertRenewalCount(int expectedCount) {
+    loop.advanceMillis(50);
+    for (int index = 0; index < expectedCount; index++) {
+      assertThat(((UpdateIntents) takeCall(UpdateIntents.class, 1).getRequest()).isRelease())
+          .isFalse();
+    }
+    loop.advanceMillis(300);
+    assertThat(cluster.getCalls(UpdateIntents.class)).noneMatch(call -> call.getShardId() == 1);
+  }
+
+  @Test
   void boundsTheRetriesOfASession() {
     cluster.script = call -> call.sendReply(new Reply.StateReply(CONFLICT));
     List<CompletableFuture<String>> results = new ArrayList<>();

@@ -41,6 +41,7 @@ final class Requests {
       throw new IllegalArgumentException("a snapshot transaction cannot have an idempotency_key");
     }
     return options.withIdempotencyKey(
+        message.getIdempotencyKey().getScope(),
         message.getIdempotencyKey().getName(),
         message.getIdempotencyKey().getRequest().toByteArray());
   }

@@ -90,7 +90,7 @@ final class Responses {
     return (key == null ? message : message.setKey(encodeKey(key))).build();
   }
 
-  private static Throwable unwrapFailure(Throwable failure) {
+  static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;

@@ -3,6 +3,7 @@ package io.intervalkv.gateway;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
@@ -44,6 +45,8 @@ final class TransactionStream implements GatewayCall {
     BUSY,
     /** The attempt may commit, so no error may claim that nothing was written. */
     COMMITTING,
+    /** The last response waits until no earlier stream with the idempotency key can commit. */
+    FENCING,
     CLOSED
   }
 
@@ -60,6 +63,7 @@ final class TransactionStream implements GatewayCall {
   private boolean hasExecutedRequest;
   private @Nullable SessionToken callerToken;
   private int retryCount;
+  private TransactResponse.@Nullable Builder responseAfterFence;
 
   // The present attempt. `view` is a Transaction, unless this is a snapshot transaction.
   private @Nullable ReadView view;
@@ -86,7 +90,7 @@ final class TransactionStream implements GatewayCall {
 
   @Override
   public void handleRequest(EncodedRequest request) {
-    if (state == State.CLOSED) {
+    if (isEnding()) {
       return;
     }
     requests.add(request);
@@ -122,7 +126,7 @@ final class TransactionStream implements GatewayCall {
           new RequestException(
               Code.OUTCOME_UNKNOWN, "the stream failed during the commit: " + failure));
     } else {
-      sendError(failure);
+      rollBackStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     }
   }
 
@@ -142,7 +146,7 @@ final class TransactionStream implements GatewayCall {
         executeRequest(requests.remove());
       }
       if (state == State.IDLE && requests.isEmpty() && isInputClosed) {
-        closeStream(null);
+        rollBackStream(null);
       }
     } catch (RuntimeException exception) {
       failCall(exception);
@@ -170,15 +174,15 @@ final class TransactionStream implements GatewayCall {
     }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
-    hasIdempotencyKey = message.hasIdempotencyKey();
     CompletableFuture<TransactionResult<byte[]>> result =
         database.runTransactionForResultAsync(options, ResultCodec.BYTES, this::beginAttempt);
+    hasIdempotencyKey = message.hasIdempotencyKey(); // Only a call that has started ends a fence.
     account.addReference();
     result.whenComplete(this::finishTransaction);
   }
 
   private CompletionStage<byte[]> beginAttempt(Transaction transaction) {
-    if (state == State.CLOSED) {
+    if (isEnding()) {
       return CompletableFuture.failedFuture(RequestException.createEndedException());
     }
     boolean isRetry = view != null;
@@ -230,7 +234,8 @@ final class TransactionStream implements GatewayCall {
                   .thenApply(Responses::encodePage));
       case COMMIT -> commitAttempt(request.getCommit().getResult().toByteArray());
       case ROLLBACK ->
-          closeStream(TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()));
+          rollBackStream(
+              TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()));
       case OPERATION_NOT_SET -> {
         assignId();
         sendResponse(TransactResponse.newBuilder());
@@ -270,7 +275,7 @@ final class TransactionStream implements GatewayCall {
   }
 
   private void sendRows(Rows rows) {
-    if (state == State.CLOSED) {
+    if (isEnding()) {
       return;
     }
     memory.chargeRows(rows);
@@ -300,12 +305,24 @@ final class TransactionStream implements GatewayCall {
         transactionId = "";
       }
       closeStream(TransactResponse.newBuilder().setCommitted(Responses.encodeCommit(result)));
-    } else if (Responses.encodeError(Objects.requireNonNull(failure)).getCode() == Code.FAILED) {
-      failCall(failure); // For example, a closed session says nothing about the commit.
+    } else {
+      reportFailure(Responses.unwrapFailure(Objects.requireNonNull(failure)));
+    }
+    account.releaseReference();
+  }
+
+  private void reportFailure(Throwable failure) {
+    if (failure instanceof OutcomeUnknownException unknown) {
+      transactionId = unknown.getTransactionId().toString();
+      sendError(failure);
+    } else if (state == State.FENCING) {
+      closeStream(responseAfterFence);
+    } else if (state == State.COMMITTING
+        && Responses.encodeError(failure).getCode() == Code.FAILED) {
+      failCall(failure); // For example, an internal error says nothing about the commit.
     } else {
       sendError(failure);
     }
-    account.releaseReference();
   }
 
   /** Called after the first access, whose key then selects the id's home shard. */
@@ -342,6 +359,22 @@ final class TransactionStream implements GatewayCall {
             && callerToken.version() > token.version()
         ? callerToken
         : token;
+  }
+
+  private boolean isEnding() {
+    return state == State.FENCING || state == State.CLOSED;
+  }
+
+  /** Ends a stream that is not committing, with an answer that claims that nothing is written. */
+  private void rollBackStream(TransactResponse.@Nullable Builder lastResponse) {
+    if (!hasIdempotencyKey) {
+      closeStream(lastResponse);
+    } else if (!isEnding()) {
+      state = State.FENCING;
+      responseAfterFence = lastResponse;
+      requests.clear();
+      bodyResult.completeExceptionally(RequestException.createEndedException());
+    }
   }
 
   /** Rolls back an attempt that has not begun to commit. */

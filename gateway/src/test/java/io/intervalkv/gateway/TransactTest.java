@@ -214,7 +214,7 @@ class TransactTest {
 
   @Test
   void replaysTheResultOfAnIdempotencyKey() throws Exception {
-    IdempotencyKey.Builder key = IdempotencyKey.newBuilder().setName("order-1");
+    IdempotencyKey.Builder key = IdempotencyKey.newBuilder().setScope("booking").setName("order-1");
     TransactRequest.Builder request =
         createWrites(createPut("order", "1"))
             .setOptions(TransactionOptions.newBuilder().setIdempotencyKey(key))

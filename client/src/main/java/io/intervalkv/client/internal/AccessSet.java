@@ -130,6 +130,19 @@ final class AccessSet {
     return (int) sizeBytes;
   }
 
+  /**
+   * Returns a count that grows with each scanned page, and with the first access, the first read
+   * result and the first write of each key. Repeating an access leaves it unchanged. Must be called
+   * on the loop.
+   */
+  synchronized int countSteps() {
+    int stepCount = pageCount;
+    for (KeyEntry entry : entriesByKey.values()) {
+      stepCount += 1 + (entry.read == null ? 0 : 1) + (entry.write == null ? 0 : 1);
+    }
+    return stepCount;
+  }
+
   synchronized @Nullable Key getFirstKey() {
     return entriesByKey.isEmpty() ? null : entriesByKey.keySet().iterator().next();
   }

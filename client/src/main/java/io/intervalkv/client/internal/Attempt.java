@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
@@ -40,6 +41,7 @@ final class Attempt implements Transaction {
   final int attemptNumber;
   final long expiryNanos;
   final AccessSet accesses = new AccessSet();
+  final CommitGate gate;
   final IntentSet intents;
   final ConsistentReader reader;
   private final AttemptAdmission admission;
@@ -53,14 +55,18 @@ final class Attempt implements Transaction {
 
   private volatile Consumer<CommitResult> resultListener = result -> {};
 
-  Attempt(Session session, AttemptContext context, int attemptNumber) {
+  /**
+   * @param runnerGate the gate of the {@link TransactionRunner}, if the attempt has one
+   */
+  Attempt(
+      Session session, AttemptContext context, int attemptNumber, @Nullable CommitGate runnerGate) {
     this.session = session;
     this.context = context;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = session.getLoop().getMonotonicNanos() + Limits.MAX_TRANSACTION_NANOS;
     this.inheritedVersion = session.getTokenVersion();
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
-    this.intents = new IntentSet(session, context);
+    this.intents = new IntentSet(session, context, accesses, expiryNanos);
     this.reader =
         new ConsistentReader(
             session,
@@ -71,6 +77,7 @@ final class Attempt implements Transaction {
             expiryNanos,
             context.getOptions());
     this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
+    this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
   }
 
   @Override
@@ -103,7 +110,7 @@ final class Attempt implements Transaction {
                 session.getValueSizes().estimateReadBytes(call.entries)),
         deadlineNanos,
         () -> reader.startRead(call, deadlineNanos));
-    return call.result;
+    return wrapRead(call.result);
   }
 
   @Override
@@ -116,7 +123,7 @@ final class Attempt implements Transaction {
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
-      return CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty()));
+      return wrapRead(CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     long deadlineNanos = context.getDeadlineNanos();
     submitCall(
@@ -124,7 +131,20 @@ final class Attempt implements Transaction {
         () -> admission.tryAdmitScan(query.range().partition().getHashPosition()),
         deadlineNanos,
         () -> reader.startScan(call, deadlineNanos));
-    return call.result;
+    return wrapRead(call.result);
+  }
+
+  /** The body of a runner cannot commit, so it may stop waiting for a read and continue. */
+  private <T> CompletableFuture<T> wrapRead(CompletableFuture<T> result) {
+    return ClientFuture.wrapRead(session, result, context.hasRunner() ? null : gate);
+  }
+
+  private void handleCancellation() {
+    session.submitOperation(
+        CompletableFuture.completedFuture(null),
+        () ->
+            reader.failReader(
+                new TransactionAbortedException(CommitGate.CANCELLED, attemptNumber)));
   }
 
   private void submitCall(
@@ -264,7 +284,7 @@ final class Attempt implements Transaction {
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
     session.submitOperation(
         result, () -> startCommit(outcome -> result.complete(reportResult(outcome))));
-    return result;
+    return ClientFuture.wrapCancellable(session, result, gate, outcome -> outcome);
   }
 
   @Override

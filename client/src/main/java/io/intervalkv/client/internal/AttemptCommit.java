@@ -42,6 +42,9 @@ final class AttemptCommit {
 
   private void sendPrepares() {
     CommitResult localResult = findLocalResult();
+    if (localResult == null && !attempt.gate.tryBeginCommit(attempt.getOrCreateId())) {
+      localResult = CommitGate.CANCELLED;
+    }
     if (localResult != null) {
       attempt.intents.endClaims();
       resultHandler.accept(localResult);

@@ -62,7 +62,7 @@ public final class DatabaseFactory {
     CompletableFuture<Database> database = new CompletableFuture<>();
     LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
     openSession(loop, connector, access, seeds, options, database, router -> {});
-    return database;
+    return ClientFuture.wrapResource(Thread.currentThread(), database, Database::close);
   }
 
   private static void openSession(

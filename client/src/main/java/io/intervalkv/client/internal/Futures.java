@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -20,14 +21,14 @@ final class Futures {
     try {
       return future.join();
     } catch (CompletionException exception) {
-      if (exception.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      if (exception.getCause() instanceof Error cause) {
-        throw cause;
-      }
-      throw exception;
+      throw throwUnchanged(Objects.requireNonNullElse(exception.getCause(), exception));
     }
+  }
+
+  /** Throws also a checked exception, which a body in another JVM language can have thrown. */
+  @SuppressWarnings("unchecked")
+  static <E extends Throwable> RuntimeException throwUnchanged(Throwable error) throws E {
+    throw (E) error;
   }
 
   /** Returns whether {@code cause} is {@code error} or one of its direct or indirect causes. */

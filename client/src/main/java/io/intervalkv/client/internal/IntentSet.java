@@ -35,16 +35,27 @@ final class IntentSet {
 
   private final Session session;
   private final AttemptContext context;
+  private final AccessSet accesses;
+  private final long expiryNanos;
   private final BitSet shardIds = new BitSet(0);
   private long ownerId = IntentClaim.NO_OWNER;
   private EventLoop.@Nullable Timer renewalTimer;
   private int refusalCount;
   private long queueDelayNanos;
   private boolean isEnded;
+  private int claimCount;
 
-  IntentSet(Session session, AttemptContext context) {
+  /** The sum of {@code claimCount} and {@link AccessSet#countSteps} at the last renewal. */
+  private int renewedStepCount;
+
+  /**
+   * @param expiryNanos the time from which the attempt cannot commit
+   */
+  IntentSet(Session session, AttemptContext context, AccessSet accesses, long expiryNanos) {
     this.session = session;
     this.context = context;
+    this.accesses = accesses;
+    this.expiryNanos = expiryNanos;
   }
 
   long getOwnerId() {
@@ -161,6 +172,7 @@ final class IntentSet {
       ownerId = session.getLoop().getRandom().nextLong();
     }
     shardIds.set(shardId);
+    claimCount++;
     if (context.isProtected() && renewalTimer == null) {
       scheduleRenewal();
     }
@@ -209,19 +221,22 @@ final class IntentSet {
   }
 
   private void scheduleRenewal() {
-    renewalTimer =
-        session.schedule(
-            IntentClaim.RENEWAL_INTERVAL_NANOS,
-            () -> {
-              // A blocking body can outlast the deadline, and must not keep its keys then.
-              if (session.isClosed()
-                  || session.getLoop().getMonotonicNanos() >= context.getDeadlineNanos()) {
-                endClaims();
-              } else {
-                sendUpdates(/* isRelease= */ false);
-                scheduleRenewal();
-              }
-            });
+    renewalTimer = session.schedule(IntentClaim.RENEWAL_INTERVAL_NANOS, this::renewAfterProgress);
+  }
+
+  /** Renews only if the attempt has made progress, so that the leases of a blocked body expire. */
+  private void renewAfterProgress() {
+    long endNanos = Math.min(expiryNanos, context.getDeadlineNanos());
+    if (session.isClosed() || session.getLoop().getMonotonicNanos() >= endNanos) {
+      endClaims();
+      return;
+    }
+    int stepCount = claimCount + accesses.countSteps();
+    if (stepCount != renewedStepCount) {
+      renewedStepCount = stepCount;
+      sendUpdates(/* isRelease= */ false);
+    }
+    scheduleRenewal();
   }
 
   private void cancelRenewal() {

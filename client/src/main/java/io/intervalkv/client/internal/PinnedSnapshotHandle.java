@@ -89,7 +89,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
       throw new IllegalArgumentException(
           "maxRowCount=" + maxRowCount + " is outside 1 to " + Limits.MAX_PAGE_ROW_COUNT);
     }
-    return EnumerationCall.readPage(session, cursor, maxRowCount);
+    return ClientFuture.wrapCall(session, EnumerationCall.readPage(session, cursor, maxRowCount));
   }
 
   @Override
@@ -107,7 +107,8 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
     PageQueue pages = new PageQueue(this, createCursors(namespace), parallelism);
     CompletableFuture<Void> result = new CompletableFuture<>();
     session.submitOperation(result, () -> visitNextPage(pages, visitor, result));
-    return result;
+    return ClientFuture.wrapCancellable(
+        session, result, new CommitGate(() -> result.cancel(false)), value -> value);
   }
 
   // Both outcomes of each future reach result. A future of Void completes with null.
@@ -141,7 +142,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
 
   @Override
   public CompletableFuture<Void> renewAsync(Duration duration) {
-    return PinCall.renewPin(session, token, duration);
+    return ClientFuture.wrapCall(session, PinCall.renewPin(session, token, duration));
   }
 
   @Override
@@ -152,7 +153,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
 
   @Override
   public CompletableFuture<Void> releaseAsync() {
-    return PinCall.removePin(session, token);
+    return ClientFuture.wrapCall(session, PinCall.removePin(session, token));
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that the transactions of one session share, and the access to their event loop. */
 final class Session {
   private final EventLoop loop;
+  private final Thread loopThread = Thread.currentThread();
   private final LoopAccess access;
   private final ShardRouter router;
   private final DatabaseOptions options;
@@ -46,6 +47,7 @@ final class Session {
   private volatile ClusterMap publishedMap;
   private volatile boolean isClosed;
 
+  /** Must be called on the loop. */
   Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
     this.loop = loop;
     this.access = access;
@@ -64,6 +66,10 @@ final class Session {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  Thread getLoopThread() {
+    return loopThread;
   }
 
   ShardRouter getRouter() {

@@ -5,6 +5,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
@@ -37,7 +38,7 @@ final class SessionDatabase implements Database {
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     checkCanBegin(options);
-    return new Attempt(session, new AttemptContext(session, options, false), 1);
+    return new Attempt(session, new AttemptContext(session, options, false), 1, null);
   }
 
   @Override
@@ -53,7 +54,7 @@ final class SessionDatabase implements Database {
       TransactionOptions options, Function<Transaction, T> body) {
     session.checkBlockingAllowed();
     checkNoIdempotencyKey(options);
-    return new TransactionRunner<T>(session, options).runBlocking(body);
+    return Futures.awaitResult(new TransactionRunner<T>(session, options).runBlocking(body));
   }
 
   @Override
@@ -64,18 +65,28 @@ final class SessionDatabase implements Database {
       return runTransactionForResult(options, body);
     }
     session.checkBlockingAllowed();
-    IdempotentBody<T> wrapper = new IdempotentBody<>(key, codec);
-    return wrapper.convertResult(
-        new TransactionRunner<IdempotentBody.Outcome<T>>(session, options)
-            .runBlocking(attempt -> wrapper.runBlocking(attempt, body)));
+    return new IdempotentCall<>(session, options, key, codec).runBlocking(body);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
+    return startTransaction(options, null, body, TransactionResult::value);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
+      TransactionOptions options,
+      ResultCodec<T> codec,
+      Function<Transaction, CompletionStage<T>> body) {
+    return startTransaction(options, codec, body, TransactionResult::value);
   }
 
   @Override
   public <T extends @Nullable Object>
       CompletableFuture<TransactionResult<T>> runTransactionForResultAsync(
           TransactionOptions options, Function<Transaction, CompletionStage<T>> body) {
-    checkNoIdempotencyKey(options);
-    return new TransactionRunner<T>(session, options).runAsync(body);
+    return startTransaction(options, null, body, result -> result);
   }
 
   @Override
@@ -84,14 +95,28 @@ final class SessionDatabase implements Database {
           TransactionOptions options,
           ResultCodec<T> codec,
           Function<Transaction, CompletionStage<T>> body) {
+    return startTransaction(options, codec, body, result -> result);
+  }
+
+  private <T extends @Nullable Object, R extends @Nullable Object>
+      CompletableFuture<R> startTransaction(
+          TransactionOptions options,
+          @Nullable ResultCodec<T> codec,
+          Function<Transaction, CompletionStage<T>> body,
+          Function<TransactionResult<T>, R> getter) {
     IdempotencyKey key = options.idempotencyKey();
-    if (key == null) {
-      return runTransactionForResultAsync(options, body);
+    if (key != null && codec != null) {
+      // No cancellation could exclude a commit of an earlier call.
+      return ClientFuture.wrapCancellable(
+          session,
+          new IdempotentCall<>(session, options, key, codec).runAsync(body),
+          CommitGate.createCommitting(TransactionId.createPlaceholder(session.getClusterId())),
+          getter);
     }
-    IdempotentBody<T> wrapper = new IdempotentBody<>(key, codec);
-    return new TransactionRunner<IdempotentBody.Outcome<T>>(session, options)
-        .runAsync(attempt -> wrapper.runAsync(attempt, body))
-        .thenApply(wrapper::convertResult);
+    checkNoIdempotencyKey(options);
+    TransactionRunner<T> runner = new TransactionRunner<>(session, options);
+    return ClientFuture.wrapCancellable(
+        session, runner.runAsync(body), runner.getCommitGate(), getter);
   }
 
   private void checkCanBegin(TransactionOptions options) {
@@ -115,6 +140,10 @@ final class SessionDatabase implements Database {
   @Override
   public CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id) {
     session.checkClusterId(id.clusterId(), "transaction id");
+    if (id.isPlaceholder()) {
+      return ClientFuture.wrapCall(
+          session, CompletableFuture.failedFuture(new OutcomeExpiredException(id)));
+    }
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
     session.submitOperation(
@@ -126,7 +155,7 @@ final class SessionDatabase implements Database {
                 deadlineNanos,
                 decision -> result.complete(OutcomeQuery.convertDecision(decision)),
                 result::completeExceptionally));
-    return result;
+    return ClientFuture.wrapCall(session, result);
   }
 
   @Override
@@ -142,8 +171,11 @@ final class SessionDatabase implements Database {
 
   @Override
   public CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration) {
-    return PinCall.createPin(session, duration)
-        .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true));
+    return ClientFuture.wrapResource(
+        session.getLoopThread(),
+        PinCall.createPin(session, duration)
+            .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true)),
+        PinnedSnapshot::close);
   }
 
   @Override
@@ -161,7 +193,7 @@ final class SessionDatabase implements Database {
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
     session.submitOperation(result, () -> new StatusQuery(session, result).sendRequests());
-    return result;
+    return ClientFuture.wrapCall(session, result);
   }
 
   @Override

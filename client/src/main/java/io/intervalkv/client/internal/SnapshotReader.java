@@ -89,7 +89,7 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
     if (keys.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+      return ClientFuture.wrapCall(session, CompletableFuture.completedFuture(List.of()));
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
@@ -109,7 +109,8 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
     if (query.range().isEmpty()) {
-      return CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty()));
+      return ClientFuture.wrapCall(
+          session, CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
         (call, resultHandler) ->
@@ -200,7 +201,7 @@ final class SnapshotReader implements SnapshotTransaction {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();
         });
-    return result;
+    return ClientFuture.wrapCall(session, result);
   }
 
   /** Passes the lowest version that the snapshot can have to {@code handler}. */

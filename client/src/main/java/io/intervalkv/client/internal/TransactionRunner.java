@@ -7,6 +7,7 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.AbortReason;
@@ -15,6 +16,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -33,34 +35,54 @@ final class TransactionRunner<T extends @Nullable Object> {
   private final Session session;
   private final AttemptContext context;
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
+  private final CommitGate gate = new CommitGate(this::handleCancellation);
   private int attemptCount;
+  private boolean isOutcomeUnknown;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** The budget that paid for the present attempt; null for the first attempt. */
   private @Nullable RetryBudget chargedBudget;
+
+  /** The present attempt of an asynchronous body. Confined to the event loop. */
+  private @Nullable Attempt asyncAttempt;
 
   TransactionRunner(Session session, TransactionOptions options) {
     this.session = session;
     this.context = new AttemptContext(session, options, true);
   }
 
-  TransactionResult<T> runBlocking(Function<? super Attempt, T> body) {
+  CommitGate getCommitGate() {
+    return gate;
+  }
+
+  /** Must be called after the result is complete. */
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  /** Returns whether the last attempt may commit. Must be called after the result has failed. */
+  boolean isOutcomeUnknown() {
+    return isOutcomeUnknown;
+  }
+
+  /** Runs {@code body} on the calling thread. The returned future is complete. */
+  CompletableFuture<TransactionResult<T>> runBlocking(Function<? super Attempt, T> body) {
     session.checkOpen();
     while (!result.isDone()) {
-      Attempt attempt = new Attempt(session, context, ++attemptCount);
+      Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
       CompletableFuture<Boolean> retrySignal = new CompletableFuture<>();
       Runnable retry = () -> retrySignal.complete(true);
       Runnable completionTask;
       try {
         T value = body.apply(attempt);
         completionTask = () -> commitAttempt(attempt, value, retry);
-      } catch (RuntimeException | Error error) {
+      } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
       }
       session.submitOperation(result, completionTask);
-      Futures.awaitResult(CompletableFuture.anyOf(result, retrySignal));
+      CompletableFuture.anyOf(result, retrySignal).exceptionally(error -> true).join();
     }
-    return Futures.awaitResult(result);
+    return result;
   }
 
   CompletableFuture<TransactionResult<T>> runAsync(
@@ -70,7 +92,11 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void startAttempt(Function<? super Attempt, CompletionStage<T>> body) {
-    Attempt attempt = new Attempt(session, context, ++attemptCount);
+    if (result.isDone()) {
+      return; // Cancelled during the backoff.
+    }
+    Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
+    asyncAttempt = attempt;
     Runnable retry = () -> startAttempt(body);
     CompletionStage<T> stage;
     try {
@@ -96,6 +122,16 @@ final class TransactionRunner<T extends @Nullable Object> {
                     commitAttempt(attempt, value, retry);
                   }
                 }));
+  }
+
+  private void handleCancellation() {
+    session.submitOperation(
+        result,
+        () -> {
+          if (result.completeExceptionally(new CancellationException()) && asyncAttempt != null) {
+            asyncAttempt.endAttempt();
+          }
+        });
   }
 
   private void handleBodyTimeout(Attempt attempt) {
@@ -149,7 +185,7 @@ final class TransactionRunner<T extends @Nullable Object> {
   private void resolveOutcome(
       Attempt attempt, CommitResult.Unknown unknown, T value, Runnable retry) {
     if (session.isClosed() || getRemainingNanos() <= 0) {
-      result.completeExceptionally(new OutcomeUnknownException(unknown.id(), unknown.detail()));
+      failWithUnknownOutcome(unknown.id(), unknown.detail());
       return;
     }
     OutcomeQuery.sendQuery(
@@ -157,12 +193,16 @@ final class TransactionRunner<T extends @Nullable Object> {
         unknown.id(),
         context.getDeadlineNanos(),
         decision -> handleResult(attempt, OutcomeQuery.convertDecision(decision), value, retry),
-        error ->
-            result.completeExceptionally(
-                new OutcomeUnknownException(unknown.id(), String.valueOf(error.getMessage()))));
+        error -> failWithUnknownOutcome(unknown.id(), String.valueOf(error.getMessage())));
+  }
+
+  private void failWithUnknownOutcome(TransactionId id, String detail) {
+    isOutcomeUnknown = true;
+    result.completeExceptionally(new OutcomeUnknownException(id, detail));
   }
 
   private void handleAbort(Attempt attempt, CommitResult.Aborted aborted, Runnable retry) {
+    gate.recordAbort();
     if (attempt.getReadFailure() instanceof DatabaseOverloadedException refusal) {
       result.completeExceptionally(refusal); // A retry would bypass the admission queue.
       return;
@@ -229,7 +269,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
   }
 
-  private long getRemainingNanos() {
+  long getRemainingNanos() {
     return context.getDeadlineNanos() - session.getLoop().getMonotonicNanos();
   }
 }

@@ -37,7 +37,10 @@ final class IntentTable {
   /** A handover takes a commit, its decision, a reply, and the slowest read of other keys. */
   private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
 
-  private static final int MISSED_RENEWAL_COUNT = 2;
+  /** A client sends its last renewal at most one interval after its last progress. */
+  private static final long RENEWED_LEASE_NANOS =
+      MAX_LEASE_NANOS - IntentClaim.RENEWAL_INTERVAL_NANOS;
+
   private static final int MAX_TURN_COUNT = 256;
 
   /** Bounds a queue together with its repeated requests. */
@@ -94,9 +97,7 @@ final class IntentTable {
   private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
     IntentOwner owner = owners.computeIfAbsent(claim.ownerId(), _ -> new IntentOwner(claim));
     owner.connectionId = responder.getConnectionId();
-    owner.leaseNanos =
-        getBaseLeaseNanos()
-            + (claim.isRenewed() ? MISSED_RENEWAL_COUNT * IntentClaim.RENEWAL_INTERVAL_NANOS : 0);
+    owner.leaseNanos = claim.isRenewed() ? RENEWED_LEASE_NANOS : getBaseLeaseNanos();
     scheduleSweep();
     return owner;
   }

@@ -18,6 +18,8 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardIntentTest {
   private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
@@ -290,17 +292,20 @@ class ShardIntentTest {
         .isInstanceOf(ParticipantState.Vote.class);
   }
 
-  @Test
-  void renewedIntentLastsUntilRenewalsStop() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400_000_000})
+  void renewedIntentEndsWithin300MillisOfTheLastProgress(long roundTripNanos) {
+    shard.roundTripNanos = roundTripNanos;
     IntentClaim holder = shard.createClaim(true, 1000);
     shard.readForUpdate(holder, key);
-    Call read = shard.readForUpdate(createClaim(), key);
+    Call read = shard.readForUpdate(shard.createClaim(false, 5000), key);
     for (int renewal = 0; renewal < 10; renewal++) {
       shard.advanceMillis(50);
       shard.sendRequest(new Request.UpdateIntents(holder.ownerId(), false));
     }
+    shard.advanceMillis(249);
     assertThat(read.reply).isNull();
-    shard.advanceMillis(131);
+    shard.advanceMillis(1);
     assertThat(read.reply).isInstanceOf(Reply.ReadReply.class);
   }
 

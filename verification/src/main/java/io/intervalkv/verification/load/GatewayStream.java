@@ -145,7 +145,9 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
     TransactionId id = TransactionId.parse(getTransactionId());
     nextRequest.setCommit(Commit.newBuilder().setResult(ByteString.copyFromUtf8(commitResult)));
     TransactResponse response = sendRequest();
-    if (response == null || response.getError().getCode() == Code.OUTCOME_UNKNOWN) {
+    if (response == null
+        || (response.getError().getCode() == Code.OUTCOME_UNKNOWN
+            && !isRequestUnsettled(response))) {
       return new CommitResult.Unknown(id, "no outcome from the gateway");
     }
     if (!checkResponse(response).hasCommitted()) {
@@ -184,6 +186,13 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
     }
   }
 
+  /** Returns whether this stream wrote nothing, but an earlier one with its key may commit. */
+  private boolean isRequestUnsettled(TransactResponse response) {
+    return options.hasIdempotencyKey()
+        && response.getError().getCode() == Code.OUTCOME_UNKNOWN
+        && TransactionId.parse(response.getTransactionId()).isPlaceholder();
+  }
+
   private TransactResponse checkResponse(@Nullable TransactResponse response) {
     if (response == null) {
       throw new AttemptAbortedException(TransactResponse.getDefaultInstance());
@@ -194,6 +203,7 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
     Code code = response.getError().getCode();
     if (response.hasRetry()
         || TRANSIENT_ERROR_CODES.contains(code)
+        || isRequestUnsettled(response)
         || (options.getSnapshot() && code == Code.SNAPSHOT_TOO_OLD)
         || (options.hasIdempotencyKey()
             && (code == Code.IDEMPOTENCY_MISMATCH || response.getCommitted().getReplayed()))) {

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes calls with an idempotency key, through the Java client or through a gateway. */
 interface IdempotentCaller {
+  String SCOPE = "verify";
+
   /**
    * The end of one call.
    *

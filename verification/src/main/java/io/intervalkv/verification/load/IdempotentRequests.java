@@ -77,7 +77,8 @@ final class IdempotentRequests {
     for (int index = 0; index < allIds.size(); index += stride) {
       long requestId = allIds.get(index);
       TransactionOptions options =
-          TransactionOptions.DEFAULT.withIdempotencyKey(getKeyName(requestId), CONTENT);
+          TransactionOptions.DEFAULT.withIdempotencyKey(
+              IdempotentCaller.SCOPE, getKeyName(requestId), CONTENT);
       String result = restoredDatabase.runTransaction(options, ResultCodec.STRING, _ -> "0");
       recorder.record(new Event.RestoredResponse(requestId, Long.parseLong(result), version));
     }

@@ -10,6 +10,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
@@ -56,7 +57,8 @@ final class RetriedCall {
 
   /** Runs with the idempotency key {@code keyName}. */
   IdempotentCaller.Result runWithKey(String keyName, byte[] content) {
-    TransactionOptions options = invocation.options().withIdempotencyKey(keyName, content);
+    TransactionOptions options =
+        invocation.options().withIdempotencyKey(IdempotentCaller.SCOPE, keyName, content);
     try {
       TransactionResult<String> result =
           recordCall(
@@ -94,7 +96,8 @@ final class RetriedCall {
       return result;
     } catch (TransactionAbortedException
         | DatabaseUnavailableException
-        | KeyOverloadedException failure) {
+        | KeyOverloadedException
+        | UnsettledRequestException failure) {
       finishAttempt(Status.ABORTED, 0);
     } catch (CounterException rejection) {
       session.recordAttempt(

@@ -1,0 +1,90 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.IdempotencyKey;
+import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored format of the rows of one idempotency key. The first byte of a row is its type. */
+final class IdempotencyRows {
+  /** The whole fingerprint and the result, under the name alone. Such rows are only read. */
+  private static final byte UNSCOPED_RESULT = 1;
+
+  /** A prefix of the fingerprint, and the result. */
+  private static final byte SCOPED_RESULT = 2;
+
+  /** No content. It stands for an absent row, but invalidates the earlier reads of that row. */
+  private static final byte FENCE = 3;
+
+  /** A fingerprint is compared only with those of the same key, so 128 bits suffice. */
+  private static final int FINGERPRINT_PREFIX_BYTES = 16;
+
+  private final List<Key> keys;
+  private final byte[] scopedHeader;
+  private final byte[] unscopedHeader;
+
+  IdempotencyRows(IdempotencyKey key) {
+    byte[] fingerprint = key.getFingerprint();
+    this.keys = List.of(key.getRowKey(), key.getRowKey().withSort(new byte[0]));
+    this.scopedHeader =
+        concatenateBytes(
+            new byte[] {SCOPED_RESULT}, Arrays.copyOf(fingerprint, FINGERPRINT_PREFIX_BYTES));
+    this.unscopedHeader = concatenateBytes(new byte[] {UNSCOPED_RESULT}, fingerprint);
+  }
+
+  /** Returns the keys of the scoped and the unscoped row. They are in one partition. */
+  List<Key> getKeys() {
+    return keys;
+  }
+
+  /** Returns the one of the rows of {@link #getKeys} that records a commit, or null. */
+  @Nullable VersionedValue findResultRow(List<VersionedValue> rows) {
+    if (rows.get(0).value().filter(row -> !Arrays.equals(row, new byte[] {FENCE})).isPresent()) {
+      return rows.get(0);
+    }
+    // An unscoped row with another fingerprint may belong to any scope, so it is no mismatch.
+    return rows.get(1).value().filter(row -> hasPrefix(row, unscopedHeader)).isPresent()
+        ? rows.get(1)
+        : null;
+  }
+
+  /**
+   * Returns the encoded result in a row from {@link #findResultRow}.
+   *
+   * @throws IdempotencyMismatchException if the row has another fingerprint
+   */
+  byte[] extractResult(VersionedValue row) {
+    byte[] header = row.key().equals(keys.get(0)) ? scopedHeader : unscopedHeader;
+    byte[] bytes = row.value().orElseThrow();
+    if (bytes.length < header.length || bytes[0] != header[0]) {
+      throw new DatabaseException("the row " + row.key() + " does not have type " + header[0]);
+    }
+    if (!hasPrefix(bytes, header)) {
+      throw new IdempotencyMismatchException(row.key(), row.writeVersion());
+    }
+    return Arrays.copyOfRange(bytes, header.length, bytes.length);
+  }
+
+  void writeResult(Attempt attempt, byte[] encodedResult) {
+    attempt.putReserved(keys.get(0), concatenateBytes(scopedHeader, encodedResult));
+  }
+
+  /** A delete would not do: its tombstone is collected before a delayed prepare request expires. */
+  void writeFence(Attempt attempt) {
+    attempt.putReserved(keys.get(0), new byte[] {FENCE});
+  }
+
+  private static boolean hasPrefix(byte[] bytes, byte[] prefix) {
+    return bytes.length >= prefix.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  private static byte[] concatenateBytes(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+  }
+}

@@ -1,0 +1,175 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request.Pin;
+import io.intervalkv.protocol.message.Request.Prepare;
+import io.intervalkv.protocol.message.Request.UpdateIntents;
+import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An application's completion of a future never succeeds if the transaction can still commit. */
+class CancellationTest extends ScriptedSessionFixture {
+  enum Completion {
+    CANCEL,
+    COMPLETE,
+    COMPLETE_EXCEPTIONALLY,
+    COMPLETE_DEPENDENT_STAGE;
+
+    boolean tryComplete(CompletableFuture<?> future) {
+      return switch (this) {
+        case CANCEL -> future.cancel(true);
+        case COMPLETE -> future.complete(null);
+        case COMPLETE_EXCEPTIONALLY -> future.completeExceptionally(new TimeoutException());
+        case COMPLETE_DEPENDENT_STAGE -> future.thenApply(value -> true).copy().complete(false);
+      };
+    }
+  }
+
+  private int bodyRunCount;
+
+  @ParameterizedTest
+  @EnumSource
+  void rollsBackARunningBodyAndReleasesItsIntents(Completion completion) {
+    CompletableFuture<Integer> bodyResult = new CompletableFuture<>();
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(KEY_2, VALUE);
+              return transaction.getForUpdateAsync(KEY_1).thenCompose(value -> bodyResult);
+            });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(completion.tryComplete(result)).isTrue();
+
+    assertThat(((UpdateIntents) takeCall(UpdateIntents.class, 1).getRequest()).isRelease())
+        .isTrue();
+    bodyResult.complete(1);
+    assertNoPrepareFollows();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isRefusedOnceTheCommitHasBegun(Completion completion) {
+    var result = database.runTransactionAsync(this::writeKey);
+    assertThat(completion.tryComplete(result)).isFalse();
+    answerState(Prepare.class, 1, createVote(5));
+    assertThat(getResult(result)).isEqualTo(1);
+
+    Transaction transaction = database.beginTransaction();
+    transaction.put(KEY_1, VALUE);
+    var commit = transaction.commitAsync();
+    assertThat(completion.tryComplete(commit)).isFalse();
+    answerState(Prepare.class, 1, createVote(6));
+    assertThat(getResult(commit)).isEqualTo(new CommitResult.Committed(6));
+  }
+
+  @Test
+  void doesNotRunTheBodyAfterACancellationDuringTheBackoff() {
+    cluster.script =
+        call -> call.sendReply(new Reply.StateReply(ParticipantState.Aborted.UNSPECIFIED));
+    var result = database.runTransactionAsync(this::writeKey);
+    loop.advanceMillis(1000);
+    while (!result.cancel(true)) {
+      assertThat(result).isNotDone();
+      loop.advanceMillis(1);
+    }
+    int expectedRunCount = bodyRunCount;
+    cluster.calls.clear();
+    assertNoPrepareFollows();
+    assertThat(bodyRunCount).isEqualTo(expectedRunCount);
+  }
+
+  @Test
+  void abortsACommitThatIsChainedToAnAbandonedRead() {
+    Transaction transaction = database.beginTransaction();
+    transaction.put(KEY_2, VALUE);
+    var commit =
+        transaction
+            .getAsync(KEY_1)
+            .handle((value, error) -> transaction)
+            .thenCompose(Transaction::commitAsync);
+    assertThat(commit.cancel(true)).isFalse();
+    assertThat(commit.copy().completeExceptionally(new TimeoutException())).isTrue();
+    answerRead(1, createRead(1, 9));
+    assertThat(getResult(commit).getStatus()).isEqualTo(CommitResult.Status.ABORTED);
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void refusesToCancelAStageThatWaitsForAnotherTransaction() {
+    var result =
+        database
+            .runTransactionAsync(transaction -> CompletableFuture.completedFuture(0))
+            .thenCompose(value -> database.runTransactionAsync(this::writeKey));
+    loop.advanceMillis(2);
+    assertThat(result.cancel(true)).isFalse();
+    assertThat(result.complete(0)).isFalse();
+    assertThat(result.minimalCompletionStage().toCompletableFuture().cancel(true)).isFalse();
+    assertThat(result.completeAsync(() -> 0, Runnable::run)).isNotDone();
+    assertThatThrownBy(() -> result.obtrudeValue(0))
+        .isInstanceOf(UnsupportedOperationException.class);
+    answerState(Prepare.class, 1, createVote(5));
+    assertThat(getResult(result)).isEqualTo(1);
+  }
+
+  @Test
+  void reportsATimeoutDuringTheCommitAsAnUnknownOutcome() {
+    var result = database.runTransactionAsync(this::writeKey);
+    AttemptId id = ((Prepare) takeCall(Prepare.class, 1).getRequest()).id();
+    for (var future :
+        List.of(
+            result.copy().completeOnTimeout(0, 1, TimeUnit.MILLISECONDS),
+            result.copy().orTimeout(1, TimeUnit.MILLISECONDS))) {
+      // This thread is the session's loop, so it cannot wait for the future directly.
+      assertThatThrownBy(() -> CompletableFuture.allOf(future).get(30, TimeUnit.SECONDS))
+          .cause()
+          .isInstanceOfSatisfying(
+              OutcomeUnknownException.class,
+              unknown -> assertThat(unknown.getTransactionId().attemptId()).isEqualTo(id));
+    }
+  }
+
+  @Test
+  void reportsACloseDuringTheCommitAsAnUnknownOutcome() {
+    var result = database.runTransactionAsync(this::writeKey);
+    takeCall(Prepare.class, 1);
+    database.close();
+    assertThatThrownBy(() -> getResult(result)).hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void releasesAPinWhoseCallerHasStoppedWaiting() {
+    var snapshot = database.pinSnapshotAsync(Duration.ofHours(1));
+    assertThat(snapshot.cancel(true)).isFalse();
+    assertThat(snapshot.completeExceptionally(new TimeoutException())).isTrue();
+    for (Call call : List.of(takeCall(Pin.class, 1), takeCall(Pin.class, 2))) {
+      call.sendReply(new Reply.PinReply(7));
+    }
+    loop.advanceMillis(2);
+    assertThat(((Pin) takeCall(Pin.class, 1).getRequest()).durationMicros()).isZero();
+  }
+
+  private void assertNoPrepareFollows() {
+    loop.advanceMillis(11_000);
+    assertThat(cluster.getCalls(Prepare.class)).isEmpty();
+  }
+
+  private CompletionStage<Integer> writeKey(Transaction transaction) {
+    transaction.put(KEY_1, VALUE);
+    return CompletableFuture.completedFuture(++bodyRunCount);
+  }
+}

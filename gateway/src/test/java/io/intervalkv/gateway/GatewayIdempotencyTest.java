@@ -1,0 +1,115 @@
+package io.intervalkv.gateway;
+
+import static io.intervalkv.gateway.TestGateway.createCommit;
+import static io.intervalkv.gateway.TestGateway.createPut;
+import static io.intervalkv.gateway.TestGateway.createWrite;
+import static io.intervalkv.gateway.TestGateway.createWrites;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.gateway.v1.Add;
+import io.intervalkv.gateway.v1.Committed;
+import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.IdempotencyKey;
+import io.intervalkv.gateway.v1.Rollback;
+import io.intervalkv.gateway.v1.TransactRequest;
+import io.intervalkv.gateway.v1.TransactResponse;
+import io.intervalkv.gateway.v1.TransactionOptions;
+import io.intervalkv.testkit.EmbeddedCluster;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GatewayIdempotencyTest {
+  enum Ending {
+    ROLLBACK,
+    END_OF_INPUT,
+    COUNTER_ERROR,
+    INVALID_WRITE
+  }
+
+  @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start();
+  @AutoClose private final TestGateway gateway = new TestGateway(CLUSTER);
+
+  @ParameterizedTest
+  @EnumSource
+  void abortsAnEarlierAttemptAfterARepetitionEndsWithoutACommit(Ending ending) throws Exception {
+    TestGateway.Stream first = beginStream(gateway, ending.name());
+    TestGateway.Stream second = beginStream(gateway, ending.name());
+    switch (ending) {
+      case ROLLBACK -> assertThat(second.sendRequest(createRollback()).hasRolledBack()).isTrue();
+      case END_OF_INPUT -> {
+        second.call().halfClose();
+        assertThat(second.readResponse()).isNull();
+      }
+      case COUNTER_ERROR ->
+          assertErrorCode(
+              second.sendRequest(createCommit(createWrite("absent").setAdd(Add.newBuilder()))),
+              Code.COUNTER_ABSENT);
+      case INVALID_WRITE ->
+          assertErrorCode(
+              second.sendRequest(createCommit(createWrite("no mutation"))), Code.INVALID_REQUEST);
+    }
+    assertThat(first.sendRequest(createCommit()).hasRetry()).isTrue();
+    assertThat(first.sendRequest(createRollback().setRetryCount(1)).hasRolledBack()).isTrue();
+  }
+
+  @Test
+  void answersARollbackWithTheCommitOfAnEarlierStream() throws Exception {
+    TestGateway.Stream first = beginStream(gateway, "late commit");
+    TestGateway.Stream second = beginStream(gateway, "late commit");
+    Committed commit = first.sendRequest(createCommit()).getCommitted();
+    assertThat(second.sendRequest(createRollback()).getCommitted())
+        .isEqualTo(commit.toBuilder().setReplayed(true).build());
+  }
+
+  @Test
+  void answersARollbackWithAnUnknownOutcomeWhileTheShardIsDown() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(1, 1);
+        TestGateway otherGateway = new TestGateway(cluster)) {
+      TestGateway.Stream stream = beginStream(otherGateway, "outage");
+      cluster.stopNode(0);
+      TransactResponse response = stream.sendRequest(createRollback());
+      assertErrorCode(response, Code.OUTCOME_UNKNOWN);
+      assertThat(otherGateway.getOutcome(response.getTransactionId()).getError().getMessage())
+          .contains("repeat the request");
+    }
+  }
+
+  @Test
+  void requiresAScopeAndSeparatesScopes() throws Exception {
+    TransactResponse refusal =
+        gateway.sendRequest(createCommit().setOptions(createOptions("", "id")));
+    assertErrorCode(refusal, Code.INVALID_REQUEST);
+    assertThat(refusal.getError().getMessage()).contains("scope");
+    for (String scope : new String[] {"booking", "billing"}) {
+      TransactResponse response =
+          gateway.sendRequest(createCommit().setOptions(createOptions(scope, "id")));
+      assertThat(response.getCommitted().getVersion()).isPositive();
+      assertThat(response.getCommitted().getReplayed()).isFalse();
+    }
+  }
+
+  private static TestGateway.Stream beginStream(TestGateway target, String name) throws Exception {
+    TestGateway.Stream stream = target.openStream();
+    TransactResponse response =
+        stream.sendRequest(
+            createWrites(createPut(name, "booked")).setOptions(createOptions("booking", name)));
+    assertThat(response.getResultCase()).isEqualTo(TransactResponse.ResultCase.RESULT_NOT_SET);
+    return stream;
+  }
+
+  private static TransactionOptions.Builder createOptions(String scope, String name) {
+    return TransactionOptions.newBuilder()
+        .setTimeoutMs(5000)
+        .setIdempotencyKey(IdempotencyKey.newBuilder().setScope(scope).setName(name));
+  }
+
+  private static TransactRequest.Builder createRollback() {
+    return TransactRequest.newBuilder().setRollback(Rollback.getDefaultInstance());
+  }
+
+  private static void assertErrorCode(TransactResponse response, Code expectedCode) {
+    assertThat(response.getError().getCode()).as("%s", response).isEqualTo(expectedCode);
+  }
+}

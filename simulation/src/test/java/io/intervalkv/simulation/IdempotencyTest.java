@@ -1,0 +1,241 @@
+package io.intervalkv.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.intervalkv.client.CounterException;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.OutcomeExpiredException;
+import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.network.FrameRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scopes of idempotency keys, and repetitions that race with an earlier attempt. */
+class IdempotencyTest extends ScriptedClusterFixture {
+  private static final String NAME = "order/0.1.0";
+  private static final String REQUEST = "two parcels";
+  private static final TransactionOptions OPTIONS = createOptions("booking", REQUEST);
+
+  /** In the shard of the idempotency row, so that a booking has one prepare request. */
+  private static final Key FREE_SLOTS = Key.of(NAME, "free slots");
+
+  // The row that release 0.1.0 wrote for NAME, REQUEST and the result "bin 17".
+  private static final String UNSCOPED_KEY_HEX =
+      "16696e74657276616c6b762e6964656d706f74656e63790b6f726465722f302e312e3000";
+  private static final String UNSCOPED_VALUE_HEX =
+      "0115f1ae1b563073215bbe3353291667769e75be43e13da6bd3751378af4bc621b62696e203137";
+
+  private final RuntimeException refusal = new IllegalStateException("sold out");
+
+  /** After 45 s, a tombstone would be collected, but the delayed request is not too old yet. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 45", "true, 45"})
+  void rejectsTheDelayedFirstAttemptAfterAFailedRepetition(boolean isBodyError, int delaySeconds) {
+    FrameRule firstAttempt = holdFirstAttempt();
+    addSlots(-1);
+    assertThat(
+            waitForError(runRequest(OPTIONS, isBodyError ? this::refuseBooking : this::bookSlot)))
+        .isInstanceOf(isBodyError ? IllegalStateException.class : CounterException.class);
+    addSlots(1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(delaySeconds));
+
+    assertThat(deliverPrepare(firstAttempt)).isInstanceOf(ParticipantState.Aborted.class);
+    assertThat(readFreeSlots()).isEqualTo(1);
+    assertThat(cluster.waitForResult(runRequest(OPTIONS, this::bookSlot))).isEqualTo("booked");
+    assertThat(readFreeSlots()).isZero();
+  }
+
+  @Test
+  void returnsTheResultOfAFirstAttemptThatCommitsWhileTheRepetitionFails() {
+    FrameRule firstAttempt = holdFirstAttempt();
+    CompletableFuture<String> bodyResult = new CompletableFuture<>();
+    var repetition = runRequest(OPTIONS, _ -> bodyResult);
+    cluster.waitUntil("the body to run", () -> bodyResult.getNumberOfDependents() > 0);
+    assertThat(repetition.cancel(true)).isFalse();
+    assertThat(deliverPrepare(firstAttempt)).isInstanceOf(ParticipantState.Vote.class);
+
+    bodyResult.completeExceptionally(refusal);
+
+    assertThat(cluster.waitForResult(repetition)).isEqualTo("booked");
+    assertThat(readFreeSlots()).isZero();
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfTheFenceDoesNotCommit() {
+    cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Prepare.class));
+    var unsettled =
+        (UnsettledRequestException) waitForError(runRequest(OPTIONS, this::refuseBooking));
+    assertThat(unsettled).cause().isSameAs(refusal);
+    assertThat(waitForError(database.getOutcomeAsync(unsettled.getTransactionId())))
+        .isInstanceOf(OutcomeExpiredException.class)
+        .hasMessageContaining("repeat the request");
+
+    cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Read.class));
+    assertThat(waitForError(runRequest(OPTIONS, this::bookSlot)))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasCauseInstanceOf(DatabaseUnavailableException.class);
+  }
+
+  @Test
+  void keepsOneResultPerScope() {
+    TransactionOptions billing = createOptions("billing", REQUEST);
+    assertThat(commitResult(OPTIONS, "bin 1")).isEqualTo("bin 1");
+    assertThat(commitResult(billing, "invoice 1")).isEqualTo("invoice 1");
+    assertThat(commitResult(createOptions("mail", "other"), "mail 1")).isEqualTo("mail 1");
+    assertThat(commitResult(OPTIONS, "bin 2")).isEqualTo("bin 1");
+    assertThat(commitResult(billing, "invoice 2")).isEqualTo("invoice 1");
+    assertThatThrownBy(() -> commitResult(createOptions("billing", "other"), "invoice 3"))
+        .hasCauseInstanceOf(IdempotencyMismatchException.class);
+  }
+
+  @Test
+  void refusesAnEmptyOrOversizedScope() {
+    assertThatThrownBy(() -> createOptions("", REQUEST)).hasMessageContaining("scope");
+    assertThat(commitResult(createOptions("é".repeat(32), REQUEST), "bin")).isEqualTo("bin");
+    assertThatThrownBy(() -> createOptions("é".repeat(32) + "x", REQUEST))
+        .isInstanceOf(LimitExceededException.class)
+        .hasMessageContaining("scope");
+  }
+
+  @Test
+  void replaysAnUnscopedRowWithTheSameDigestAfterOneRead() {
+    commitWrites(
+        transaction ->
+            transaction.restoreRow(
+                Key.decode(new BinaryReader(HexFormat.of().parseHex(UNSCOPED_KEY_HEX))),
+                new Value.Bytes(HexFormat.of().parseHex(UNSCOPED_VALUE_HEX))));
+    List<Request> reads = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.isRequest(Request.Read.class)) {
+                reads.add(frame.request().request());
+              }
+            });
+
+    assertThat(commitResult(OPTIONS, "bin 18")).isEqualTo("bin 17");
+    assertThat(reads).hasSize(1);
+    assertThat(commitResult(createOptions("billing", "other"), "invoice")).isEqualTo("invoice");
+  }
+
+  @Test
+  void replaysAResultAfterAllClocksJumpByAYearAndAllNodesRestart() {
+    assertThat(commitResult(OPTIONS, "bin 1")).isEqualTo("bin 1");
+    long offsetMicros = Duration.ofDays(365).toNanos() / 1000;
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(offsetMicros));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    cluster.getNodes().forEach(node -> node.cutPower());
+    cluster.getNodes().forEach(node -> node.start());
+    cluster.waitUntilHealthy();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(commitResult(OPTIONS, "bin 2")).isEqualTo("bin 1");
+  }
+
+  /** Makes a booking of the only slot time out, and returns the rule that holds its prepare. */
+  private FrameRule holdFirstAttempt() {
+    commitWrites(transaction -> transaction.putCounter(FREE_SLOTS, 1));
+    SimulatedClient firstClient = cluster.startClient();
+    Database session = cluster.waitForResult(firstClient.connect(DatabaseOptions.DEFAULT));
+    FrameRule rule =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.source().equals(firstClient.getMachine())
+                        && frame.isRequest(Request.Prepare.class));
+    TransactionOptions options = OPTIONS.withTimeout(Duration.ofMillis(200));
+    assertThat(
+            waitForError(session.runTransactionAsync(options, ResultCodec.STRING, this::bookSlot)))
+        .isExactlyInstanceOf(OutcomeUnknownException.class);
+    return rule;
+  }
+
+  /** Returns the leader's answer to the held prepare request. */
+  private ParticipantState deliverPrepare(FrameRule rule) {
+    CompletableFuture<ParticipantState> answer = new CompletableFuture<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.reply() instanceof Reply.StateReply reply) {
+                answer.complete(reply.state());
+              }
+            });
+    rule.releaseFrames();
+    return cluster.waitForResult(answer);
+  }
+
+  private CompletionStage<String> bookSlot(Transaction transaction) {
+    transaction.add(FREE_SLOTS, -1, 0, Long.MAX_VALUE);
+    return CompletableFuture.completedFuture("booked");
+  }
+
+  private CompletionStage<String> refuseBooking(Transaction transaction) {
+    return bookSlot(transaction).thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+  }
+
+  private void addSlots(long delta) {
+    commitWrites(transaction -> transaction.add(FREE_SLOTS, delta, 0, Long.MAX_VALUE));
+  }
+
+  private long readFreeSlots() {
+    return cluster
+        .waitForResult(database.beginTransaction().getCounterAsync(FREE_SLOTS))
+        .orElseThrow();
+  }
+
+  private void commitWrites(Consumer<Transaction> writes) {
+    cluster.waitForResult(
+        database.runTransactionAsync(
+            transaction -> CompletableFuture.completedFuture(transaction).thenAccept(writes)));
+  }
+
+  private String commitResult(TransactionOptions options, String result) {
+    return cluster.waitForResult(
+        runRequest(options, _ -> CompletableFuture.completedFuture(result)));
+  }
+
+  private CompletableFuture<String> runRequest(
+      TransactionOptions options, Function<Transaction, CompletionStage<String>> body) {
+    return database.runTransactionAsync(options, ResultCodec.STRING, body);
+  }
+
+  private Throwable waitForError(CompletableFuture<?> future) {
+    Throwable error = catchThrowable(() -> cluster.waitForResult(future));
+    assertThat(future).isCompletedExceptionally();
+    return error.getCause();
+  }
+
+  private static TransactionOptions createOptions(String scope, String request) {
+    return TransactionOptions.DEFAULT.withIdempotencyKey(scope, NAME, request.getBytes(UTF_8));
+  }
+}
