@@ -156,7 +156,7 @@ class ReleasedFilesTest {
       String result =
           database.runTransaction(
               TransactionOptions.DEFAULT.withIdempotencyKey(
-                  phase + "/order", "request".getBytes(UTF_8)),
+                  "booking", phase + "/order", "request".getBytes(UTF_8)),
               ResultCodec.STRING,
               _ -> "the result of a second run");
       assertThat(result).isEqualTo(phase + " result");
