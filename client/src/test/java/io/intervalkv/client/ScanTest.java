@@ -55,6 +55,26 @@ class ScanTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void scansFreshUnlessAnEarlierPageReturnedTheWholeRange() {
+    transaction.put(createKey(3), VALUE);
+    var page = transaction.scanAsync(QUERY.withLimit(1));
+    answerScan(List.of(createRow(7, 6)), createKey(7), 6, 20);
+    assertThat(findRequestVersion(QUERY.withEnd(new byte[] {3}))).isEqualTo(20);
+    assertThat(findRequestVersion(QUERY.withPrefix(new byte[] {5}))).isEqualTo(Request.Read.LATEST);
+    assertThat(findRequestVersion(QUERY.withPrefix(new byte[] {9}))).isEqualTo(Request.Read.LATEST);
+    assertThat(findRequestVersion(getResult(page).continuation().orElseThrow()))
+        .isEqualTo(Request.Read.LATEST);
+  }
+
+  private long findRequestVersion(ScanQuery query) {
+    loop.advanceMillis(2);
+    var page = transaction.scanAsync(query);
+    long atVersion = answerScan(List.of(), null, 6, 20).atVersion();
+    getResult(page);
+    return atVersion;
+  }
+
+  @Test
   void endsPrefixAfterItsLastPossibleKey() {
     assertThat(QUERY.withPrefix(new byte[] {1, -1}).range().endSort()).containsExactly(2);
     assertThat(QUERY.withPrefix(new byte[] {-1}).range().endSort()).isNull();

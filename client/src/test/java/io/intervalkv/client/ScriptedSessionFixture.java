@@ -52,6 +52,10 @@ abstract class ScriptedSessionFixture {
     return type.cast(call.getRequest());
   }
 
+  void answerVersionQuery(int shardId, long version) {
+    takeCall(Request.GetFreshVersion.class, shardId).sendReply(new Reply.VersionReply(version));
+  }
+
   <T> T getResult(CompletableFuture<T> future) {
     loop.advanceMillis(2);
     assertThat(future).isDone();

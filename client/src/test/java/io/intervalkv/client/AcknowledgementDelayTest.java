@@ -1,0 +1,118 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each call that reports a version, against the time in the reply and the nodes' skew bound. */
+class AcknowledgementDelayTest extends ScriptedSessionFixture {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long MAX_LEAD_MILLIS = Limits.MAX_VERSION_LEAD_MICROS / 1000;
+
+  enum CallKind {
+    COMMIT,
+    READ,
+    SCAN,
+    SNAPSHOT_READ,
+    OUTCOME_QUERY,
+    PIN_CREATION
+  }
+
+  @BeforeEach
+  void setClock() {
+    loop.setWallClockMicros(1_800_000_000_000_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void doesNotWaitForVersionInThePast(CallKind kind) {
+    cluster.maxClockSkewMicros = 50_000;
+    assertThat(answerCall(kind, -50_001)).isCompleted();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void waitsForSkewBoundAndLeadWhateverTheClientClockShows(CallKind kind) {
+    cluster.maxClockSkewMicros = 50_000;
+    cluster.clockOffsetMicrosByNodeId.put(1, -HOUR_MICROS);
+    CompletableFuture<?> result = answerCall(kind, 10_000);
+    loop.advanceMillis(59);
+    assertThat(result).isNotDone();
+    loop.advanceMillis(2);
+    assertThat(result).isCompleted();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void waitsOnlyOnceAndBrieflyForVersionsFarInTheFuture(CallKind kind) {
+    CompletableFuture<?> result = answerCall(kind, HOUR_MICROS);
+    loop.advanceMillis(MAX_LEAD_MILLIS + 2);
+    assertThat(result).isCompleted();
+    assertThat(answerCall(kind, HOUR_MICROS - (MAX_LEAD_MILLIS + 2) * 1000)).isCompleted();
+  }
+
+  @Test
+  void waitsAgainAfterWrongClockIsCorrected() {
+    cluster.clockOffsetMicrosByNodeId.put(1, HOUR_MICROS);
+    assertThat(answerCall(CallKind.OUTCOME_QUERY, -HOUR_MICROS)).isCompleted();
+    cluster.clockOffsetMicrosByNodeId.clear();
+    loop.advanceMillis(1000);
+    assertThat(answerCall(CallKind.COMMIT, 10_000)).isNotDone();
+  }
+
+  /** Returns on arrival of the reply, whose version is {@code leadMicros} above its time. */
+  private CompletableFuture<?> answerCall(CallKind kind, long leadMicros) {
+    cluster.script =
+        call -> {
+          if (call.getRequest().hasReply()) {
+            long nodeMicros =
+                loop.getWallClockMicros()
+                    + cluster.clockOffsetMicrosByNodeId.getOrDefault(call.nodeId(), 0L);
+            call.sendReply(createReply(kind, nodeMicros + leadMicros));
+          }
+        };
+    CompletableFuture<?> result = startCall(kind);
+    loop.advanceMillis(1);
+    return result;
+  }
+
+  private CompletableFuture<?> startCall(CallKind kind) {
+    Transaction transaction = database.beginTransaction();
+    return switch (kind) {
+      case COMMIT -> {
+        transaction.put(KEY_1, VALUE);
+        yield transaction.commitAsync();
+      }
+      case READ -> transaction.getAsync(KEY_1);
+      case SCAN -> transaction.scanAsync(ScanQuery.of(KEY_1));
+      case SNAPSHOT_READ ->
+          database
+              .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
+              .getAsync(KEY_1);
+      case OUTCOME_QUERY ->
+          database.getOutcomeAsync(
+              new TransactionId(cluster.map.getClusterId(), new AttemptId(1, 2, 3)));
+      case PIN_CREATION -> database.pinSnapshotAsync(Duration.ofMinutes(1));
+    };
+  }
+
+  private static Reply createReply(CallKind kind, long version) {
+    return switch (kind) {
+      case COMMIT -> new Reply.StateReply(createVote(version));
+      case READ, SNAPSHOT_READ -> new Reply.ReadReply(List.of(createRead(version, version)));
+      case SCAN -> new Reply.ScanReply(List.of(), null, version, version);
+      case OUTCOME_QUERY -> new Reply.StateReply(new ParticipantState.Committed(version));
+      case PIN_CREATION -> new Reply.PinReply(version);
+    };
+  }
+}
