@@ -55,6 +55,7 @@ class SimulationTest {
     assertThat(
             List.of(
                 "check.equal_checksums",
+                "check.real_time_order",
                 "client.commit.COMMITTED",
                 "client.commit.UNKNOWN",
                 "client.commit.ABORTED.BOUND_VIOLATED",

@@ -106,7 +106,14 @@ public record ClusterConfiguration(
         Duration.ofNanos(drawLogUniform(random, 100_000, 5_000_000)),
         drawLogUniform(random, 256, 256 << 10),
         random.nextBoolean() ? RestartQuorum.MAJORITY : RestartQuorum.ALL,
-        drawTuning(random).withMembership(drawMembershipSettings(random)));
+        drawTuning(random)
+            .withMembership(drawMembershipSettings(random))
+            .withMaxClockSkew(drawMaxClockSkew(random)));
+  }
+
+  /** A third of the bounds are so large that acknowledgements wait. */
+  private static Duration drawMaxClockSkew(RandomGenerator random) {
+    return random.nextInt(3) == 0 ? drawDuration(random, 2, 40) : NodeTuning.DEFAULT_MAX_CLOCK_SKEW;
   }
 
   private static NodeTuning createTuning() {

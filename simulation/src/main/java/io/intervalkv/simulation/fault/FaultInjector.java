@@ -194,6 +194,7 @@ public final class FaultInjector {
             () -> machine.setDiskLatencyNanos(cluster.getConfiguration().diskLatency().toNanos()));
       }
       case SLOW_LINK -> networkFaults.delayFrames(machine, duration);
+      case ONE_WAY_DELAY -> networkFaults.delayOneDirection(machine, duration);
       case ISOLATION -> networkFaults.isolateMachine(machine, duration);
       case PARTITION -> networkFaults.injectPartition(duration);
       case ONE_WAY_PARTITION -> networkFaults.injectOneWayPartition(machine, duration);

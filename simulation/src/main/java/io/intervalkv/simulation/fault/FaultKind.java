@@ -24,6 +24,8 @@ enum FaultKind {
   CLIENT_PAUSE,
   SLOW_DISK,
   SLOW_LINK,
+  /** One node receives the frames of the other nodes late, or they receive its frames late. */
+  ONE_WAY_DELAY,
   /** One node is cut off from the others, and from some clients. */
   ISOLATION,
   /** The machines are split into two sides. */

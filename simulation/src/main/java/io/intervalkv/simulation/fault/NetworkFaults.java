@@ -52,6 +52,17 @@ final class NetworkFaults {
     repairs.scheduleRepair(duration, () -> machine.setNetworkDelayNanos(0));
   }
 
+  void delayOneDirection(Machine machine, Duration duration) {
+    long delayNanos = drawDuration(random, 2, 50).toNanos();
+    boolean isInbound = random.nextBoolean();
+    for (SimulatedNode node : cluster.getNodes()) {
+      Machine source = isInbound ? node.getMachine() : machine;
+      Machine target = isInbound ? machine : node.getMachine();
+      source.setOneWayDelayNanos(target, delayNanos);
+      repairs.scheduleRepair(duration, () -> source.setOneWayDelayNanos(target, 0));
+    }
+  }
+
   /** Separates {@code machine} and about half of the clients from all other machines. */
   void isolateMachine(Machine machine, Duration duration) {
     Stream<Machine> clientMachines =

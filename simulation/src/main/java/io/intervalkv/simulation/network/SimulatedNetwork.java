@@ -232,7 +232,10 @@ public final class SimulatedNetwork {
         random,
         source.equals(target)
             ? latencyNanos / 10
-            : latencyNanos + source.getNetworkDelayNanos() + target.getNetworkDelayNanos());
+            : latencyNanos
+                + source.getNetworkDelayNanos()
+                + target.getNetworkDelayNanos()
+                + source.getOneWayDelayNanos(target));
   }
 
   long drawRetransmitDelayNanos() {

@@ -1,5 +1,7 @@
 package io.intervalkv.simulation.runtime;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** A host with a wall clock and a disk speed. It outlives the processes that run on it. */
@@ -9,7 +11,9 @@ public final class Machine {
 
   private final String name;
   private final Scheduler scheduler;
+  private final Map<Machine, Long> oneWayDelaysNanos = new HashMap<>();
   private long clockOffsetMicros;
+  private boolean hasClockJumped;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
   private long replicationNanosPerByte;
@@ -32,6 +36,21 @@ public final class Machine {
   /** Sets the error of the wall clock, which jumps at once. */
   public void setClockOffsetMicros(long offsetMicros) {
     clockOffsetMicros = offsetMicros;
+    hasClockJumped |= scheduler.getNowNanos() > 0;
+  }
+
+  /** Returns whether the clock offset was set after the start of the run. */
+  public boolean hasClockJumped() {
+    return hasClockJumped;
+  }
+
+  /** Returns the additional delay of packets from this machine to {@code target}. */
+  public long getOneWayDelayNanos(Machine target) {
+    return oneWayDelaysNanos.getOrDefault(target, 0L);
+  }
+
+  public void setOneWayDelayNanos(Machine target, long delayNanos) {
+    oneWayDelaysNanos.put(target, delayNanos);
   }
 
   public long getDiskLatencyNanos() {

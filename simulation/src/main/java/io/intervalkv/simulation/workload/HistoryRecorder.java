@@ -11,6 +11,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.simulation.check.ProtocolObserver;
+import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
@@ -22,9 +23,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Collects the attempts of all clients on one logical clock, and checks them at the end. */
+/** Collects the attempts of all clients on one clock, and checks them at the end. */
 final class HistoryRecorder {
   private final DataSet dataSet;
+  private final Scheduler scheduler;
   private final Trace trace;
   private final History history = new History();
   private final List<RecordedAttempt> attempts = new ArrayList<>();
@@ -33,10 +35,11 @@ final class HistoryRecorder {
   private final long idempotencyRetentionMicros;
   private long time;
 
-  HistoryRecorder(DataSet dataSet, Duration idempotencyRetention, Trace trace) {
+  HistoryRecorder(DataSet dataSet, Duration idempotencyRetention, Scheduler scheduler) {
     this.idempotencyRetentionMicros = TimeUnit.MICROSECONDS.convert(idempotencyRetention);
     this.dataSet = dataSet;
-    this.trace = trace;
+    this.scheduler = scheduler;
+    this.trace = scheduler.getTrace();
   }
 
   DataSet getDataSet() {
@@ -51,9 +54,10 @@ final class HistoryRecorder {
     return attempts;
   }
 
-  /** Returns a logical time that is above all earlier ones. */
+  /** Returns the simulated time in nanoseconds, raised above all earlier results. */
   long advanceTime() {
-    return ++time;
+    time = Math.max(time + 1, scheduler.getNowNanos());
+    return time;
   }
 
   void printLine(Supplier<String> line) {
@@ -101,6 +105,7 @@ final class HistoryRecorder {
 
   private void recordOutcomeReport(long attemptNumber, long commitVersion) {
     history.addOutcomeReport(attemptNumber, commitVersion);
+    history.addAcknowledgement(attemptNumber, advanceTime(), commitVersion);
     commitVersionsByAttempt.merge(attemptNumber, commitVersion, Math::max);
   }
 

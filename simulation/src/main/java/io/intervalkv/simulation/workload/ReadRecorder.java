@@ -47,7 +47,7 @@ final class ReadRecorder {
     }
   }
 
-  void addPage(ScanQuery query, ScanPage page, Map<Key, OwnWrite> ownWrites) {
+  void addPage(ScanQuery query, long scanTime, ScanPage page, Map<Key, OwnWrite> ownWrites) {
     List<Key> rowKeys = page.rows().stream().map(VersionedValue::key).toList();
     Comparator<Key> order =
         query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -55,12 +55,12 @@ final class ReadRecorder {
         || !rowKeys.equals(rowKeys.stream().sorted(order).toList())) {
       throw createFailure("got the keys " + rowKeys + " for " + query);
     }
-    addRows(
+    Predicate<Key> isCovered =
         key ->
             query.range().contains(key)
-                && page.continuation().filter(rest -> rest.range().contains(key)).isEmpty(),
-        page.rows(),
-        ownWrites);
+                && page.continuation().filter(rest -> rest.range().contains(key)).isEmpty();
+    beginRead(dataSet.getKeys().stream().filter(isCovered).toList(), scanTime);
+    addRows(isCovered, page.rows(), ownWrites);
   }
 
   /** Records that {@code rows} are exactly the present keys among the covered ones. */
@@ -74,11 +74,16 @@ final class ReadRecorder {
         throw createFailure("scanned " + row + ", which is absent, repeated or outside the range");
       }
     }
-    // Own writes split the range: the stored state of their keys is not visible.
+    // Own writes split the range: the stored state of their keys is not visible. So does a
+    // change of the first read time, from which a key must be fresh.
     List<Key> segment = new ArrayList<>();
     for (Key key : dataSet.getKeys().stream().filter(isCovered).toList()) {
       OwnWrite ownWrite = ownWrites.get(key);
       if (ownWrite == null) {
+        if (!segment.isEmpty() && getFirstReadTime(key) != getFirstReadTime(segment.getFirst())) {
+          addSegment(segment, rowsByKey);
+          segment.clear();
+        }
         segment.add(key);
       } else {
         verifyOwnWrite(key, rowsByKey.get(key), ownWrite);
@@ -100,7 +105,7 @@ final class ReadRecorder {
                   .filter(Objects::nonNull)
                   .map(this::createRead)
                   .toList(),
-              keys.stream().mapToLong(this::getFirstReadTime).min().orElseThrow()));
+              getFirstReadTime(keys.getFirst())));
     }
   }
 

@@ -56,7 +56,7 @@ final class RecordedAttempt {
     return outcome;
   }
 
-  private Transaction getTransaction() {
+  Transaction getTransaction() {
     return (Transaction) view;
   }
 
@@ -89,14 +89,12 @@ final class RecordedAttempt {
 
   /** Scans until the end of the range, or for {@code pageCount} pages. */
   CompletableFuture<Void> scanRange(ScanQuery query, int pageCount) {
-    readRecorder.beginRead(
-        dataSet.getKeys().stream().filter(query.range()::contains).toList(),
-        recorder.advanceTime());
+    long scanTime = recorder.advanceTime();
     Map<Key, OwnWrite> earlierWrites = Map.copyOf(ownWrites);
     return view.scanAsync(query)
         .thenCompose(
             page -> {
-              readRecorder.addPage(query, page, earlierWrites);
+              readRecorder.addPage(query, scanTime, page, earlierWrites);
               return page.continuation()
                   .filter(_ -> pageCount > 1)
                   .map(rest -> scanRange(rest, pageCount - 1))

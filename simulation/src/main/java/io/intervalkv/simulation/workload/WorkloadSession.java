@@ -16,6 +16,7 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
@@ -24,6 +25,7 @@ import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadSession {
   private static final Set<AbortReason> ADD_FAILURES =
       EnumSet.of(AbortReason.BOUND_VIOLATED, AbortReason.COUNTER_ABSENT, AbortReason.NOT_A_COUNTER);
+  private static final double MANIFEST_PROBABILITY = 0.03;
   private static final ResultCodec<Long> NUMBER_CODEC =
       new ResultCodec<>(
           number -> ByteBuffer.allocate(Long.BYTES).putLong(number).array(),
@@ -54,6 +57,7 @@ final class WorkloadSession {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final CallTracker calls;
+  private final long creationTime;
   private @Nullable Database database;
   private long lastCommitStartNanos = -1;
 
@@ -66,6 +70,7 @@ final class WorkloadSession {
     this.recorder = workload.getRecorder();
     this.scheduler = client.getMachine().getScheduler();
     this.random = scheduler.createRandom();
+    this.creationTime = recorder.advanceTime();
     this.calls = new CallTracker(client);
   }
 
@@ -123,9 +128,7 @@ final class WorkloadSession {
 
   /** Reads all keys in one transaction. The result is whether that succeeded. */
   CompletableFuture<Boolean> readAllKeys() {
-    Transaction transaction = getDatabase().beginTransaction();
-    RecordedAttempt attempt =
-        recorder.recordAttempt(transaction, client.getClientId(), recorder.advanceTime());
+    RecordedAttempt attempt = beginAttempt();
     CompletableFuture<Void> reads = attempt.readKeys(List.of(), recorder.getDataSet().getKeys());
     calls.trackCall("finalRead", reads, () -> attempt.finish(Outcome.NOT_COMMITTED, 0));
     return reads.handle((_, error) -> error == null);
@@ -133,19 +136,23 @@ final class WorkloadSession {
 
   /** Deletes all keys in one attempt. The result is whether that committed. */
   CompletableFuture<Boolean> writeAllKeys() {
-    Transaction transaction = getDatabase().beginTransaction();
-    RecordedAttempt attempt =
-        recorder.recordAttempt(transaction, client.getClientId(), recorder.advanceTime());
+    RecordedAttempt attempt = beginAttempt();
     recorder
         .getDataSet()
         .getKeys()
         .forEach(key -> attempt.writeKey(key, TransactionRecord.ABSENT, /* isCounter= */ false));
+    return commitAttempt(attempt);
+  }
+
+  /** The result is whether {@code attempt} committed. */
+  CompletableFuture<Boolean> commitAttempt(RecordedAttempt attempt) {
     attempt.beginCommit();
-    return transaction
+    return attempt
+        .getTransaction()
         .commitAsync()
         .thenApply(
             result -> {
-              finishAttempt(attempt, result, scheduler.getNowNanos());
+              finishAttempt(attempt, result, /* startNanos= */ 0);
               return result instanceof CommitResult.Committed;
             });
   }
@@ -177,6 +184,9 @@ final class WorkloadSession {
               }
               if (workload.drawPinChance(random)) {
                 new PinScenario(workload, scheduler).start(this);
+              }
+              if (drawChance(random, MANIFEST_PROBABILITY)) {
+                new ManifestScenario(workload, random).start(this);
               }
               TransactionPlan plan = workload.drawPlan(random);
               if (plan.isSnapshot()) {
@@ -233,9 +243,18 @@ final class WorkloadSession {
 
   private void runSnapshotTransaction(TransactionPlan plan, Origin origin) {
     long startTime = recorder.advanceTime();
-    SnapshotTransaction snapshot = getDatabase().beginSnapshotTransaction(origin.options);
+    SnapshotFreshness freshness = Draws.drawElement(random, List.of(SnapshotFreshness.values()));
+    SnapshotTransaction snapshot =
+        getDatabase().beginSnapshotTransaction(origin.options, freshness);
     RecordedAttempt attempt = recordAttempt(snapshot, origin, startTime);
     recorder.getHistory().markSnapshotTransaction(attempt.getNumber());
+    if (freshness != SnapshotFreshness.FIRST_READ) {
+      recorder
+          .getHistory()
+          .markFreshSnapshot(
+              attempt.getNumber(),
+              freshness == SnapshotFreshness.SNAPSHOT_START ? startTime : creationTime);
+    }
     calls.trackCall(
         "snapshot",
         forbidAborts(plan.runSteps(attempt, client.getLoop())),
@@ -334,6 +353,11 @@ final class WorkloadSession {
       recorder.recordToken(attempt, origin.tokenSessionId, origin.tokenTime);
     }
     return attempt;
+  }
+
+  RecordedAttempt beginAttempt() {
+    return recorder.recordAttempt(
+        getDatabase().beginTransaction(), client.getClientId(), recorder.advanceTime());
   }
 
   private RecordedAttempt beginAttempt(Transaction transaction, Origin origin, long startTime) {
