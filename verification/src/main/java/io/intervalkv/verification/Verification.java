@@ -62,9 +62,11 @@ public record Verification(
    *
    * @param hasBackups whether to run the checks that read all rows of the cluster: backup, restore,
    *     export, import and the comparison of replicas
+   * @param clockSkewMicros the known skew of the nodes' wall clocks; null to rely on measurements
    */
-  public Report verifyRunningCluster(String connectString, boolean hasBackups) throws IOException {
-    return recordAndCheck(connectString, null, hasBackups);
+  public Report verifyRunningCluster(
+      String connectString, boolean hasBackups, @Nullable Long clockSkewMicros) throws IOException {
+    return recordAndCheck(connectString, null, hasBackups, clockSkewMicros);
   }
 
   /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
@@ -77,7 +79,8 @@ public record Verification(
                 .withExtraServerFlags(
                     List.of("--rebuild-delay", Long.toString(REBUILD_DELAY.toSeconds()))),
             Set.of(ClusterFeature.NETWORK_FAULTS, ClusterFeature.DISK_FAULTS))) {
-      Report report = recordAndCheck(cluster.getConnectString(), cluster, true);
+      Report report =
+          recordAndCheck(cluster.getConnectString(), cluster, true, /* clockSkewMicros= */ 0L);
       if (!report.isPassed()) {
         for (NodeProcess node : cluster.getNodes()) {
           Path copy = Path.of(recordFile + ".node" + node.getNumber() + ".log");
@@ -91,7 +94,11 @@ public record Verification(
   }
 
   private Report recordAndCheck(
-      String connectString, @Nullable LocalCluster cluster, boolean hasBackups) throws IOException {
+      String connectString,
+      @Nullable LocalCluster cluster,
+      boolean hasBackups,
+      @Nullable Long clockSkewMicros)
+      throws IOException {
     String namespace = "verify-" + UUID.randomUUID();
     progress.accept("seed=" + seed + " namespace=" + namespace + " record=" + recordFile);
     try (Recorder recorder = new Recorder(RecordFormat.createWriter(recordFile));
@@ -100,6 +107,9 @@ public record Verification(
           line ->
               progress.accept(
                   "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
+      if (clockSkewMicros != null) {
+        recorder.record(new Event.StatedClockSkew(clockSkewMicros));
+      }
       SplittableRandom random = new SplittableRandom(seed);
       load.start(requestsPerSecond, random.split());
       if (hasBackups) {

@@ -38,7 +38,7 @@ final class ReadChecker {
   ReadChecker(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
-    this.graph = new DependencyGraph(2 * history.getAttempts().size());
+    this.graph = new DependencyGraph(3 * history.getAttempts().size());
     this.unwrittenKey = new KeyHistory("", List.of(), findings);
     Map<String, List<ResolvedAttempt>> writersByKey = new HashMap<>();
     for (ResolvedAttempt resolved : history.getAttempts()) {
@@ -63,12 +63,20 @@ final class ReadChecker {
     }
     List<int[]> readPositions = history.getAttempts().stream().map(this::matchReads).toList();
     SessionOrder sessionOrder = new SessionOrder(history);
+    RealTimeOrder realTimeOrder = new RealTimeOrder(history, findings);
     for (ResolvedAttempt reader : history.getAttempts()) {
       checkCommonVersion(
-          reader, readPositions.get(reader.index), sessionOrder.getObservedVersion(reader.attempt));
+          reader,
+          readPositions.get(reader.index),
+          sessionOrder.getObservedVersion(reader.attempt),
+          realTimeOrder.getAcknowledgedVersion(reader));
     }
     sessionOrder.addEdges(history, graph);
-    checkCycles();
+    findings.addCount("dependency_count", graph.getEdgeCount());
+    if (checkAcyclic(ViolationKind.DEPENDENCY_CYCLE)) {
+      realTimeOrder.addEdges(graph, 2 * history.getAttempts().size());
+      checkAcyclic(ViolationKind.REAL_TIME_ORDER);
+    }
   }
 
   private KeyHistory getKey(Read read) {
@@ -197,9 +205,11 @@ final class ReadChecker {
   }
 
   /**
-   * Checks that one version explains all reads, and that it respects the session and the commit.
+   * Checks that one version explains all reads, and that it respects the session, the commit and
+   * real time.
    */
-  private void checkCommonVersion(ResolvedAttempt reader, int[] positions, long observedVersion) {
+  private void checkCommonVersion(
+      ResolvedAttempt reader, int[] positions, long observedVersion, long acknowledgedVersion) {
     long overwriteVersion = Long.MAX_VALUE;
     long freshVersion = reader.maxReadVersion;
     List<KeyHistory> absentKeys = new ArrayList<>();
@@ -239,14 +249,19 @@ final class ReadChecker {
                     Math.max(snapshot.version(), Math.max(freshVersion, observedVersion)))
                 != snapshot.version())) {
       kind = ViolationKind.WRONG_VERSION;
+    } else if (findCommonAbsence(absentKeys, Math.max(freshVersion, acknowledgedVersion))
+            >= overwriteVersion
+        || getReportedView(reader) < acknowledgedVersion) {
+      kind = ViolationKind.REAL_TIME_ORDER;
     } else {
       return;
     }
     findings.addViolation(
         kind,
-        "%s: its session had observed version %d, and it read a write of version %d and a state that ended at %d: %s"
+        "%s: version %d had been acknowledged, its session had observed version %d, and it read a write of version %d and a state that ended at %d: %s"
             .formatted(
                 reader,
+                acknowledgedVersion,
                 observedVersion,
                 reader.maxReadVersion,
                 overwriteVersion,
@@ -298,8 +313,20 @@ final class ReadChecker {
     return version;
   }
 
-  private void checkCycles() {
-    findings.addCount("dependency_count", graph.getEdgeCount());
+  /**
+   * Returns the highest version that precedes the attempt by its own report; infinite without one.
+   */
+  private static long getReportedView(ResolvedAttempt reader) {
+    if (reader.isCommitted()) {
+      return reader.version - 1;
+    }
+    Attempt.Snapshot snapshot = reader.attempt.snapshot();
+    return snapshot == null || snapshot.version() == Read.NO_VERSION
+        ? Long.MAX_VALUE
+        : snapshot.version();
+  }
+
+  private boolean checkAcyclic(ViolationKind kind) {
     List<ResolvedAttempt> cycle =
         graph.findCycle().stream()
             .filter(vertex -> vertex < history.getAttempts().size())
@@ -307,9 +334,10 @@ final class ReadChecker {
             .toList();
     if (!cycle.isEmpty()) {
       findings.addViolation(
-          ViolationKind.DEPENDENCY_CYCLE,
+          kind,
           "each of %d attempts precedes the next, and the last precedes the first: %s"
               .formatted(cycle.size(), cycle.stream().limit(MAX_PRINTED_CYCLE_LENGTH).toList()));
     }
+    return cycle.isEmpty();
   }
 }

@@ -68,10 +68,6 @@ final class SessionOrder {
       }
     }
     for (ResolvedAttempt resolved : history.getAttempts()) {
-      // A token orders its transaction. One that observed nothing passes no order to its session.
-      if (!resolved.isCommitted() && resolved.attempt.reads().isEmpty()) {
-        continue;
-      }
       for (Attempt.Token source : listSources(resolved.attempt)) {
         Timeline timeline = timelines.get(source.session());
         if (timeline != null) {

@@ -109,7 +109,7 @@ public record Attempt(
    * The version of a snapshot.
    *
    * @param version {@link Read#NO_VERSION} through a gateway, which does not report it
-   * @param freshReadCount how many of the first reads selected the version; 0 if it is pinned
+   * @param freshReadCount how many of the first reads must be fresh; 0 if it is pinned
    */
   public record Snapshot(long version, boolean isPinned, int freshReadCount) {}
 
@@ -150,10 +150,18 @@ public record Attempt(
 
   /** Returns a copy with other times. */
   public Attempt withTimes(long newBeginNanos, long newEndNanos) {
+    return createCopy(session, newBeginNanos, newEndNanos);
+  }
+
+  public Attempt withSession(int newSession) {
+    return createCopy(newSession, beginNanos, endNanos);
+  }
+
+  private Attempt createCopy(int newSession, long newBeginNanos, long newEndNanos) {
     return new Attempt(
         id,
         requestId,
-        session,
+        newSession,
         workload,
         transactionId,
         token,

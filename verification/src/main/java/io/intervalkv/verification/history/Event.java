@@ -20,6 +20,8 @@ public sealed interface Event
         Event.ClientDeath,
         Event.LateCall,
         Event.Stall,
+        Event.ClockBounds,
+        Event.StatedClockSkew,
         Event.WarmUpEnd,
         Event.Anomaly,
         Event.RunEnd {
@@ -72,6 +74,27 @@ public sealed interface Event
    * Earlier attempts ran one at a time, so they do not show that a workload succeeds under load.
    */
   record WarmUpEnd(long timeNanos) implements Event {}
+
+  /**
+   * From the times of requests and replies: during this interval, the cluster time of one loop of a
+   * node, minus the time of the record, was from {@code minOffsetMicros} through {@code
+   * maxOffsetMicros}.
+   *
+   * @param maxClockSkewMicros the node's setting
+   */
+  record ClockBounds(
+      long beginNanos,
+      long endNanos,
+      long minOffsetMicros,
+      long maxOffsetMicros,
+      long maxClockSkewMicros)
+      implements Event {}
+
+  /**
+   * The wall clocks of the nodes are known to differ by at most {@code skewMicros}, and not to
+   * step.
+   */
+  record StatedClockSkew(long skewMicros) implements Event {}
 
   /** A violation that is evident without the rest of the record. */
   record Anomaly(long timeNanos, ViolationKind kind, String detail) implements Event {}

@@ -92,9 +92,13 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
         abortResponse.getError().getCode() == Code.IDEMPOTENCY_MISMATCH);
   }
 
+  /** Half of the snapshots have no token. Such a one has no session, and is fresh on every key. */
   void runSnapshot(Request<RecordedView> request) {
+    long requestId = session.createId();
+    boolean hasToken = request.tokenSource() != null || requestId % 2 == 0;
     try (Call call =
-        startCall(request, session.createId(), TransactionOptions.newBuilder().setSnapshot(true))) {
+        startCall(
+            request, requestId, TransactionOptions.newBuilder().setSnapshot(true), hasToken)) {
       RecordedView view =
           new RecordedView(session, call.invocation(), call.stream(), call.beginNanos());
       Status status = Status.NO_WRITES;
@@ -110,13 +114,21 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
         }
       }
       Attempt.Snapshot snapshot =
-          new Attempt.Snapshot(Read.NO_VERSION, false, view.getFirstCallReadCount());
-      session.recordAttempt(view.createAttempt(status, 0, snapshot, null));
+          new Attempt.Snapshot(
+              Read.NO_VERSION, false, hasToken ? view.getFirstCallReadCount() : Integer.MAX_VALUE);
+      Attempt attempt = view.createAttempt(status, 0, snapshot, null);
+      session.recordAttempt(
+          hasToken ? attempt : attempt.withSession((int) -(requestId % Session.IDS_PER_SESSION)));
     }
   }
 
+  private Call startCall(
+      Request<RecordedTransaction> request, long requestId, TransactionOptions.Builder options) {
+    return startCall(request, requestId, options, /* hasToken= */ true);
+  }
+
   private <T extends RecordedView> Call startCall(
-      Request<T> request, long requestId, TransactionOptions.Builder options) {
+      Request<T> request, long requestId, TransactionOptions.Builder options, boolean hasToken) {
     Session.Invocation invocation =
         session.createInvocation(
             new Request<>(
@@ -130,7 +142,9 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
     if (tokenSource != null) {
       raiseToken(tokenSource.getDatabase().getSessionToken().toString());
     }
-    options.setTimeoutMs((int) request.timeout().toMillis()).setSessionToken(sessionToken.get());
+    options
+        .setTimeoutMs((int) request.timeout().toMillis())
+        .setSessionToken(hasToken ? sessionToken.get() : "");
     return new Call(
         invocation,
         beginNanos,

@@ -32,6 +32,7 @@ public final class Load implements AutoCloseable {
   private final GatewayCaller gatewayCaller;
   private final IdempotentRequests idempotentRequests;
   private final RequestMix requestMix;
+  private final ClockObserver clockObserver;
   private final List<CopyReader> copyReaders = new ArrayList<>();
   private volatile boolean isStopped;
 
@@ -51,6 +52,8 @@ public final class Load implements AutoCloseable {
       sessions.forEach(Session::close);
       throw exception;
     }
+    this.clockObserver =
+        new ClockObserver(connectString, sessions.getFirst().getDatabase(), recorder);
     this.idempotentRequests = new IdempotentRequests(namespace, recorder);
     this.requestMix =
         new RequestMix(sessions, gatewayCaller, idempotentRequests, resolver, recorder);
@@ -168,6 +171,7 @@ public final class Load implements AutoCloseable {
   public void stop() {
     isStopped = true;
     Threads.joinAll(threads);
+    clockObserver.close();
   }
 
   /** Queries the outcomes again and reads all keys. Gives up after {@code timeout}. */

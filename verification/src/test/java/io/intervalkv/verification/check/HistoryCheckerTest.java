@@ -277,12 +277,10 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void passesTokenOrderToSessionOnlyThroughAttemptThatObservedSomething() {
+  void passesTokenOrderToSessionThroughAttemptThatObservedNothing() {
     addReaderBehindSession().setSession(2).setTimes(30, 1000);
-    AttemptBuilder aborted =
-        record.addAttempt(Status.ABORTED, 0).setSession(2).setTimes(10, 20).setToken(1, 6);
     assertViolations();
-    aborted.addUnversionedAbsence("unwritten");
+    record.addAttempt(Status.ABORTED, 0).setSession(2).setTimes(10, 20).setToken(1, 6);
     assertViolations(DEPENDENCY_CYCLE);
   }
 

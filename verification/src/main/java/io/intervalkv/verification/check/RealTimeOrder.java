@@ -1,0 +1,106 @@
+package io.intervalkv.verification.check;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** The order of each attempt after those that were acknowledged to any session before it began. */
+final class RealTimeOrder {
+  private record Acknowledgement(ResolvedAttempt resolved, long timeNanos, long clockMicros) {}
+
+  private final List<Acknowledgement> acknowledgements;
+  private final long[] maxVersions;
+
+  /** For each attempt, the index of the last acknowledgement that it must follow, or -1. */
+  private final int[] predecessorIndexes;
+
+  /** Requires {@link ResolvedAttempt#maxReadVersion}. */
+  RealTimeOrder(History history, Findings findings) {
+    ClockEnvelope clocks = new ClockEnvelope(history);
+    acknowledgements =
+        history.getAttempts().stream()
+            .filter(resolved -> getAcknowledgementNanos(resolved) != ResolvedAttempt.NEVER)
+            .map(resolved -> createAcknowledgement(resolved, clocks))
+            .sorted(Comparator.comparingLong(Acknowledgement::clockMicros))
+            .toList();
+    maxVersions =
+        acknowledgements.stream()
+            .map(Acknowledgement::resolved)
+            .mapToLong(resolved -> Math.max(resolved.version, resolved.maxReadVersion))
+            .toArray();
+    Arrays.parallelPrefix(maxVersions, Math::max);
+    long[] clockMicros =
+        acknowledgements.stream().mapToLong(Acknowledgement::clockMicros).toArray();
+    predecessorIndexes =
+        history.getAttempts().stream()
+            .mapToLong(
+                resolved ->
+                    clocks.getBeginMicros(
+                        resolved.attempt.beginNanos(), resolved.attempt.endNanos()))
+            .mapToInt(
+                beginMicros ->
+                    beginMicros == Long.MIN_VALUE
+                        ? -1
+                        : SortedArrays.findLastAtMost(clockMicros, beginMicros - 1))
+            .toArray();
+    reportStrictness(history, findings);
+  }
+
+  private static Acknowledgement createAcknowledgement(
+      ResolvedAttempt resolved, ClockEnvelope clocks) {
+    long timeNanos = getAcknowledgementNanos(resolved);
+    // An attempt must not follow itself, also if the clock offsets fall while it runs.
+    long beginMicros =
+        clocks.getBeginMicros(resolved.attempt.beginNanos(), resolved.attempt.endNanos());
+    return new Acknowledgement(
+        resolved, timeNanos, Math.max(beginMicros, clocks.getAcknowledgementMicros(timeNanos)));
+  }
+
+  private static long getAcknowledgementNanos(ResolvedAttempt resolved) {
+    if (resolved.isCommitted()) {
+      return resolved.confirmedNanos;
+    }
+    return resolved.attempt.reads().isEmpty() ? ResolvedAttempt.NEVER : resolved.attempt.endNanos();
+  }
+
+  /** The gaps show how much of the order the clocks left unchecked. */
+  private void reportStrictness(History history, Findings findings) {
+    long[] gapsNanos =
+        history.getAttempts().stream()
+            .filter(resolved -> predecessorIndexes[resolved.index] >= 0)
+            .mapToLong(
+                resolved ->
+                    resolved.attempt.beginNanos()
+                        - acknowledgements.get(predecessorIndexes[resolved.index]).timeNanos())
+            .sorted()
+            .toArray();
+    findings.addCount("real_time_ordered_count", gapsNanos.length);
+    if (gapsNanos.length > 0) {
+      findings.addMaximum("median_real_time_gap_micros", gapsNanos[gapsNanos.length / 2] / 1000);
+    }
+  }
+
+  /** Returns the highest version that was acknowledged before {@code resolved} began. */
+  long getAcknowledgedVersion(ResolvedAttempt resolved) {
+    int index = predecessorIndexes[resolved.index];
+    return index < 0 ? 0 : maxVersions[index];
+  }
+
+  /**
+   * Adds the order to {@code graph}, as a chain of one vertex per acknowledgement from {@code
+   * firstVertex}.
+   */
+  void addEdges(DependencyGraph graph, int firstVertex) {
+    for (int index = 0; index < acknowledgements.size(); index++) {
+      graph.addEdge(acknowledgements.get(index).resolved().index, firstVertex + index);
+      if (index > 0) {
+        graph.addEdge(firstVertex + index - 1, firstVertex + index);
+      }
+    }
+    for (int index = 0; index < predecessorIndexes.length; index++) {
+      if (predecessorIndexes[index] >= 0) {
+        graph.addEdge(firstVertex + predecessorIndexes[index], index);
+      }
+    }
+  }
+}
