@@ -83,6 +83,41 @@ class TransactTest {
   }
 
   @Test
+  void includesEveryAcknowledgedCommitInSnapshotWithoutToken() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start();
+        TestGateway writer = new TestGateway(cluster);
+        TestGateway reader = new TestGateway(cluster)) {
+      SessionToken token =
+          SessionToken.parse(writer.commitWrites(createPut("other", "0")).getSessionToken());
+      for (int index = 1; index <= 6; index++) {
+        // Ahead of the clock, like a commit on a shard whose clock is fast.
+        token = new SessionToken(token.clusterId(), token.version() + 1_000_000);
+        writer.sendRequest(
+            createCommit(createPut("parcel" + index, "1"))
+                .setOptions(TransactionOptions.newBuilder().setSessionToken(token.toString())));
+        TestGateway.Stream snapshot = reader.openStream();
+        snapshot.sendRequest(
+            createRead("other").setOptions(TransactionOptions.newBuilder().setSnapshot(true)));
+        assertThat(snapshot.sendRequest(createRead("parcel" + index)).getRows().getRowsList())
+            .map(TransactTest::formatRow)
+            .containsExactly("1");
+      }
+    }
+  }
+
+  @Test
+  void keepsInvalidTokenFromOtherCallers() throws Exception {
+    SessionToken token =
+        SessionToken.parse(gateway.commitWrites(createPut("token", "1")).getSessionToken());
+    String invalidToken = new SessionToken(token.clusterId(), Long.MAX_VALUE).toString();
+    gateway.sendRequest(
+        createCommit().setOptions(TransactionOptions.newBuilder().setSessionToken(invalidToken)));
+    for (int index = 0; index < 8; index++) {
+      assertThat(gateway.sendRequest(createCommit()).getSessionToken()).isLessThan(invalidToken);
+    }
+  }
+
+  @Test
   void returnsNoTokenBelowTheCallersFromAGatewayThatHasObservedNothing() throws Exception {
     String token = gateway.commitWrites(createPut("token", "1")).getSessionToken();
 

@@ -13,6 +13,7 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.PrintableText;
@@ -127,7 +128,8 @@ public final class StatusCommand implements Callable<Integer> {
     try {
       return WriteJob.listJobs(
           database.beginSnapshotTransaction(
-              TransactionOptions.DEFAULT.withTimeout(DatabaseOptions.DEFAULT.statusTimeout())));
+              TransactionOptions.DEFAULT.withTimeout(DatabaseOptions.DEFAULT.statusTimeout()),
+              SnapshotFreshness.FIRST_READ));
     } catch (DatabaseUnavailableException exception) {
       return null;
     }

@@ -70,7 +70,10 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
   public Result callWithKey(
       Request<RecordedTransaction> request, long requestId, String keyName, byte[] content) {
     IdempotencyKey.Builder key =
-        IdempotencyKey.newBuilder().setName(keyName).setRequest(ByteString.copyFrom(content));
+        IdempotencyKey.newBuilder()
+            .setScope(SCOPE)
+            .setName(keyName)
+            .setRequest(ByteString.copyFrom(content));
     List<AttemptResult> results;
     try (Call call =
         startCall(request, requestId, TransactionOptions.newBuilder().setIdempotencyKey(key))) {
