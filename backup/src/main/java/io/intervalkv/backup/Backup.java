@@ -5,6 +5,7 @@ import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ public final class Backup {
     }
 
     @Override
-    public void checkDestination(boolean hasCheckpoint) throws IOException {
+    public void prepareDestination(boolean hasCheckpoint) throws IOException {
       if (Files.exists(Manifest.resolveManifest(directory))) {
         throw new TransferException(directory + " already holds a complete backup");
       }
@@ -67,6 +68,8 @@ public final class Backup {
           throw new TransferException(directory + " is not empty");
         }
       }
+      // If that fails, the modes of the files still protect them.
+      var _ = PrivateFiles.restrictDirectory(directory);
     }
 
     @Override

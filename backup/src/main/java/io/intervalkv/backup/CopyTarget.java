@@ -18,8 +18,11 @@ interface CopyTarget {
   /** Identifies the selected rows. */
   String getSelection();
 
-  /** Throws if the copy would overwrite a file that it has not written. */
-  void checkDestination(boolean hasCheckpoint) throws IOException;
+  /**
+   * Throws if the copy would overwrite a file that it has not written, and otherwise restricts the
+   * access to its directory.
+   */
+  void prepareDestination(boolean hasCheckpoint) throws IOException;
 
   /** Returns the cursors of each output file. */
   List<List<EnumerationCursor>> createCursors(PinnedSnapshot snapshot);

@@ -1,7 +1,10 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,8 +15,17 @@ import java.util.Objects;
 final class DurableFiles {
   private DurableFiles() {}
 
-  /** Syncs a file or a directory. */
-  static void syncPath(Path path) throws IOException {
+  /** Syncs the content through the descriptor that wrote it, which sees each writeback error. */
+  static void writeFile(Path file, String text) throws IOException {
+    Files.deleteIfExists(file);
+    try (FileChannel channel =
+        PrivateFiles.openFile(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      Channels.newOutputStream(channel).write(text.getBytes(StandardCharsets.UTF_8));
+      channel.force(true);
+    }
+  }
+
+  static void syncDirectory(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
@@ -22,14 +34,14 @@ final class DurableFiles {
   /** Renames the synced file {@code source} atomically, and replaces any {@code target}. */
   static void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(getParent(target));
+    syncDirectory(getParent(target));
   }
 
   static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      Files.createDirectory(directory);
-      syncPath(getParent(directory));
+      PrivateFiles.createDirectories(directory);
+      syncDirectory(getParent(directory));
     }
   }
 

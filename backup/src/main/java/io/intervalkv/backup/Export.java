@@ -32,7 +32,7 @@ public final class Export {
       throws IOException, InterruptedException {
     Target target = new Target(file, namespaces.stream().distinct().sorted().toList());
     if (!Files.exists(target.getWorkDirectory())) {
-      target.checkDestination(false);
+      target.prepareDestination(false);
     }
     return SnapshotCopy.copySnapshot(database, target, pinDuration, settings);
   }
@@ -62,7 +62,7 @@ public final class Export {
     }
 
     @Override
-    public void checkDestination(boolean hasCheckpoint) {
+    public void prepareDestination(boolean hasCheckpoint) {
       if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
         throw new TransferException(file + " already exists");
       }
@@ -96,7 +96,7 @@ public final class Export {
     @Override
     public void publishFiles(SnapshotToken token, List<FileSummary> files, Path temporaryFile)
         throws IOException {
-      checkDestination(true);
+      prepareDestination(true);
       DurableFiles.moveFile(getOutputFile(0), file);
     }
 

@@ -2,9 +2,11 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Writes the rows of a JSON Lines file, after it has checked all lines. */
@@ -12,7 +14,7 @@ public final class Import {
   private static final int MAX_REPORTED_LINE_COUNT = 100;
 
   private record CheckedFile(
-      String contentId, VerifiedChecksums checksums, TransferResult result) {}
+      Path file, String contentId, VerifiedChecksums checksums, TransferResult result) {}
 
   private Import() {}
 
@@ -22,26 +24,91 @@ public final class Import {
     return checkLines(file, settings).result();
   }
 
-  /** Overwrites the keys that exist. The last line of a key wins. */
-  public static TransferResult importRows(Database database, Path file, TransferSettings settings)
+  /**
+   * The last line of a key wins. With {@link TransferSettings#isResumeAllowed}, it only continues
+   * the import of the same content, and never starts one.
+   */
+  public static TransferResult importRows(
+      Database database, Path file, ExistingRowPolicy policy, TransferSettings settings)
       throws IOException, InterruptedException {
-    CheckedFile checkedFile = checkLines(file, settings);
+    CheckedFile input = checkLines(file, settings);
+    WriteJob newJob = WriteJob.createImport(file, input.contentId());
+    WriteJob job =
+        Retries.runTransaction(
+            database,
+            settings,
+            view ->
+                settings.isResumeAllowed()
+                    ? ImportJobs.requireStoredJob(view, newJob)
+                    : ImportJobs.checkNewJob(view, newJob));
+    if (job.equals(newJob) && policy == ExistingRowPolicy.REFUSE) {
+      checkExistingRows(database, input, settings);
+    }
+    BatchWriter writer = new BatchWriter(database, settings, job.runId());
     try {
-      JobWriter writer =
-          JobWriter.startJob(
-              database, settings, WriteJob.createImport(file, checkedFile.contentId()));
-      writeRows(file, checkedFile, writer, settings);
-      writer.removeJob();
+      if (job.equals(newJob)) {
+        Retries.runTransaction(
+            database, settings, transaction -> ImportJobs.startJob(transaction, job));
+      } else if (Retries.runTransaction(
+          database, settings, view -> ImportJobs.isComplete(view, job))) {
+        settings.log().accept("the import was already complete, so nothing was written");
+        writer.deleteProgress();
+        return input.result();
+      } else {
+        settings.log().accept("resuming the " + job.describeJob());
+      }
+      long[] positions = writer.readPositions(ImportBatcher.SEQUENCE_COUNT);
+      visitBatches(
+          "import", input, positions, new ImportWriter(writer, job, policy)::writeBatch, settings);
+      Retries.runTransaction(
+          database, settings, transaction -> ImportJobs.completeJob(transaction, job));
     } catch (IOException | DatabaseException exception) {
       throw TransferException.createInterruption("import", exception);
     }
-    return checkedFile.result();
+    writer.deleteProgress();
+    return input.result();
   }
 
   /** Removes the record of an incomplete import. Its rows stay, and the file need not exist. */
   public static void abandonImport(Database database, Path file, TransferSettings settings)
       throws InterruptedException {
-    JobWriter.abandonJob(database, settings, WriteJob.createImport(file, ""));
+    WriteJob template = WriteJob.createImport(file, "");
+    Key key = template.getKey();
+    WriteJob job =
+        Retries.runTransaction(database, settings, view -> WriteJob.readJob(view, key))
+            .orElseThrow(
+                () -> new TransferException("the cluster has no " + template.describeJob()));
+    Retries.runTransaction(
+        database,
+        settings,
+        transaction -> {
+          if (WriteJob.readJob(transaction, key).equals(Optional.of(job))) {
+            transaction.restoreRow(key, null);
+          }
+          return true;
+        });
+    new BatchWriter(database, settings, job.runId()).deleteProgress();
+  }
+
+  /** Refuses an import before its first write. Each batch repeats the check when it commits. */
+  private static void checkExistingRows(
+      Database database, CheckedFile input, TransferSettings settings)
+      throws IOException, InterruptedException {
+    Throttle throttle = Throttle.createForReads(database, settings);
+    ImportBatcher.BatchHandler handler =
+        batch -> {
+          throttle.waitForBatch(
+              batch.rows().size(),
+              batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
+          Retries.runTransaction(
+              database,
+              settings,
+              view -> {
+                ImportWriter.checkBatch(view, batch);
+                return true;
+              });
+        };
+    visitBatches("comparison", input, new long[ImportBatcher.SEQUENCE_COUNT], handler, settings);
   }
 
   private static CheckedFile checkLines(Path file, TransferSettings settings)
@@ -71,15 +138,21 @@ public final class Import {
         settings.log().accept("warning: " + file + " has no rows");
       }
       return new CheckedFile(
+          file,
           contentId,
           checksums,
           new TransferResult(checker.rowCount, reader.getVisitedByteCount(), null));
     }
   }
 
-  private static void writeRows(
-      Path file, CheckedFile checkedFile, JobWriter writer, TransferSettings settings)
+  private static void visitBatches(
+      String phase,
+      CheckedFile checkedFile,
+      long[] positions,
+      ImportBatcher.BatchHandler handler,
+      TransferSettings settings)
       throws IOException, InterruptedException {
+    Path file = checkedFile.file();
     JsonLinesReader reader =
         new JsonLinesReader(
             file,
@@ -89,8 +162,9 @@ public final class Import {
               }
             });
     try (Progress progress =
-            createProgress("import", reader, checkedFile.result().byteCount(), settings);
-        ImportBatcher batcher = new ImportBatcher(writer, settings.parallelism(), progress)) {
+            createProgress(phase, reader, checkedFile.result().byteCount(), settings);
+        ImportBatcher batcher =
+            new ImportBatcher(handler, positions, settings.parallelism(), progress)) {
       JsonLinesReader.LineVisitor visitor =
           new JsonLinesReader.LineVisitor() {
             @Override

@@ -15,9 +15,16 @@ final class ImportBatcher implements AutoCloseable {
   /** Part of the stored progress, whose positions are line numbers. */
   private static final int SEQUENCE_BITS = 6;
 
+  static final int SEQUENCE_COUNT = 1 << SEQUENCE_BITS;
+
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int BATCH_BYTES = 512 << 10;
   private static final int QUEUED_BATCH_COUNT = 8;
+
+  /** Called concurrently for different sequences. */
+  interface BatchHandler {
+    void handleBatch(Batch batch) throws InterruptedException;
+  }
 
   private static final class Sequence {
     List<Row> rows = new ArrayList<>();
@@ -27,16 +34,19 @@ final class ImportBatcher implements AutoCloseable {
     Future<Boolean> pendingBatch = CompletableFuture.completedFuture(true);
   }
 
-  private final JobWriter writer;
+  private final BatchHandler handler;
   private final Progress progress;
   private final List<Sequence> sequences = new ArrayList<>();
   private final Semaphore batchPermits;
   private final WorkerPool pool;
 
-  ImportBatcher(JobWriter writer, int parallelism, Progress progress) throws InterruptedException {
-    this.writer = writer;
+  /**
+   * @param positions the last line of each sequence that an earlier run has handled
+   */
+  ImportBatcher(BatchHandler handler, long[] positions, int parallelism, Progress progress) {
+    this.handler = handler;
     this.progress = progress;
-    for (long position : writer.readPositions(1 << SEQUENCE_BITS)) {
+    for (long position : positions) {
       Sequence sequence = new Sequence();
       sequence.submittedLineNumber = position;
       sequences.add(sequence);
@@ -59,7 +69,7 @@ final class ImportBatcher implements AutoCloseable {
     }
   }
 
-  /** Returns when all rows have committed. */
+  /** Returns when all rows were handled. */
   void flushRows() throws IOException, InterruptedException {
     for (int sequenceIndex = 0; sequenceIndex < sequences.size(); sequenceIndex++) {
       if (!sequences.get(sequenceIndex).rows.isEmpty()) {
@@ -87,7 +97,7 @@ final class ImportBatcher implements AutoCloseable {
         pool.submitCall(
             () -> {
               try {
-                writer.writeBatch(sequenceIndex, start, end, rows);
+                handler.handleBatch(new Batch(sequenceIndex, start, end, rows));
                 progress.addWork(rows.size(), Row.sumSizeBytes(rows));
                 return true;
               } finally {

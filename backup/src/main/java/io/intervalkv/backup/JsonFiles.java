@@ -33,10 +33,9 @@ final class JsonFiles {
   /** Replaces {@code file} atomically and durably, through {@code temporaryFile}. */
   static void writeFile(Path file, Path temporaryFile, Record content) throws IOException {
     JsonElement tree = GSON.toJsonTree(content);
-    Files.writeString(
+    DurableFiles.writeFile(
         temporaryFile,
         GSON.toJson(new Envelope(FORMAT_VERSION, computeChecksum(tree), tree)) + "\n");
-    DurableFiles.syncPath(temporaryFile);
     DurableFiles.moveFile(temporaryFile, file);
   }
 
@@ -64,7 +63,7 @@ final class JsonFiles {
   }
 
   /** Covers the compact form, so indentation and line endings do not matter. */
-  private static long computeChecksum(JsonElement content) {
+  static long computeChecksum(JsonElement content) {
     CRC32C checksum = new CRC32C();
     checksum.update(content.toString().getBytes(StandardCharsets.UTF_8));
     return checksum.getValue();

@@ -33,6 +33,12 @@ record Manifest(String snapshotToken, String snapshotTime, List<FileSummary> fil
     return JsonFiles.readFile(resolveManifest(directory), Manifest.class);
   }
 
+  /** Covers the files, because the positions of a restore are offsets in them. */
+  String computeBackupId() {
+    return "the snapshot %s with CRC-32C %08x"
+        .formatted(snapshotToken, JsonFiles.computeChecksum(JsonFiles.GSON.toJsonTree(this)));
+  }
+
   TransferResult createResult() {
     return FileSummary.createResult(files, SnapshotToken.parse(snapshotToken));
   }

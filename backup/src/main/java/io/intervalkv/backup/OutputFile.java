@@ -1,6 +1,7 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.EnumerationCursor;
+import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -27,20 +28,24 @@ final class OutputFile implements AutoCloseable {
    * Creates the file, or discards the bytes that were appended after {@code state}.
    *
    * @param shouldStayOpen whether to sync through one descriptor, which {@link #close} releases.
-   *     Linux promises to report a failed writeback only to the descriptors that were open then.
+   *     Linux promises to report a failed writeback only to the descriptors that were open then, so
+   *     any other file is synced before each descriptor that changed it is closed.
    */
   OutputFile(Path path, State state, boolean shouldStayOpen) throws IOException {
     this.path = path;
     this.summary = state.summary();
     state.cursors().forEach(text -> cursors.add(EnumerationCursor.parse(text)));
     try (FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        PrivateFiles.openFile(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       if (channel.size() < summary.byteCount()) {
         throw new TransferException(
             "%s has %d bytes, but its checkpoint has %d; discard the progress with --abandon"
                 .formatted(path, channel.size(), summary.byteCount()));
       }
       channel.truncate(summary.byteCount());
+      if (!shouldStayOpen) {
+        channel.force(true);
+      }
     }
     syncChannel = shouldStayOpen ? FileChannel.open(path, StandardOpenOption.WRITE) : null;
   }
@@ -66,6 +71,9 @@ final class OutputFile implements AutoCloseable {
       while (page.bytes().hasRemaining()) {
         offset += channel.write(page.bytes(), offset);
       }
+      if (syncChannel == null && offset > summary.byteCount()) {
+        channel.force(true);
+      }
     }
     summary = new FileSummary(summary.rowCount() + rowCount, offset, page.checksum());
     cursors.remove(cursor);
@@ -78,12 +86,8 @@ final class OutputFile implements AutoCloseable {
     synchronized (this) {
       state = new State(summary, cursors.stream().map(EnumerationCursor::toString).toList());
     }
-    if (state.summary().byteCount() != syncedByteCount) {
-      if (syncChannel == null) {
-        DurableFiles.syncPath(path);
-      } else {
-        syncChannel.force(true);
-      }
+    if (syncChannel != null && state.summary().byteCount() != syncedByteCount) {
+      syncChannel.force(true);
       syncedByteCount = state.summary().byteCount();
     }
     return state;

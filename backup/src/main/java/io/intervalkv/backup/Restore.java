@@ -2,87 +2,98 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
-import io.intervalkv.client.EnumerationCursor;
-import io.intervalkv.client.EnumerationPage;
-import io.intervalkv.client.PinnedSnapshot;
-import io.intervalkv.client.VersionedValue;
-import io.intervalkv.protocol.Key;
+import io.intervalkv.client.RestoreRun;
+import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.Queue;
 
-/** Writes the rows of a backup into a cluster with any shard count. */
+/**
+ * Gives an empty cluster with any shard count the state of a backup. Meanwhile its nodes serve only
+ * the session {@code database}, which must have no other user.
+ */
 public final class Restore {
-  private static final Duration EMPTINESS_PIN_DURATION = Duration.ofMinutes(10);
-  private static final int EMPTINESS_PAGE_ROW_COUNT = 100;
-
   private Restore() {}
 
-  /**
-   * Verifies the whole backup, and then writes it.
-   *
-   * @param isOverwriteAllowed whether the cluster may hold rows; those that the backup lacks stay
-   */
+  /** Verifies the whole backup, and then writes it. */
   public static TransferResult restoreBackup(
-      Database database, Path directory, boolean isOverwriteAllowed, TransferSettings settings)
+      Database database, Path directory, TransferSettings settings)
       throws IOException, InterruptedException {
     BackupReader reader = new BackupReader(directory, settings);
-    Manifest manifest = reader.getManifest();
-    WriteJob job = WriteJob.createRestore(directory, "the snapshot " + manifest.snapshotToken());
-    // Also before the verification, which can take long.
-    checkCluster(database, job, isOverwriteAllowed, settings);
-    reader.verifyFiles();
-    checkCluster(database, job, isOverwriteAllowed, settings);
-    try {
-      JobWriter writer = JobWriter.startJob(database, settings, job);
-      reader.visitVerifiedBlocks(
-          "restore",
-          writer.readPositions(manifest.files().size()),
-          (fileIndex, offset, block) ->
-              writer.writeBatch(fileIndex, offset, block.endOffset(), block.rows()));
-      writer.removeJob();
-    } catch (IOException | DatabaseException exception) {
-      throw TransferException.createInterruption("restore", exception);
-    }
-    return manifest.createResult();
-  }
-
-  /** Removes the record of the cluster's incomplete restore. Its rows stay. */
-  public static void abandonRestore(Database database, Path directory, TransferSettings settings)
-      throws InterruptedException {
-    JobWriter.abandonJob(database, settings, WriteJob.createRestore(directory, ""));
-  }
-
-  private static void checkCluster(
-      Database database, WriteJob job, boolean isOverwriteAllowed, TransferSettings settings)
-      throws InterruptedException {
-    if (JobWriter.findResumableJob(database, settings, job).isPresent() || isOverwriteAllowed) {
-      return;
-    }
-    Optional<Key> key = Retries.callWithRetries(settings, () -> findAnyKey(database));
-    if (key.isPresent()) {
-      throw new TransferException(
-          "the cluster is not empty: it has rows in the namespace \"%s\"; restore into a new cluster, or merge with --overwrite"
-              .formatted(key.get().getNamespace()));
-    }
-  }
-
-  private static Optional<Key> findAnyKey(Database database) {
-    try (PinnedSnapshot snapshot = database.pinSnapshot(EMPTINESS_PIN_DURATION)) {
-      Queue<EnumerationCursor> cursors = new ArrayDeque<>(snapshot.createCursorsForAllNamespaces());
-      while (!cursors.isEmpty()) {
-        EnumerationPage page = snapshot.readPage(cursors.remove(), EMPTINESS_PAGE_ROW_COUNT);
-        for (VersionedValue row : page.rows()) {
-          if (!WriteJob.isJobKey(row.key())) {
-            return Optional.of(row.key());
-          }
+    String backupId = reader.getManifest().computeBackupId();
+    String path = WriteJob.formatPath(directory);
+    boolean isResumeAllowed = settings.isResumeAllowed();
+    try (RestoreRun run = database.createRestoreRun()) {
+      // Also before the verification, which can take long.
+      Retries.awaitWithRetries(settings, () -> run.checkCluster(backupId, isResumeAllowed));
+      reader.verifyFiles();
+      try {
+        RestoreRecord record =
+            Retries.awaitWithRetries(
+                settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
+        BatchWriter writer = createWriter(database, settings, record);
+        if (record.phase() == Phase.COMPLETE) {
+          settings.log().accept("the restore was already complete, so nothing was written");
+        } else {
+          writeBlocks(reader, writer);
+          Retries.awaitWithRetries(settings, run::unlockCluster);
         }
-        page.nextCursor().ifPresent(cursors::add);
+        writer.deleteProgress();
+        deleteJobRow(database, settings);
+      } catch (IOException | DatabaseException exception) {
+        throw TransferException.createInterruption("restore", exception);
       }
-      return Optional.empty();
     }
+    return reader.getManifest().createResult();
+  }
+
+  /** Deletes the rows of the cluster's incomplete restore, and unlocks the cluster. */
+  public static void abandonRestore(Database database, TransferSettings settings)
+      throws IOException, InterruptedException {
+    try (RestoreRun run = database.createRestoreRun()) {
+      RestoreRecord record = Retries.awaitWithRetries(settings, run::beginDeleting);
+      if (record.phase() == Phase.DELETING) {
+        RowDeletion.deleteAllRows(database, settings);
+        Retries.awaitWithRetries(settings, run::unlockCluster);
+      }
+      createWriter(database, settings, record).deleteProgress();
+      boolean hadJobRow = deleteJobRow(database, settings);
+      if (!hadJobRow && (record.phase() == Phase.COMPLETE || record.sequenceNumber() == 0)) {
+        throw new TransferException(
+            "the cluster has no incomplete restore, and no row was deleted");
+      }
+    }
+  }
+
+  private static BatchWriter createWriter(
+      Database database, TransferSettings settings, RestoreRecord record) {
+    return new BatchWriter(database, settings, Long.toHexString(record.jobId()));
+  }
+
+  private static void writeBlocks(BackupReader reader, BatchWriter writer)
+      throws IOException, InterruptedException {
+    reader.visitVerifiedBlocks(
+        "restore",
+        writer.readPositions(reader.getManifest().files().size()),
+        (fileIndex, offset, block) ->
+            writer.writeBatch(
+                new Batch(fileIndex, offset, block.endOffset(), block.rows()),
+                transaction ->
+                    block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value()))));
+  }
+
+  /** Deletes the row that marks an incomplete restore of release 0.1.0; returns if it existed. */
+  private static boolean deleteJobRow(Database database, TransferSettings settings)
+      throws InterruptedException {
+    return Retries.runTransaction(
+        database,
+        settings,
+        transaction -> {
+          Optional<WriteJob> job =
+              WriteJob.listJobs(transaction).stream().filter(WriteJob::isRestore).findFirst();
+          job.ifPresent(restore -> transaction.restoreRow(restore.getKey(), null));
+          return job.isPresent();
+        });
   }
 }

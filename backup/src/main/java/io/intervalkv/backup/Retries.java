@@ -1,10 +1,17 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.RestoreInProgressException;
+import io.intervalkv.client.RestoreRefusedException;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Repeats idempotent calls while the cluster is unavailable or overloaded. */
@@ -13,12 +20,33 @@ final class Retries {
 
   private Retries() {}
 
+  static <T> T runTransaction(
+      Database database, TransferSettings settings, Function<Transaction, T> body)
+      throws InterruptedException {
+    return callWithRetries(settings, () -> database.runTransaction(body));
+  }
+
+  static <T> T awaitWithRetries(TransferSettings settings, Supplier<CompletableFuture<T>> call)
+      throws InterruptedException {
+    return callWithRetries(
+        settings,
+        () -> {
+          try {
+            return call.get().join();
+          } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+          }
+        });
+  }
+
   static <T> T callWithRetries(TransferSettings settings, Supplier<T> call)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       try {
         return call.get();
+      } catch (RestoreInProgressException | RestoreRefusedException refusal) {
+        throw new TransferException(String.valueOf(refusal.getMessage()), refusal);
       } catch (DatabaseUnavailableException
           | OutcomeUnknownException
           | TransactionAbortedException

@@ -2,7 +2,6 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
-import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
@@ -25,16 +24,14 @@ final class SnapshotCopy {
   private static final int MAX_OPEN_FILE_COUNT = 512;
 
   private static final int PAGE_ROW_COUNT = 1000;
-  private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(30);
 
   private final PinnedSnapshot snapshot;
   private final CopyTarget target;
   private final WorkDirectory workDirectory;
-  private final Duration pinDuration;
+  private final PinRenewal renewal;
   private final TransferSettings settings;
   private final Throttle throttle;
   private final List<OutputFile> files = new ArrayList<>();
-  private long renewalNanos = System.nanoTime();
 
   private SnapshotCopy(
       PinnedSnapshot snapshot,
@@ -46,7 +43,7 @@ final class SnapshotCopy {
     this.snapshot = snapshot;
     this.target = target;
     this.workDirectory = workDirectory;
-    this.pinDuration = pinDuration;
+    this.renewal = new PinRenewal(snapshot, pinDuration, settings.log());
     this.settings = settings;
     this.throttle = throttle;
   }
@@ -57,7 +54,7 @@ final class SnapshotCopy {
     try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(target.getWorkDirectory())) {
       boolean isResumed = workDirectory.hasCheckpoint();
       if (!isResumed) {
-        target.checkDestination(false);
+        target.prepareDestination(false);
       }
       WorkDirectory.Checkpoint checkpoint =
           isResumed
@@ -79,16 +76,16 @@ final class SnapshotCopy {
               && target.isPublished(snapshot.getToken(), checkpoint.getSummaries())) {
             return copy.finishCopy(checkpoint.getSummaries());
           }
-          target.checkDestination(true);
+          target.prepareDestination(true);
           if (!checkpoint.hasAllRows()) {
-            copy.renewPin();
+            copy.renewal.renewPin();
           }
           settings.log().accept("resuming at version " + snapshot.getToken().version());
         }
         return copy.copyRows(checkpoint.files());
       } catch (SnapshotTooOldException exception) {
         throw new TransferException(
-            "the snapshot of the incomplete %s has expired (%s); discard it with --abandon, and start again"
+            "the pin of the incomplete %s has expired or was ended (%s); discard it with --abandon, and start again"
                 .formatted(target.getOperation(), exception.getMessage()),
             exception);
       } catch (IOException | DatabaseException exception) {
@@ -191,7 +188,7 @@ final class SnapshotCopy {
   }
 
   private TransferResult copyPages() throws IOException, InterruptedException {
-    DurableFiles.syncPath(DurableFiles.getParent(target.getOutputFile(0)));
+    DurableFiles.syncDirectory(DurableFiles.getParent(target.getOutputFile(0)));
     try (Progress progress =
         new Progress(target.getOperation(), this::describeCompletion, settings.log())) {
       List<PageSequence> sequences = new ArrayList<>();
@@ -208,7 +205,7 @@ final class SnapshotCopy {
 
   /** Runs again if the process ends after the publication, and before it deletes the checkpoint. */
   private TransferResult finishCopy(List<FileSummary> summaries) throws IOException {
-    DurableFiles.syncPath(DurableFiles.getParent(target.getWorkDirectory()));
+    DurableFiles.syncDirectory(DurableFiles.getParent(target.getWorkDirectory()));
     try {
       snapshot.release();
     } catch (DatabaseException exception) {
@@ -228,20 +225,7 @@ final class SnapshotCopy {
 
   private void runMaintenance() throws IOException {
     var _ = writeCheckpoint();
-    if (System.nanoTime() - renewalNanos
-        >= Math.min(pinDuration.toNanos() / 4, MAX_RENEWAL_INTERVAL.toNanos())) {
-      renewPin();
-    }
-  }
-
-  private void renewPin() {
-    try {
-      snapshot.renew(pinDuration);
-      renewalNanos = System.nanoTime();
-    } catch (DatabaseUnavailableException exception) {
-      // The next maintenance repeats it. A read below an expired pin fails, and is never wrong.
-      settings.log().accept("the pin was not renewed: " + exception.getMessage());
-    }
+    renewal.renewPinIfDue();
   }
 
   private WorkDirectory.Checkpoint writeCheckpoint() throws IOException {

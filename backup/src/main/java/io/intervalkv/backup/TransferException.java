@@ -27,6 +27,10 @@ public final class TransferException extends RuntimeException {
         description + "; continue it with --resume, or discard its progress with --abandon");
   }
 
+  static TransferException createTakeover() {
+    return new TransferException("another process has continued, finished or abandoned this run");
+  }
+
   static TransferException createChangedInput(Path file) {
     return new TransferException(
         file

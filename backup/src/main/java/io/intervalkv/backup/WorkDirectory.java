@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,7 +34,8 @@ final class WorkDirectory implements AutoCloseable {
   static WorkDirectory lockDirectory(Path path) throws IOException {
     DurableFiles.createDirectories(path);
     FileChannel channel =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        PrivateFiles.openFile(
+            path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {
       channel.close();
       throw new TransferException("another process is using " + path);

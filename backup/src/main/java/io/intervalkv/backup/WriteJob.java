@@ -1,10 +1,10 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.ReadView;
+import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Value;
-import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,47 +14,47 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * A restore or an import that has started and not finished. The cluster stores it, so every process
- * can see that the data is incomplete.
+ * An import that has started. The cluster stores it as a row, so every process can see that the
+ * data is incomplete.
  *
- * @param operation "restore" or "import"
+ * @param operation "import", or "restore" for a restore that release 0.1.0 left incomplete
  * @param path the absolute path of the input
  * @param contentId identifies the content of the input, which a resumed run must not change
  * @param runId distinguishes this job from earlier ones with the same input
  */
 public record WriteJob(String operation, String path, String contentId, String runId) {
-  private static final String RESTORE = "restore";
   private static final String JOB_PREFIX = "job/";
-  private static final Key PARTITION =
-      Key.of("state").withNamespace(Key.RESERVED_NAMESPACE_PREFIX + "transfer");
-
-  static WriteJob createRestore(Path directory, String contentId) {
-    return createJob(RESTORE, directory, contentId);
-  }
+  private static final Key PARTITION = Key.of("state").withNamespace(RestoreRun.PROGRESS_NAMESPACE);
 
   static WriteJob createImport(Path file, String contentId) {
-    return createJob("import", file, contentId);
+    return new WriteJob("import", formatPath(file), contentId, UUID.randomUUID().toString());
   }
 
-  private static WriteJob createJob(String operation, Path input, String contentId) {
-    return new WriteJob(
-        operation,
-        input.toAbsolutePath().normalize().toString(),
-        contentId,
-        UUID.randomUUID().toString());
+  static String formatPath(Path input) {
+    return input.toAbsolutePath().normalize().toString();
   }
 
+  /** Returns the jobs that are incomplete. */
   public static List<WriteJob> listJobs(ReadView view) {
-    return scanRows(view, JOB_PREFIX).stream()
-        .map(row -> decodeJob(row.value().orElseThrow()))
-        .toList();
+    List<WriteJob> jobs = new ArrayList<>();
+    Optional<ScanQuery> query = Optional.of(createQuery(JOB_PREFIX));
+    while (query.isPresent()) {
+      ScanPage page = view.scan(query.get());
+      page.rows().forEach(row -> jobs.add(decodeJob(row.value().orElseThrow())));
+      query = page.continuation();
+    }
+    return jobs;
   }
 
-  public boolean isRestore() {
-    return operation.equals(RESTORE);
+  static Optional<WriteJob> readJob(ReadView view, Key key) {
+    return view.get(key).map(WriteJob::decodeJob);
   }
 
-  public String describeJob() {
+  boolean isRestore() {
+    return operation.equals("restore");
+  }
+
+  String describeJob() {
     return "incomplete " + operation + " of " + path;
   }
 
@@ -62,44 +62,29 @@ public record WriteJob(String operation, String path, String contentId, String r
     return key.isInSamePartition(PARTITION);
   }
 
-  /** A cluster has at most one restore, and one import per path. */
+  /** Returns the key of the job while it is incomplete. */
   Key getKey() {
     return createKey(JOB_PREFIX + operation + (isRestore() ? "" : path));
   }
 
-  Key getPositionKey(int sequenceIndex) {
-    return createKey(getPositionPrefix() + sequenceIndex);
-  }
-
-  List<VersionedValue> listPositionRows(ReadView view) {
-    return scanRows(view, getPositionPrefix());
+  /** Returns the key that holds the latest import of this content, if that is complete. */
+  Key getCompletionKey() {
+    return createKey("complete/" + contentId);
   }
 
   Value encodeJob() {
     return new Value.Bytes(JsonFiles.GSON.toJson(this).getBytes(StandardCharsets.UTF_8));
   }
 
-  static WriteJob decodeJob(byte[] value) {
+  private static WriteJob decodeJob(byte[] value) {
     return JsonFiles.GSON.fromJson(new String(value, StandardCharsets.UTF_8), WriteJob.class);
   }
 
-  private String getPositionPrefix() {
-    return "position/" + runId + "/";
-  }
-
-  private static Key createKey(String sort) {
+  static Key createKey(String sort) {
     return PARTITION.withSort(sort.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static List<VersionedValue> scanRows(ReadView view, String prefix) {
-    List<VersionedValue> rows = new ArrayList<>();
-    Optional<ScanQuery> query =
-        Optional.of(ScanQuery.of(PARTITION).withPrefix(prefix.getBytes(StandardCharsets.UTF_8)));
-    while (query.isPresent()) {
-      ScanPage page = view.scan(query.get());
-      rows.addAll(page.rows());
-      query = page.continuation();
-    }
-    return rows;
+  static ScanQuery createQuery(String prefix) {
+    return ScanQuery.of(PARTITION).withPrefix(prefix.getBytes(StandardCharsets.UTF_8));
   }
 }

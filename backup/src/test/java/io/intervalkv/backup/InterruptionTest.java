@@ -69,7 +69,8 @@ class InterruptionTest {
     String original = "{\"partition\":\"changed\",\"counter\":1}\n".repeat(3000);
     Path file = Files.writeString(directory.resolve("rows"), original);
     String contentId = new JsonLinesReader(file, _ -> {}).visitLines(1, new IgnoringVisitor());
-    JobWriter.startJob(database, RESUMING, WriteJob.createImport(file, contentId));
+    database.runTransaction(
+        transaction -> ImportJobs.startJob(transaction, WriteJob.createImport(file, contentId)));
     // A resumed import logs that between its two passes.
     TransferSettings changingSettings =
         createResumingSettings(
@@ -79,12 +80,13 @@ class InterruptionTest {
               }
             });
 
-    assertThatThrownBy(() -> Import.importRows(database, file, changingSettings))
+    assertThatThrownBy(
+            () -> Import.importRows(database, file, ExistingRowPolicy.REFUSE, changingSettings))
         .hasMessageContaining("has changed");
     assertThat(database.beginSnapshotTransaction().getCounter(Key.of("changed"))).isEmpty();
 
     writeFile(file, original);
-    Import.importRows(database, file, RESUMING);
+    Import.importRows(database, file, ExistingRowPolicy.REFUSE, RESUMING);
     assertThat(database.beginSnapshotTransaction().getCounter(Key.of("changed"))).hasValue(1);
   }
 

@@ -19,6 +19,7 @@ import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.RestoreRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,18 +107,29 @@ class TransferCommandsTest {
 
     try (LocalCluster target = startCluster(1, 3);
         Database database = connect(target)) {
-      Key writtenKey = killAfterFirstBatch(target, database, "restore", directory, LOW_RATE);
-      assertThat(runSuccessfully(target, "status")).contains("incomplete restore of " + directory);
+      Process process = startCommand(target, "restore", directory, LOW_RATE);
+      try {
+        waitUntil(TIMEOUT, () -> isRestoreWriting(database));
+      } finally {
+        killProcess(process);
+      }
+      assertThat(runSuccessfully(target, "status"))
+          .contains("incomplete restore of " + directory, "refuses applications", "--resume");
       runCommand(target, "restore", directory).assertError(ExitCode.FAILURE, "--resume");
       runCommand(target, "export", directory.resolve("export"))
-          .assertError(ExitCode.FAILURE, "incomplete restore");
-      assertResumedOnce(target, database, writtenKey, "restore", directory);
+          .assertError(ExitCode.FAILURE, "until its restore is complete");
+      runCommand(target, "put", "key", "value")
+          .assertError(ExitCode.UNAVAILABLE, "until its restore is complete");
+      runSuccessfully(target, "restore", directory, "--resume", "--unthrottled");
+      assertRows(database, ROWS);
+      assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");
       assertThat(database.runTransaction(IDEMPOTENT, ResultCodec.STRING, _ -> "second result"))
           .isEqualTo("first result");
 
       runCommand(target, "restore", directory)
-          .assertError(ExitCode.FAILURE, "not empty", "--overwrite");
-      runSuccessfully(target, "restore", directory, "--overwrite", "--unthrottled");
+          .assertError(ExitCode.FAILURE, "not empty", "new cluster");
+      runCommand(target, "restore", directory, "--overwrite")
+          .assertError(ExitCode.USAGE_ERROR, "--overwrite");
       assertRows(database, ROWS);
     }
   }
@@ -184,7 +197,8 @@ class TransferCommandsTest {
       runSuccessfully(target, "import", file, "--abandon");
       runCommand(target, "import", file, "--abandon")
           .assertError(ExitCode.FAILURE, "no incomplete import");
-      runSuccessfully(target, "import", file, "--unthrottled");
+      assertThat(runCommand(target, "import", file).stderr()).contains("nothing was written");
+      runSuccessfully(target, "import", file, "--overwrite", "--unthrottled");
 
       assertRows(database, Map.of(Key.of("k"), new Value.Counter(19_999)));
     }
@@ -222,6 +236,14 @@ class TransferCommandsTest {
 
     assertRows(database, expectedRows);
     assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");
+  }
+
+  private static boolean isRestoreWriting(Database database) {
+    return database.getClusterStatus().nodes().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .flatMap(node -> node.replicas().stream())
+        .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
+        .anyMatch(lock -> lock.phase() == RestoreRecord.Phase.WRITING);
   }
 
   private static void assertRows(Database database, Map<Key, Value> expectedRows) {

@@ -199,6 +199,9 @@ public interface Database extends AutoCloseable {
   /** Returns the newest cluster map that this session has loaded. */
   ClusterMap getClusterMap();
 
+  /** Only for tools that restore a backup. Sends no request. */
+  RestoreRun createRestoreRun();
+
   /** Returns the totals of the session's event loop; zeros if it has no real sockets. */
   NetworkCounters getNetworkCounters();
 

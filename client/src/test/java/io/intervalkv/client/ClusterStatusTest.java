@@ -19,7 +19,8 @@ class ClusterStatusTest extends ScriptedSessionFixture {
               call.nodeId() == 2 ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
           List<ReplicaStatus> replicas =
               IntStream.range(0, 3)
-                  .mapToObj(shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0, List.of()))
+                  .mapToObj(
+                      shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0, List.of(), null))
                   .toList();
           call.sendReply(
               new Reply.StatusReply(new NodeStatus(call.nodeId(), List.of(), replicas, Map.of())));

@@ -1,9 +1,7 @@
 package io.intervalkv.cli.status;
 
 import com.google.gson.Gson;
-import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
-import io.intervalkv.backup.WriteJob;
 import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ErrorReporter;
@@ -11,10 +9,7 @@ import io.intervalkv.cli.ExitCode;
 import io.intervalkv.cli.FieldEscaper;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
-import io.intervalkv.client.SnapshotFreshness;
-import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.PrintableText;
 import io.intervalkv.protocol.cluster.AccessRole;
@@ -58,7 +53,7 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ClusterStatus status;
     ReplicaComparison.Result comparison;
-    List<WriteJob> jobs;
+    List<IncompleteOperation> operations;
     long deadlineNanos = computeDeadlineNanos();
     try (Database database = connectBefore(deadlineNanos)) {
       status = StatusSampler.sampleStatus(database::getClusterStatus);
@@ -66,7 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
         Thread.sleep(POLL_INTERVAL);
         status = database.getClusterStatus();
       }
-      jobs = status.isServing() && canReadRows() ? listJobs(database) : null;
+      operations = IncompleteOperation.listOperations(database, status, canReadRows());
       comparison =
           isComparisonRequested
               ? ReplicaComparison.compareReplicas(
@@ -75,7 +70,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (clientOptions.isJson) {
       JsonObject fields = StatusJson.createJson(status, listContendedKeys(status));
-      fields.add("incomplete_operations", jobs == null ? null : createJobsJson(jobs));
+      fields.add(
+          "incomplete_operations",
+          operations == null ? null : IncompleteOperation.createJson(operations));
       if (comparison != null) {
         fields.addProperty("equal_replica_shard_count", comparison.equalShardCount());
         fields.add("replica_mismatches", new Gson().toJsonTree(comparison.mismatches()));
@@ -86,8 +83,9 @@ public final class StatusCommand implements Callable<Integer> {
       ClientOptions.printJson(fields);
     } else {
       printText(status);
-      if (jobs != null) {
-        jobs.forEach(job -> System.out.println(FieldEscaper.escapeText(job.describeJob())));
+      if (operations != null) {
+        operations.forEach(
+            operation -> System.out.println(FieldEscaper.escapeText(operation.formatLine())));
       }
       if (comparison != null) {
         System.out.printf("%d shards have equal replicas%n", comparison.equalShardCount());
@@ -121,29 +119,6 @@ public final class StatusCommand implements Callable<Integer> {
         TlsDirectory.openIfPresent(
             ConnectString.parse(clientOptions.getConnectString()).tlsDirectory());
     return tls == null || tls.hasRole(AccessRole.CLIENT);
-  }
-
-  /** Returns the unfinished restores and imports, or null if their shard does not answer. */
-  private static @Nullable List<WriteJob> listJobs(Database database) {
-    try {
-      return WriteJob.listJobs(
-          database.beginSnapshotTransaction(
-              TransactionOptions.DEFAULT.withTimeout(DatabaseOptions.DEFAULT.statusTimeout()),
-              SnapshotFreshness.FIRST_READ));
-    } catch (DatabaseUnavailableException exception) {
-      return null;
-    }
-  }
-
-  private static JsonArray createJobsJson(List<WriteJob> jobs) {
-    JsonArray elements = new JsonArray();
-    for (WriteJob job : jobs) {
-      JsonObject fields = new JsonObject();
-      fields.addProperty("operation", job.operation());
-      fields.addProperty("path", job.path());
-      elements.add(fields);
-    }
-    return elements;
   }
 
   private void printText(ClusterStatus status) {

@@ -8,7 +8,6 @@ import io.intervalkv.client.Database;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,12 +18,6 @@ public final class RestoreCommand extends WriteJobCommand {
   @Parameters(paramLabel = "DIRECTORY", description = "The output of 'backup'. It is only read.")
   Path directory;
 
-  @Option(
-      names = "--overwrite",
-      description =
-          "Accept a cluster that holds rows. Keys that the backup lacks keep their values.")
-  boolean isOverwriteAllowed;
-
   @Override
   TransferResult verifyInput(TransferSettings settings) throws IOException, InterruptedException {
     return BackupReader.verifyBackup(directory, settings);
@@ -33,11 +26,12 @@ public final class RestoreCommand extends WriteJobCommand {
   @Override
   TransferResult writeRows(Database database, TransferSettings settings)
       throws IOException, InterruptedException {
-    return Restore.restoreBackup(database, directory, isOverwriteAllowed, settings);
+    return Restore.restoreBackup(database, directory, settings);
   }
 
   @Override
-  void abandonJob(Database database, TransferSettings settings) throws InterruptedException {
-    Restore.abandonRestore(database, directory, settings);
+  void abandonJob(Database database, TransferSettings settings)
+      throws IOException, InterruptedException {
+    Restore.abandonRestore(database, settings);
   }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 final class TransferOptions {
   @Mixin ClientOptions clientOptions;
 
-  @Option(names = "--resume", description = "Continue an interrupted run, if there is one.")
+  @Option(names = "--resume", description = "Continue an interrupted run.")
   boolean isResumeAllowed;
 
   @Option(names = "--abandon", description = "Only discard the progress of an interrupted run.")

@@ -22,7 +22,7 @@ abstract class WriteJobCommand implements Callable<Integer> {
       throws IOException, InterruptedException;
 
   abstract void abandonJob(Database database, TransferSettings settings)
-      throws InterruptedException;
+      throws IOException, InterruptedException;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -158,7 +158,8 @@ class StatusTextTest {
                 1,
                 0,
                 0,
-                List.of()));
+                List.of(),
+                null));
       }
     }
     return new ClusterStatus.NodeReport(

@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
+import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.protocol.AbortReason;
 import java.util.List;
@@ -94,6 +95,10 @@ final class AttemptCommit {
     if (readFailure instanceof DatabaseOverloadedException) {
       return new CommitResult.Aborted(
           AbortReason.OVERLOADED, null, String.valueOf(readFailure.getMessage()));
+    }
+    if (readFailure instanceof RestoreInProgressException) {
+      return new CommitResult.Aborted(
+          AbortReason.RESTORE_IN_PROGRESS, null, String.valueOf(readFailure.getMessage()));
     }
     if (readFailure instanceof KeyOverloadedException overload) {
       return overload.getResult();

@@ -7,6 +7,7 @@ import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.SnapshotFreshness;
@@ -216,6 +217,11 @@ final class SessionDatabase implements Database {
     session.submitOperation(
         result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
     return Futures.awaitResult(result);
+  }
+
+  @Override
+  public RestoreRun createRestoreRun() {
+    return new RestoreCoordinator(session);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
@@ -212,6 +213,8 @@ final class TransactionRunner<T extends @Nullable Object> {
         recordAttempt(/* isAnswered= */ true);
         result.completeExceptionally(new CounterException(aborted));
       }
+      case RESTORE_IN_PROGRESS ->
+          result.completeExceptionally(new RestoreInProgressException(aborted));
       case KEY_OVERLOADED -> result.completeExceptionally(new KeyOverloadedException(aborted));
       case STALE_READ, WRITE_CONFLICT, DISJOINT_INTERVALS, COUNTER_CHECK_FAILED -> {
         context.recordConflict(aborted, attempt.findExclusiveKeys());

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one replica.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
  * @param contendedKeys the most contended keys, in descending order; empty unless it is the leader
+ * @param restoreLock the applied restore record, if that locks the shard
  */
 public record ReplicaStatus(
     int shardId,
@@ -21,7 +23,8 @@ public record ReplicaStatus(
     long appliedIndex,
     int undecidedCount,
     long maxUndecidedMillis,
-    List<ContendedKey> contendedKeys)
+    List<ContendedKey> contendedKeys,
+    @Nullable RestoreRecord restoreLock)
     implements Encodable {
   /** The ordinals are part of the wire format. */
   public enum Role {
@@ -52,7 +55,8 @@ public record ReplicaStatus(
         appliedIndex,
         undecidedCount,
         maxUndecidedMillis,
-        List.of());
+        List.of(),
+        restoreLock);
   }
 
   @Override
@@ -65,6 +69,7 @@ public record ReplicaStatus(
     writer.writeVarLong(undecidedCount);
     writer.writeVarLong(maxUndecidedMillis);
     writer.writeList(contendedKeys);
+    writer.writeNullable(restoreLock);
   }
 
   public static ReplicaStatus decode(BinaryReader reader) {
@@ -76,6 +81,7 @@ public record ReplicaStatus(
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readVarLong(),
-        reader.readList(ContendedKey::decode));
+        reader.readList(ContendedKey::decode),
+        reader.readNullable(RestoreRecord::decode));
   }
 }

@@ -316,6 +316,18 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Replaces a shard's restore record if {@code record} has a higher sequence number; answered with
+   * {@link Reply.RestoreReply}.
+   */
+  record UpdateRestore(RestoreRecord record) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(13);
+      record.encode(writer);
+    }
+  }
+
+  /**
    * Asks a leader for its oldest undecided votes, and changes nothing; answered with {@link
    * Reply.UndecidedReply}. The answer comes from memory, and does not prove leadership.
    */
@@ -458,6 +470,7 @@ public sealed interface Request extends Encodable {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong());
       case 12 -> new GetChecksum();
+      case 13 -> new UpdateRestore(RestoreRecord.decode(reader));
       case 20 -> new ListUndecided(reader.readVarLong());
       case 29 -> new GetFreshVersion();
       case 32 -> new ListNodes();

@@ -40,6 +40,7 @@ final class FrameGenerator {
             new Request.GetStatus(),
             new Request.GetChecksum(),
             new Request.GetFreshVersion(),
+            new Request.UpdateRestore(generateRestoreRecord()),
             new Request.ListNodes(),
             new Request.SetNodeState(generateInt(), selectConstant(NodeState.values())),
             new Request.AddNode(generateMap().getNode(1)),
@@ -182,7 +183,8 @@ final class FrameGenerator {
         generateLong(),
         generateInt(),
         generateLong(),
-        generateList(() -> new ContendedKey(generateKey(), generateLong())));
+        generateList(() -> new ContendedKey(generateKey(), generateLong())),
+        random.nextBoolean() ? generateRestoreRecord() : null);
   }
 
   private LoopStatus generateLoopStatus() {

@@ -274,7 +274,8 @@ public final class ReplicaDriver implements RequestTarget {
         raft.getAppliedIndex(),
         stateMachine.getUndecidedCount(),
         gate.getMaxUndecidedMillis(),
-        gate.getContendedKeys());
+        gate.getContendedKeys(),
+        stateMachine.findRestoreLock());
   }
 
   /**

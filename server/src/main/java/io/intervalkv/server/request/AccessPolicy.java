@@ -39,6 +39,7 @@ public final class AccessPolicy {
           Request.Enumerate _,
           Request.GetFreshVersion _,
           Request.Pin _,
+          Request.UpdateRestore _,
           Request.Resolve _,
           Request.GetOutcome _ ->
           AccessRole.CLIENT;

@@ -64,6 +64,10 @@ final class ShardLeader implements LeaderService {
       deferredRequests.add(() -> handleRequest(request, responder));
       return;
     }
+    if (!admitRequest(
+        context.restoreLock.checkRequest(request, responder.getRestoreRunId()), responder)) {
+      return;
+    }
     switch (request) {
       case Request.Read read -> {
         if (admitRequest(checker.checkRead(read), responder)) {
@@ -93,6 +97,11 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.GetFreshVersion _ -> sendFreshVersion(responder);
+      case Request.UpdateRestore update -> {
+        if (admitRequest(checker.checkRestore(update.record()), responder)) {
+          context.restoreLock.logRecord(update.record(), responder);
+        }
+      }
       case Request.UpdateIntents update ->
           context.intents.updateIntents(update.ownerId(), update.isRelease());
       case Request.Prepare prepare -> {

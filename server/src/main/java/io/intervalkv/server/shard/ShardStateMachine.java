@@ -234,6 +234,11 @@ public final class ShardStateMachine implements StateMachine {
     return pins;
   }
 
+  @Override
+  public @Nullable RestoreRecord findRestoreLock() {
+    return restore.isLocked() ? restore : null;
+  }
+
   RestoreRecord getRestore() {
     return restore;
   }

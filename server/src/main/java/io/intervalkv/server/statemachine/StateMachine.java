@@ -1,5 +1,8 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.message.RestoreRecord;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The application of one Raft group, confined to its event loop. An instance starts from a {@link
  * ShardState.MemoryImage}, and is replaced when a snapshot is installed.
@@ -13,4 +16,9 @@ public interface StateMachine {
 
   /** Returns the count of votes in the applied log that have no decision. */
   int getUndecidedCount();
+
+  /** Returns the applied restore record if it locks the shard, or null. */
+  default @Nullable RestoreRecord findRestoreLock() {
+    return null;
+  }
 }

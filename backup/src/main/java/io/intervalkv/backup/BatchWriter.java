@@ -1,0 +1,92 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.ScanPage;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Writes the batches of a restore or an import exactly once. The input consists of independent
+ * sequences, and each batch commits together with the new position of its sequence. Thread-safe.
+ */
+final class BatchWriter {
+  private final Database database;
+  private final TransferSettings settings;
+  private final String progressPrefix;
+  private final Throttle throttle;
+
+  BatchWriter(Database database, TransferSettings settings, String jobId) {
+    this.database = database;
+    this.settings = settings;
+    this.progressPrefix = "position/" + jobId + "/";
+    this.throttle = Throttle.createForWrites(database, settings);
+  }
+
+  /** Returns the key of a row that {@link #deleteProgress} deletes. */
+  Key createProgressKey(String name) {
+    return WriteJob.createKey(progressPrefix + name);
+  }
+
+  /** Returns the position of each sequence, which is 0 before its first batch. */
+  long[] readPositions(int sequenceCount) throws InterruptedException {
+    List<Key> keys = IntStream.range(0, sequenceCount).mapToObj(this::createPositionKey).toList();
+    return Retries.callWithRetries(
+            settings, () -> database.beginSnapshotTransaction().getAllCounters(keys))
+        .stream()
+        .mapToLong(position -> position.orElse(0))
+        .toArray();
+  }
+
+  /** Commits the effects of {@code rowWriter}, unless {@code batch} has committed before. */
+  void writeBatch(Batch batch, Consumer<Transaction> rowWriter) throws InterruptedException {
+    throttle.waitForBatch(batch.rows().size(), Row.sumSizeBytes(batch.rows()));
+    Key positionKey = createPositionKey(batch.sequenceIndex());
+    Retries.runTransaction(
+        database,
+        settings,
+        transaction -> {
+          long position = transaction.getCounter(positionKey).orElse(0);
+          if (position == batch.start()) {
+            rowWriter.accept(transaction);
+            transaction.restoreRow(positionKey, new Value.Counter(batch.end()));
+          } else if (position != batch.end()) {
+            // At end, an earlier attempt with an unknown outcome has committed.
+            throw TransferException.createTakeover();
+          }
+          return true;
+        });
+  }
+
+  /** Requires that no batch of the job can commit any more. */
+  void deleteProgress() throws InterruptedException {
+    try {
+      Optional<ScanQuery> query = Optional.of(WriteJob.createQuery(progressPrefix));
+      while (query.isPresent()) {
+        ScanQuery pageQuery = query.get();
+        query =
+            Retries.runTransaction(
+                database,
+                settings,
+                transaction -> {
+                  ScanPage page = transaction.scan(pageQuery);
+                  page.rows().forEach(row -> transaction.restoreRow(row.key(), null));
+                  return page.continuation();
+                });
+      }
+    } catch (DatabaseException exception) {
+      // Only the id of the ended job refers to them, so they have no effect.
+      settings.log().accept("warning: unused position rows remain: " + exception.getMessage());
+    }
+  }
+
+  private Key createPositionKey(int sequenceIndex) {
+    return createProgressKey(Integer.toString(sequenceIndex));
+  }
+}

@@ -1,0 +1,132 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.PrintableText;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes the batches of an import under an {@link ExistingRowPolicy}. Thread-safe.
+ *
+ * <p>A later line may replace what an earlier batch has written, but not what an application has.
+ * So each batch stores the hashes of its keys in the <em>key list</em> of its sequence, which the
+ * next batch archives under its commit version. The version alone would not do: unrelated
+ * transactions can commit at the same one.
+ */
+final class ImportWriter {
+  private final BatchWriter writer;
+  private final WriteJob job;
+  private final ExistingRowPolicy policy;
+
+  ImportWriter(BatchWriter writer, WriteJob job, ExistingRowPolicy policy) {
+    this.writer = writer;
+    this.job = job;
+    this.policy = policy;
+  }
+
+  /** Throws if {@code batch} would change a row of {@code view}. Precedes the first write. */
+  static void checkBatch(ReadView view, Batch batch) {
+    List<VersionedValue> rows = findDifferentRows(view, collectValues(batch));
+    if (!rows.isEmpty()) {
+      throw createConflict(rows.getFirst().key(), "nothing was written; repeat the import with");
+    }
+  }
+
+  void writeBatch(Batch batch) throws InterruptedException {
+    writer.writeBatch(batch, transaction -> writeRows(transaction, batch));
+  }
+
+  private void writeRows(Transaction transaction, Batch batch) {
+    ImportJobs.checkIncomplete(transaction, job);
+    Key listKey = writer.createProgressKey("keys/" + batch.sequenceIndex());
+    VersionedValue previousList = transaction.getAllVersioned(List.of(listKey)).getFirst();
+    if (previousList.typedValue() != null) {
+      transaction.restoreRow(createArchiveKey(batch, previousList), previousList.typedValue());
+    }
+    Map<Key, Value> values = collectValues(batch);
+    if (policy != ExistingRowPolicy.OVERWRITE) {
+      for (Key key : findForeignKeys(transaction, batch, findDifferentRows(transaction, values))) {
+        if (policy == ExistingRowPolicy.REFUSE) {
+          throw createConflict(key, "the import is incomplete; continue it with --resume and");
+        }
+        values.remove(key);
+      }
+    }
+    values.forEach(transaction::restoreRow);
+    transaction.restoreRow(listKey, encodeKeyList(values.keySet()));
+  }
+
+  /** The last line of a key wins. */
+  private static Map<Key, Value> collectValues(Batch batch) {
+    Map<Key, Value> values = new LinkedHashMap<>();
+    batch.rows().forEach(row -> values.put(row.key(), row.value()));
+    return values;
+  }
+
+  /** Returns the rows that differ from {@code values}, and removes the equal ones from that map. */
+  private static List<VersionedValue> findDifferentRows(ReadView view, Map<Key, Value> values) {
+    List<VersionedValue> rows = view.getAllVersioned(List.copyOf(values.keySet()));
+    rows.forEach(row -> values.remove(row.key(), row.typedValue()));
+    return rows.stream()
+        .filter(row -> row.typedValue() != null && values.containsKey(row.key()))
+        .toList();
+  }
+
+  /** Returns the keys of the {@code rows} that no earlier batch of this import has written. */
+  private List<Key> findForeignKeys(ReadView view, Batch batch, List<VersionedValue> rows) {
+    List<Key> archiveKeys =
+        rows.stream().map(row -> createArchiveKey(batch, row)).distinct().toList();
+    Map<Key, byte[]> keyLists = new HashMap<>();
+    for (VersionedValue archived : view.getAllVersioned(archiveKeys)) {
+      archived.value().ifPresent(keyList -> keyLists.put(archived.key(), keyList));
+    }
+    return rows.stream()
+        .filter(
+            row -> {
+              byte[] keyList = keyLists.get(createArchiveKey(batch, row));
+              return keyList == null || !containsKey(keyList, row.key());
+            })
+        .map(VersionedValue::key)
+        .toList();
+  }
+
+  /** Returns the location of the key list that has the write version of {@code row}. */
+  private Key createArchiveKey(Batch batch, VersionedValue row) {
+    return writer.createProgressKey("keys/" + batch.sequenceIndex() + "/" + row.writeVersion());
+  }
+
+  private static Value encodeKeyList(Collection<Key> keys) {
+    ByteBuffer hashes = ByteBuffer.allocate(Integer.BYTES * keys.size());
+    keys.forEach(key -> hashes.putInt(computeHash(key)));
+    return new Value.Bytes(hashes.array());
+  }
+
+  private static boolean containsKey(byte[] keyList, Key key) {
+    IntBuffer hashes = ByteBuffer.wrap(keyList).asIntBuffer();
+    int hash = computeHash(key);
+    return IntStream.range(0, hashes.limit()).anyMatch(index -> hashes.get(index) == hash);
+  }
+
+  private static int computeHash(Key key) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key.encodeToBytes());
+    return (int) checksum.getValue();
+  }
+
+  private static TransferException createConflict(Key key, String consequence) {
+    return new TransferException(
+        "the key %s has another value in the cluster than in the file, and %s --skip-existing or --overwrite"
+            .formatted(PrintableText.abbreviateKey(key), consequence));
+  }
+}

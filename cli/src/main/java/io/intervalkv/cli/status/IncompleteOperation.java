@@ -1,0 +1,79 @@
+package io.intervalkv.cli.status;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import io.intervalkv.backup.WriteJob;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.message.RestoreRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A restore or an import that runs or was interrupted. */
+record IncompleteOperation(String operation, String path, String advice) {
+  /** Returns null if no restore has locked a shard, and the rows of the jobs cannot be read. */
+  static @Nullable List<IncompleteOperation> listOperations(
+      Database database, ClusterStatus status, boolean canReadRows) {
+    Optional<RestoreRecord> lock =
+        status.nodes().stream()
+            .flatMap(report -> Stream.ofNullable(report.status()))
+            .flatMap(node -> node.replicas().stream())
+            .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+            .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
+            .max(Comparator.comparingLong(RestoreRecord::sequenceNumber));
+    if (lock.isPresent()) {
+      return List.of(convertLock(lock.get()));
+    }
+    if (!status.isServing() || !canReadRows) {
+      return null;
+    }
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withTimeout(DatabaseOptions.DEFAULT.statusTimeout());
+    try {
+      return WriteJob.listJobs(database.beginSnapshotTransaction(options)).stream()
+          .map(IncompleteOperation::convertJob)
+          .toList();
+    } catch (DatabaseUnavailableException exception) {
+      return null;
+    }
+  }
+
+  private static IncompleteOperation convertLock(RestoreRecord lock) {
+    return new IncompleteOperation(
+        "restore",
+        lock.path(),
+        "the cluster refuses applications; if the command has ended, repeat it with "
+            + (lock.phase() == RestoreRecord.Phase.DELETING
+                ? "--abandon"
+                : "--resume, or delete its rows with --abandon"));
+  }
+
+  private static IncompleteOperation convertJob(WriteJob job) {
+    return new IncompleteOperation(
+        job.operation(),
+        job.path(),
+        "if the command has ended, repeat it with --resume or --abandon");
+  }
+
+  String formatLine() {
+    return "incomplete %s of %s: %s".formatted(operation, path, advice);
+  }
+
+  static JsonArray createJson(List<IncompleteOperation> operations) {
+    JsonArray elements = new JsonArray();
+    for (IncompleteOperation incomplete : operations) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("operation", incomplete.operation);
+      fields.addProperty("path", incomplete.path);
+      elements.add(fields);
+    }
+    return elements;
+  }
+}
