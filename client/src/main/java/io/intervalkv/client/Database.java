@@ -31,9 +31,11 @@ public interface Database extends AutoCloseable {
    * Opens a thread-safe session with its own daemon thread.
    *
    * @param connectString {@code host:port} of one or more nodes, separated by commas, and
-   *     optionally followed by {@code ?tls-directory=PATH}
+   *     optionally followed by {@code ?cluster-id=ID&tls-directory=PATH}, or by one of the two
    * @throws IllegalArgumentException if the connect string or the TLS directory is invalid
    * @throws AuthenticationException if a certificate is rejected, or only one side uses TLS
+   * @throws ClusterMismatchException if the nodes belong to different clusters, or all to another
+   *     than the expected one
    * @throws DatabaseUnavailableException if no node answers within the timeout
    */
   static Database connect(String connectString) {
@@ -52,7 +54,13 @@ public interface Database extends AutoCloseable {
    */
   static CompletableFuture<Database> connectOnLoop(
       EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
-    return DatabaseFactory.connectOnLoop(loop, connector, seeds, options);
+    return connectOnLoop(loop, connector, new ConnectString(seeds), options);
+  }
+
+  /** Like the other form, with the seeds and the expected cluster id of {@code cluster}. */
+  static CompletableFuture<Database> connectOnLoop(
+      EventLoop loop, Connector connector, ConnectString cluster, DatabaseOptions options) {
+    return DatabaseFactory.connectOnLoop(loop, connector, cluster, options);
   }
 
   /** Begins one attempt, which is not retried. It holds only expiring intents until it commits. */

@@ -4,6 +4,7 @@ import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
@@ -72,13 +73,16 @@ public final class GatewayServer implements AutoCloseable {
   }
 
   private void connectSessions(GatewaySettings settings, @Nullable TlsDirectory tls) {
+    ConnectString cluster = settings.cluster();
     for (int index = 0; index < settings.loopCount(); index++) {
       sessions.add(
           SessionLoop.connect(
               "gateway-loop-" + index,
-              settings.cluster().seeds(),
+              cluster,
               tls,
               failure -> termination.complete(Optional.of(failure))));
+      // All sessions must use the cluster of the first.
+      cluster = cluster.withClusterId(sessions.getFirst().getClusterId());
     }
   }
 

@@ -2,10 +2,9 @@ package io.intervalkv.gateway;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
-import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.tls.TlsDirectory;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -16,7 +15,7 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
   /** Blocks until a node has answered, or throws like {@link Database#connect}. */
   static SessionLoop connect(
       String threadName,
-      List<NodeAddress> seeds,
+      ConnectString cluster,
       @Nullable TlsDirectory tls,
       Consumer<Throwable> fatalErrorHandler) {
     NettyEventLoop loop =
@@ -24,7 +23,7 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
     try {
       return new SessionLoop(
           loop,
-          CompletableFuture.completedFuture(seeds)
+          CompletableFuture.completedFuture(cluster)
               .thenComposeAsync(
                   nodes ->
                       Database.connectOnLoop(
@@ -35,6 +34,13 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
       loop.close();
       throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
     }
+  }
+
+  /** Blocks for one task on the loop. */
+  long getClusterId() {
+    return CompletableFuture.supplyAsync(database::getClusterMap, loop::execute)
+        .join()
+        .getClusterId();
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.protocol.cluster.ConnectString;
-import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class DyingSessions {
   }
 
   private final NettyEventLoop loop;
-  private final List<NodeAddress> seeds;
+  private final ConnectString cluster;
   private final ReservationParameters parameters;
   private final ReservationKeys keys;
   private final ReservationClient.LogOptions logOptions;
@@ -62,7 +61,7 @@ public final class DyingSessions {
       ReservationKeys keys,
       ReservationClient.LogOptions logOptions) {
     this.loop = loop;
-    this.seeds = ConnectString.parse(connectString).seeds();
+    this.cluster = ConnectString.parse(connectString);
     this.parameters = parameters;
     this.keys = keys;
     this.logOptions = logOptions;
@@ -103,7 +102,7 @@ public final class DyingSessions {
     }
 
     CompletableFuture<Boolean> runSession() {
-      return Database.connectOnLoop(loop, connector, seeds, DatabaseOptions.DEFAULT)
+      return Database.connectOnLoop(loop, connector, cluster, DatabaseOptions.DEFAULT)
           .thenCompose(this::runUntilDeath)
           .exceptionally(
               error -> {

@@ -1,18 +1,17 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.AuthenticationException;
+import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.protocol.cluster.ConnectString;
-import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.tls.TlsDirectory;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +25,6 @@ public final class DatabaseFactory {
   private DatabaseFactory() {}
 
   public static Database connect(ConnectString connectString, DatabaseOptions options) {
-    List<NodeAddress> seeds = connectString.seeds();
     TlsDirectory tls =
         TlsDirectory.openIfPresent(
             connectString.overrideTlsDirectory(options.tlsDirectory()).tlsDirectory());
@@ -41,7 +39,7 @@ public final class DatabaseFactory {
                 loop,
                 loop,
                 access,
-                seeds,
+                connectString,
                 options,
                 database,
                 router -> loop.startPacing(router::getPendingRequestCount)));
@@ -54,14 +52,14 @@ public final class DatabaseFactory {
   }
 
   public static CompletableFuture<Database> connectOnLoop(
-      EventLoop loop, Connector connector, List<NodeAddress> seeds, DatabaseOptions options) {
+      EventLoop loop, Connector connector, ConnectString connectString, DatabaseOptions options) {
     if (options.tlsDirectory() != null) {
       throw new IllegalArgumentException(
           "options.tlsDirectory is set, but connectOnLoop uses the TLS settings of connector");
     }
     CompletableFuture<Database> database = new CompletableFuture<>();
     LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
-    openSession(loop, connector, access, seeds, options, database, router -> {});
+    openSession(loop, connector, access, connectString, options, database, router -> {});
     return ClientFuture.wrapResource(Thread.currentThread(), database, Database::close);
   }
 
@@ -69,27 +67,31 @@ public final class DatabaseFactory {
       EventLoop loop,
       Connector connector,
       LoopAccess access,
-      List<NodeAddress> seeds,
+      ConnectString connectString,
       DatabaseOptions options,
       CompletableFuture<Database> database,
       Consumer<ShardRouter> routerListener) {
     ShardRouter.connect(
         loop,
         connector,
-        seeds,
+        connectString,
         options.connectTimeout().toNanos(),
         router -> {
           routerListener.accept(router);
           database.complete(new SessionDatabase(new Session(loop, access, router, options)));
         },
-        errors ->
+        (reason, details) ->
             database.completeExceptionally(
-                new DatabaseUnavailableException(
-                    "no node answered within %d ms: %s"
-                        .formatted(options.connectTimeout().toMillis(), errors))),
-        errors ->
-            database.completeExceptionally(
-                new AuthenticationException("authentication failed: " + errors)));
+                switch (reason) {
+                  case TIMEOUT ->
+                      new DatabaseUnavailableException(
+                          "no node answered within %d ms: %s"
+                              .formatted(options.connectTimeout().toMillis(), details));
+                  case AUTHENTICATION ->
+                      new AuthenticationException("authentication failed: " + details);
+                  case CLUSTER_MISMATCH ->
+                      new ClusterMismatchException("cluster id mismatch: " + details);
+                }));
   }
 
   private static Supplier<NetworkCounters> createCounterSource(Connector connector) {

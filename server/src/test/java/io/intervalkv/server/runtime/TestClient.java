@@ -7,6 +7,7 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
@@ -43,11 +44,10 @@ final class TestClient implements AutoCloseable {
                 ShardRouter.connect(
                     loop,
                     loop,
-                    seeds,
+                    new ConnectString(seeds),
                     REQUEST_TIMEOUT.toNanos(),
                     result::complete,
-                    error -> result.completeExceptionally(new IllegalStateException(error)),
-                    error -> result.completeExceptionally(new SecurityException(error))));
+                    (_, error) -> result.completeExceptionally(new IllegalStateException(error))));
   }
 
   ClusterMap getClusterMap() {

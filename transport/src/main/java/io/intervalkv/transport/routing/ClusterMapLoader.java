@@ -9,9 +9,11 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,29 +25,36 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private static final int MAX_UNDELAYED_COUNT = 8;
 
   interface MapHandler {
-    void handleMap(ClusterMap map, long serverMicros);
+    void handleMap(NodeAddress sender, ClusterMap map, long serverMicros);
 
-    /** Reports that all addresses have failed, one or more in the authentication. */
-    default void handleAuthenticationFailure(ClusterMapLoader loader) {}
+    /** Reports that all addresses have failed, for a reason that a retry is unlikely to remove. */
+    default void handleFailure(ConnectFailureHandler.Reason reason) {}
   }
 
   private final EventLoop loop;
   private final MapHandler handler;
   private final List<RequestChannel> channels = new ArrayList<>();
   private final Map<NodeAddress, String> failuresByAddress = new HashMap<>();
+  private final Set<NodeAddress> mismatchedAddresses = new HashSet<>();
+  private final long expectedClusterId;
   private final long startNanos;
   private int channelIndex;
   private long requestCount;
   private EventLoop.@Nullable Timer timer;
 
+  /**
+   * @param expectedClusterId the maps of other clusters are ignored, unless it is 0
+   */
   ClusterMapLoader(
       EventLoop loop,
       Connector connector,
       List<NodeAddress> addresses,
       Handshake handshake,
+      long expectedClusterId,
       MapHandler handler) {
     this.loop = loop;
     this.handler = handler;
+    this.expectedClusterId = expectedClusterId;
     this.startNanos = loop.getMonotonicNanos();
     for (NodeAddress address : addresses) {
       channels.add(new RequestChannel(loop, connector, address, handshake, this));
@@ -86,10 +95,25 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   @Override
   public void handleReply(RequestChannel channel, ReplyFrame frame) {
     if (frame.reply() instanceof Reply.MapReply reply) {
-      close();
-      handler.handleMap(reply.map(), frame.serverMicros());
+      if (expectedClusterId == 0 || reply.map().getClusterId() == expectedClusterId) {
+        close();
+        handler.handleMap(channel.getAddress(), reply.map(), frame.serverMicros());
+      } else {
+        recordMismatch(channel.getAddress(), reply.map().getClusterId());
+      }
     } else if (frame.reply() instanceof Reply.Failure failure) {
       failuresByAddress.put(channel.getAddress(), failure.message());
+    }
+  }
+
+  private void recordMismatch(NodeAddress address, long clusterId) {
+    failuresByAddress.put(
+        address,
+        "the node belongs to cluster %016x, not to cluster %016x"
+            .formatted(clusterId, expectedClusterId));
+    mismatchedAddresses.add(address);
+    if (channels.stream().map(RequestChannel::getAddress).allMatch(mismatchedAddresses::contains)) {
+      handler.handleFailure(ConnectFailureHandler.Reason.CLUSTER_MISMATCH);
     }
   }
 
@@ -104,7 +128,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
     }
     if (channels.stream().anyMatch(RequestChannel::hasFailedAuthentication)
         && channels.stream().allMatch(other -> other.getLastError() != null)) {
-      handler.handleAuthenticationFailure(this);
+      handler.handleFailure(ConnectFailureHandler.Reason.AUTHENTICATION);
     }
   }
 }

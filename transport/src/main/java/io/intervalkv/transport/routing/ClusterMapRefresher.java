@@ -141,7 +141,8 @@ final class ClusterMapRefresher {
             List.copyOf(addresses),
             new Handshake(
                 Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, Endpoints.NONE),
-            (newMap, serverMicros) -> {
+            map.getClusterId(),
+            (sender, newMap, serverMicros) -> {
               finishSearch();
               router.updateClusterMap(newMap);
             });

@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -12,7 +13,6 @@ import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.transport.Connector;
-import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +49,7 @@ public final class ShardRouter implements ShardRequester {
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private ClusterMap map;
+  private @Nullable SeedComparison seedComparison;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private boolean isSweepScheduled;
@@ -63,7 +64,7 @@ public final class ShardRouter implements ShardRequester {
     this(loop, connector, map, sourceEndpoint, List.of());
   }
 
-  private ShardRouter(
+  ShardRouter(
       EventLoop loop,
       Connector connector,
       ClusterMap map,
@@ -80,52 +81,25 @@ public final class ShardRouter implements ShardRequester {
   }
 
   /**
-   * Loads the cluster map from any of {@code seeds}, and creates a client's router. Calls one of
-   * the handlers once; the other two receive the last error of each seed.
+   * Loads the cluster map from the seeds of {@code cluster}, and creates a client's router. Calls
+   * one of the handlers once. TLS is a property of {@code connector}.
    */
   public static void connect(
       EventLoop loop,
       Connector connector,
-      List<NodeAddress> seeds,
+      ConnectString cluster,
       long timeoutNanos,
       Consumer<ShardRouter> routerHandler,
-      Consumer<String> timeoutHandler,
-      Consumer<String> authenticationFailureHandler) {
-    if (seeds.isEmpty()) {
-      throw new IllegalArgumentException("seeds is empty");
-    }
-    List<EventLoop.Timer> timers = new ArrayList<>();
-    ClusterMapLoader loader =
-        new ClusterMapLoader(
-            loop,
-            connector,
-            seeds,
-            new Handshake(Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE),
-            new ClusterMapLoader.MapHandler() {
-              @Override
-              public void handleMap(ClusterMap map, long serverMicros) {
-                timers.forEach(EventLoop.Timer::cancel);
-                ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, seeds);
-                router.clock.addSample(0, serverMicros, loop.getMonotonicNanos());
-                router.refresher.scheduleIdleSearch();
-                routerHandler.accept(router);
-              }
+      ConnectFailureHandler failureHandler) {
+    new InitialMapLoader(loop, connector, cluster, timeoutNanos, routerHandler, failureHandler)
+        .start();
+  }
 
-              @Override
-              public void handleAuthenticationFailure(ClusterMapLoader failedLoader) {
-                timers.forEach(EventLoop.Timer::cancel);
-                failedLoader.close();
-                authenticationFailureHandler.accept(failedLoader.describeErrors());
-              }
-            });
-    timers.add(
-        loop.schedule(
-            timeoutNanos,
-            () -> {
-              loader.close();
-              timeoutHandler.accept(loader.describeErrors());
-            }));
-    loader.sendNextRequest();
+  /** Completes the router of a client, which then closes {@code comparison} with itself. */
+  void startSession(long serverMicros, SeedComparison comparison) {
+    seedComparison = comparison;
+    clock.addSample(0, serverMicros, loop.getMonotonicNanos());
+    refresher.scheduleIdleSearch();
   }
 
   public ClusterMap getClusterMap() {
@@ -256,6 +230,9 @@ public final class ShardRouter implements ShardRequester {
   /** Closes the connections after the frames sent so far. Pending and later requests time out. */
   public void close() {
     isClosed = true;
+    if (seedComparison != null) {
+      seedComparison.close();
+    }
     refresher.close();
     channels.close();
     for (ShardRoute route : List.copyOf(routes)) {

@@ -5,6 +5,7 @@ import static io.intervalkv.transport.testing.ScriptedCluster.getEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -184,11 +185,11 @@ class ClusterMapRefreshTest {
     ShardRouter.connect(
         loop,
         cluster,
-        cluster.getSeeds().subList(0, 3),
+        new ConnectString(cluster.getSeeds().subList(0, 3))
+            .withClusterId(ScriptedCluster.CLUSTER_ID),
         1_000_000_000L,
         routers::add,
-        timeouts::add,
-        timeouts::add);
+        (reason, details) -> timeouts.add(details));
     loop.advanceMillis(2);
     cluster.mapRequestCount = 0;
     return routers.get(0);

@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -201,19 +202,17 @@ class ShardRouterTest {
     ShardRouter.connect(
         loop,
         cluster,
-        cluster.getSeeds(),
+        new ConnectString(cluster.getSeeds()),
         500_000_000L,
         routers::add,
-        timeouts::add,
-        timeouts::add);
+        (reason, details) -> timeouts.add(details));
     ShardRouter.connect(
         loop,
         cluster,
-        cluster.getSeeds(),
+        new ConnectString(cluster.getSeeds()),
         5_000_000_000L,
         routers::add,
-        timeouts::add,
-        timeouts::add);
+        (reason, details) -> timeouts.add(details));
     loop.advanceMillis(1000);
     cluster.refusalsByNodeId.remove(2);
     loop.advanceMillis(10_000);

@@ -1,0 +1,18 @@
+package io.intervalkv.transport.routing;
+
+/** Receives the failure of {@link ShardRouter#connect}. */
+public interface ConnectFailureHandler {
+  /** Why no router was created. */
+  enum Reason {
+    TIMEOUT,
+    /** All seeds have failed, one or more in the authentication. */
+    AUTHENTICATION,
+    /** The seeds belong to different clusters, or all to another than the expected one. */
+    CLUSTER_MISMATCH
+  }
+
+  /**
+   * @param details the last error or the cluster id of each seed concerned
+   */
+  void handleFailure(Reason reason, String details);
+}

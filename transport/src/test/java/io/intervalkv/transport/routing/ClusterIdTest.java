@@ -1,0 +1,134 @@
+package io.intervalkv.transport.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each connect starts at a random seed, so every test makes many. */
+class ClusterIdTest {
+  private static final int CONNECT_COUNT = 50;
+  private static final long OTHER_CLUSTER_ID = 0xD2;
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final Set<Integer> silentNodeIds = new HashSet<>();
+  private final List<ShardRouter> routers = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+
+  @Test
+  void refusesSeedsOfTwoClustersAlsoWhileAnotherIsSilent() {
+    moveToOtherCluster(3);
+    silentNodeIds.add(2);
+
+    connectClients(cluster.getSeeds(), 0, 50);
+
+    verifyMismatches();
+  }
+
+  @Test
+  void findsSeedOfOtherClusterInLongConnectString() {
+    cluster.map =
+        ScriptedCluster.createMap(
+            1, IntStream.rangeClosed(1, 90).boxed().toList(), List.of(1, 2, 3));
+    List<NodeAddress> seeds = new ArrayList<>(cluster.getSeeds());
+    connectClients(seeds, 0, 5);
+    assertThat(routers).hasSize(CONNECT_COUNT);
+    assertThat(cluster.connectCount).isLessThan(10 * CONNECT_COUNT);
+    routers.clear();
+
+    seeds.add(new NodeAddress("node", 91));
+    moveToOtherCluster(91);
+    connectClients(seeds, 0, 5);
+
+    verifyMismatches();
+  }
+
+  @Test
+  void selectsExpectedCluster() {
+    moveToOtherCluster(3);
+
+    connectClients(cluster.getSeeds(), OTHER_CLUSTER_ID, 100);
+
+    assertThat(routers)
+        .hasSize(CONNECT_COUNT)
+        .allMatch(router -> router.getClusterMap().getClusterId() == OTHER_CLUSTER_ID);
+  }
+
+  @Test
+  void failsBeforeTimeoutIfNoSeedHasExpectedCluster() {
+    connectClients(cluster.getSeeds(), OTHER_CLUSTER_ID, 100);
+
+    verifyMismatches();
+  }
+
+  @Test
+  void doesNotWaitForStoppedSeed() {
+    cluster.stopNode(1);
+
+    connectClients(cluster.getSeeds(), 0, 5);
+
+    assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
+  @Test
+  void boundsWaitForSilentSeedsAndLeavesNoTimer() {
+    silentNodeIds.add(1);
+    connectClients(cluster.getSeeds(), 0, 130);
+    assertThat(routers).hasSize(CONNECT_COUNT);
+
+    silentNodeIds.add(2);
+    connectClients(cluster.getSeeds(), 0, 600);
+    assertThat(routers).hasSize(2 * CONNECT_COUNT);
+
+    routers.forEach(ShardRouter::close);
+    assertThat(cluster.loop.getTaskCount()).isZero();
+  }
+
+  private void moveToOtherCluster(int nodeId) {
+    ClusterMap map = ScriptedCluster.createMap(1, List.of(nodeId), List.of(nodeId));
+    cluster.staleMapsByNodeId.put(
+        nodeId,
+        new ClusterMap(
+            OTHER_CLUSTER_ID, 1, map.getNodes(), map.getMetadataShard(), map.getDataShards()));
+  }
+
+  private void connectClients(List<NodeAddress> seeds, long expectedClusterId, int durationMillis) {
+    for (int index = 0; index < CONNECT_COUNT; index++) {
+      ShardRouter.connect(
+          cluster.loop,
+          (address, handshake, listener) -> {
+            Connection connection = cluster.connect(address, handshake, listener);
+            if (silentNodeIds.contains(address.port())) {
+              // A local close discards all frames, and does not notify the listener.
+              connection.close();
+            }
+            return connection;
+          },
+          new ConnectString(seeds).withClusterId(expectedClusterId),
+          TimeUnit.SECONDS.toNanos(10),
+          routers::add,
+          (reason, details) -> failures.add(reason + ": " + details));
+    }
+    cluster.loop.advanceMillis(durationMillis);
+  }
+
+  private void verifyMismatches() {
+    assertThat(routers).isEmpty();
+    assertThat(failures)
+        .hasSize(CONNECT_COUNT)
+        .allSatisfy(
+            failure ->
+                assertThat(failure)
+                    .contains("CLUSTER_MISMATCH", "00000000000000c1", "00000000000000d2"));
+  }
+}
