@@ -37,6 +37,7 @@ final class ClusterDiagnosis {
     REPLICAS_UNHEALTHY(true),
     SHARDS_LEADERLESS(true),
     SHARDS_DEGRADED(true),
+    NO_FAILURE_TOLERATED(false),
     EMPTY_NODE_UNREACHABLE(false),
     NODE_STOPPING(false),
     NODE_DRAINING(false),
@@ -77,6 +78,7 @@ final class ClusterDiagnosis {
     ClusterDiagnosis diagnosis = new ClusterDiagnosis(status);
     status.nodes().forEach(diagnosis::checkNode);
     diagnosis.checkShards();
+    diagnosis.checkFailureTolerance();
     return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::kind)).toList();
   }
 
@@ -177,6 +179,24 @@ final class ClusterDiagnosis {
     if (maxMicros > limitMicros) {
       addFinding(kind, node, format.formatted(maxMicros / 1000));
     }
+  }
+
+  private void checkFailureTolerance() {
+    if (status.nodes().size() < 3 || !status.isServing() || status.getToleratedFailureCount() > 0) {
+      return;
+    }
+    int replicaCount = status.map().getMetadataShard().replicas().size();
+    findings.add(
+        new Finding(
+            Kind.NO_FAILURE_TOLERATED,
+            null,
+            "the cluster has %d nodes, but tolerates no failure%s"
+                .formatted(
+                    status.nodes().size(),
+                    replicaCount < 3
+                        ? ": it was formed with replicas=%d. Restore a backup into a cluster with 3 initial nodes"
+                            .formatted(replicaCount)
+                        : " until more replicas are healthy")));
   }
 
   private void checkShards() {

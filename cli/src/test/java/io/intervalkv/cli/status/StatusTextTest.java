@@ -56,6 +56,25 @@ class StatusTextTest {
   }
 
   @Test
+  void warnsOfClusterThatToleratesNoFailure() {
+    stoppedNodeIds.add(2);
+    assertThat(formatLines())
+        .contains(
+            "warning: the cluster has 90 nodes, but tolerates no failure until more replicas are healthy");
+
+    stoppedNodeIds.clear();
+    shards.replaceAll(
+        shard -> new ShardInfo(shard.shardId(), shard.range(), shard.replicas().subList(0, 1)));
+    assertThat(formatLines())
+        .anyMatch(
+            line ->
+                line.startsWith(
+                    "warning: the cluster has 90 nodes, but tolerates no failure: it was formed with replicas=1"));
+    assertThat(StatusJson.createJson(createStatus(), List.of()).toString())
+        .contains("\"tolerated_failure_count\":0", "no_failure_tolerated");
+  }
+
+  @Test
   void fitsAScreenAfterTheLossOfAZoneAndOneMoreNode() {
     IntStream.rangeClosed(1, 30).forEach(index -> stoppedNodeIds.add(3 * index));
     stoppedNodeIds.add(1);
