@@ -284,6 +284,70 @@ class MembershipTest {
   }
 
   @Test
+  void findsEmptyInitialNodeAfterOtherInitialNodesWereRemoved() {
+    int nodeId = findNodeId(leader);
+    followers.forEach(_ -> addNode());
+    followers.forEach(node -> setNodeState(node, NodeState.REMOVING));
+    PlacementConvergence.waitForConvergence(cluster);
+
+    leader.wipeDisk();
+    leader.start();
+    cluster.waitUntil("the empty node to recover", leader::isRecovered);
+
+    assertThat(findNodeId(leader)).isEqualTo(nodeId);
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsOldIdThatEmptyMachineTookWhileMetadataShardWasUnreachable(boolean isAddedAgain) {
+    SimulatedNode staleContact = addNode();
+    SimulatedNode machine = addNode();
+    int removedId = findNodeId(machine);
+    cluster.waitUntil("the map", () -> staleContact.listMaps().getFirst().hasNode(removedId));
+    holdMapsTo(List.of(staleContact));
+    setNodeState(machine, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    if (isAddedAgain) {
+      machine.wipeDisk();
+      machine.start();
+      waitForLaterId(machine, removedId);
+    }
+    FrameRule otherNodes =
+        holdFramesTo(List.of(machine), frame -> !frame.source().equals(staleContact.getMachine()));
+
+    machine.wipeDisk();
+    machine.start();
+    cluster.waitUntil("the outdated map", () -> !machine.listMaps().isEmpty());
+    assertThat(machine.listMaps().getFirst().hasNode(removedId)).isTrue();
+    machine.cutPower();
+    machine.start();
+    otherNodes.remove();
+
+    waitForLaterId(machine, removedId);
+    assertThat(findNodeId(machine)).isEqualTo(removedId + 1);
+  }
+
+  private void waitForLaterId(SimulatedNode machine, int removedId) {
+    cluster.waitUntil(
+        "the machine to run with a later id",
+        () -> machine.isRecovered() && !machine.listMaps().getFirst().hasNode(removedId));
+  }
+
+  @Test
+  void stopsReplacedNodeThatIsRemovedLater() {
+    SimulatedNode machine = addNode();
+    machine.wipeDisk();
+    machine.start();
+    PlacementConvergence.waitForConvergence(cluster);
+
+    setNodeState(machine, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+
+    assertThat(machine.findMember(getMap())).isEmpty();
+  }
+
+  @Test
   void givesNewIdToEmptyMachineWhoseContactsStillListRemovedNode() {
     SimulatedNode staleContact = addNode();
     SimulatedNode machine = addNode();

@@ -16,7 +16,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -284,70 +283,67 @@ public final class ClusterFormation {
     if (cluster == null) {
       tryCreateCluster(record);
     } else if (cluster.founding().diskIds().contains(record.diskId())) {
-      adoptCluster(record, sender, cluster);
+      adoptCluster(record, sender, cluster, /* isIdConfirmed= */ true);
     } else if (schedule.hasComparedClusterIds()) {
-      if (source instanceof ClusterSource.Join
-          && cluster.map().findNode(localNode.address()).isPresent()) {
-        confirmMembership(record, sender, cluster);
-      } else {
-        adoptCluster(record, sender, cluster);
-      }
+      joinCluster(record, sender, cluster);
     }
   }
 
   /**
-   * A contact's map may still list a removed node at this address, and a node with that id would
-   * stop at once. A timeout does not block the join, since the restart checks of the metadata shard
-   * may be waiting for this node.
+   * A contact's map may be outdated, so a node that takes its id from there needs a {@link
+   * NodeIdConfirmation}. A node with {@code --join} first waits briefly for the metadata shard,
+   * because it would register again if it were removed before the confirmation.
    */
-  private void confirmMembership(NodeRecord record, PolledNode sender, KnownCluster cluster) {
-    sender.waitReason = "its metadata shard has not confirmed this node's id yet";
-    Consumer<ClusterMap> adoptMap = map -> adoptCluster(record, sender, cluster.withMap(map));
-    sendJoinRequest(cluster, new Request.ListNodes(), adoptMap, (map, _) -> adoptMap.accept(map));
-  }
-
-  /** An empty disk at the address of a member replaces that member's disk. */
-  private void adoptCluster(NodeRecord record, PolledNode sender, KnownCluster cluster) {
-    String holder = "the node at " + sender.address;
-    SettingsCheck.verifySettings(holder, cluster, source);
+  private void joinCluster(NodeRecord record, PolledNode sender, KnownCluster cluster) {
     Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
-    if (member.isPresent()) {
-      SettingsCheck.verifyMember(holder, member.get(), localNode);
-      storeRecord(record.joinCluster(cluster, member.get().nodeId()));
+    boolean isListed =
+        member.filter(node -> SettingsCheck.hasEqualSettings(node, localNode)).isPresent();
+    if (isListed && source instanceof ClusterSettings) {
+      adoptCluster(record, sender, cluster, /* isIdConfirmed= */ false);
       return;
     }
-    if (source instanceof ClusterSettings) {
-      throw new NodeRemovedException(
-          "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
-              .formatted(holder, localNode.address(), cluster.map().getClusterId()));
-    }
-    sender.waitReason = "its metadata shard has not added this node yet";
-    sendJoinRequest(
-        cluster,
-        new Request.AddNode(localNode),
-        map -> adoptCluster(record, sender, cluster.withMap(map)),
-        (_, error) -> LOGGER.warn("The metadata shard has not added this node yet: {}", error));
-  }
-
-  private void sendJoinRequest(
-      KnownCluster cluster,
-      Request.MembershipRequest request,
-      Consumer<ClusterMap> onReply,
-      BiConsumer<ClusterMap, String> onTimeout) {
+    SettingsCheck.verifySettings("the node at " + sender.address, cluster, source);
+    sender.waitReason = "its metadata shard has not answered yet";
     pendingClusterId = cluster.map().getClusterId();
     isJoinRequestPending = true;
     JoinRequest.sendRequest(
         loop,
         connector,
         cluster.map(),
-        request,
-        map -> {
+        source instanceof ClusterSource.Join
+            ? new Request.AddNode(localNode)
+            : new Request.ListNodes(),
+        map -> adoptCluster(record, sender, cluster.withMap(map), /* isIdConfirmed= */ true),
+        error -> {
+          if (isListed) {
+            adoptCluster(record, sender, cluster, /* isIdConfirmed= */ false);
+            return;
+          }
           isJoinRequestPending = false;
-          onReply.accept(map);
-        },
-        (map, error) -> {
-          isJoinRequestPending = false;
-          onTimeout.accept(map, error);
+          LOGGER.warn(
+              "The map of {} has {}, and the metadata shard has not answered: {}",
+              sender.address,
+              member
+                  .map(node -> "a node with " + SettingsCheck.describeNode(node))
+                  .orElse("no node with this address"),
+              error);
         });
+  }
+
+  /** An empty disk at the address of a member replaces that member's disk. */
+  private void adoptCluster(
+      NodeRecord record, PolledNode sender, KnownCluster cluster, boolean isIdConfirmed) {
+    String holder = "the node at " + sender.address;
+    SettingsCheck.verifySettings(holder, cluster, source);
+    Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
+    if (member.isEmpty()) {
+      throw new NodeRemovedException(
+          "%s reports that %s was removed from cluster %016x. To add it again, start it with --join"
+              .formatted(holder, localNode.address(), cluster.map().getClusterId()));
+    }
+    SettingsCheck.verifyMember(holder, member.get(), localNode);
+    durableRecord = null;
+    store.setIdConfirmed(
+        isIdConfirmed, () -> storeRecord(record.joinCluster(cluster, member.get().nodeId())));
   }
 }

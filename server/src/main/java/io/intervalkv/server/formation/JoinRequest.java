@@ -9,19 +9,18 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One request of a node without an id to the metadata shard, which replies with its map. */
+/** One request of a joining node to the metadata shard, which replies with its map. */
 final class JoinRequest implements ShardRequester.ReplyHandler {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ShardRouter router;
   private final Consumer<ClusterMap> onReply;
-  private final BiConsumer<ClusterMap, String> onTimeout;
+  private final Consumer<String> onTimeout;
 
   private JoinRequest(
-      ShardRouter router, Consumer<ClusterMap> onReply, BiConsumer<ClusterMap, String> onTimeout) {
+      ShardRouter router, Consumer<ClusterMap> onReply, Consumer<String> onTimeout) {
     this.router = router;
     this.onReply = onReply;
     this.onTimeout = onTimeout;
@@ -30,7 +29,7 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
   /**
    * Calls one of the handlers, or throws {@link NodeStartupException} on the loop.
    *
-   * @param onTimeout receives the latest map that any node has reported, and the last error
+   * @param onTimeout receives the last error
    */
   static void sendRequest(
       EventLoop loop,
@@ -38,7 +37,7 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
       ClusterMap map,
       Request.MembershipRequest request,
       Consumer<ClusterMap> onReply,
-      BiConsumer<ClusterMap, String> onTimeout) {
+      Consumer<String> onTimeout) {
     // A node must be able to join a cluster that has reached its limit of client connections.
     Connector administrativeConnector =
         (address, handshake, listener) ->
@@ -65,6 +64,6 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
   @Override
   public void handleTimeout(String lastError) {
     router.close();
-    onTimeout.accept(router.getClusterMap(), lastError);
+    onTimeout.accept(lastError);
   }
 }

@@ -12,6 +12,10 @@ import java.util.function.Consumer;
 /** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
 public final class NodeRecordFile implements NodeRecordStore {
   public static final String FILE_NAME = "node.meta";
+
+  /** An empty file that exists while the node id needs a {@link NodeIdConfirmation}. */
+  private static final String UNCONFIRMED_NAME = "node-id.unconfirmed";
+
   private static final FileFormat FORMAT = new FileFormat(0x494B564E, 2); // "IKVN"
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
@@ -53,6 +57,48 @@ public final class NodeRecordFile implements NodeRecordStore {
             .map(stored -> lost.joinCluster(stored.requireCluster(), stored.nodeId()))
             .orElse(lost);
     new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(record);
+  }
+
+  /**
+   * Returns whether the node took the id of a removed node from an outdated map. No shard has that
+   * id as a member, so the owner deletes the loops' files, and then {@link #FILE_NAME}. Blocks.
+   */
+  public static boolean hasObsoleteId(StorageDirectory directory) {
+    return isIdUnconfirmed(directory)
+        && readIntactRecord(directory)
+            .filter(record -> record.cluster() != null)
+            .filter(record -> !record.requireCluster().map().hasNode(record.nodeId()))
+            .isPresent();
+  }
+
+  private static boolean isIdUnconfirmed(StorageDirectory directory) {
+    return directory.listFiles().contains(UNCONFIRMED_NAME);
+  }
+
+  @Override
+  public void setIdConfirmed(boolean isConfirmed, Runnable onDurable) {
+    executor.submit(
+        () -> {
+          if (!isConfirmed) {
+            directory.createFile(UNCONFIRMED_NAME).close();
+          } else if (isIdUnconfirmed(directory)) {
+            directory.deleteFile(UNCONFIRMED_NAME);
+          }
+          directory.syncDirectory();
+          return true;
+        },
+        _ -> onDurable.run());
+  }
+
+  @Override
+  public void runIfIdUnconfirmed(Runnable task) {
+    executor.submit(
+        () -> isIdUnconfirmed(directory),
+        isUnconfirmed -> {
+          if (isUnconfirmed) {
+            task.run();
+          }
+        });
   }
 
   @Override

@@ -10,4 +10,9 @@ public interface NodeRecordStore {
 
   /** Replaces the record atomically. Calls take effect, and call back, in their order. */
   void saveRecord(NodeRecord record, Runnable onDurable);
+
+  /** Stores whether the node id needs no {@link NodeIdConfirmation}, which is the default. */
+  void setIdConfirmed(boolean isConfirmed, Runnable onDurable);
+
+  void runIfIdUnconfirmed(Runnable task);
 }

@@ -55,8 +55,12 @@ public final class SettingsCheck {
     }
   }
 
+  static boolean hasEqualSettings(NodeInfo member, NodeInfo localNode) {
+    return member.withNodeId(0).equals(localNode.withNodeId(0));
+  }
+
   static void verifyMember(String holder, NodeInfo member, NodeInfo localNode) {
-    if (!member.withNodeId(0).equals(localNode.withNodeId(0))) {
+    if (!hasEqualSettings(member, localNode)) {
       throw new NodeStartupException(
           "%s records node %d with %s, but this node was started with %s"
               .formatted(holder, member.nodeId(), describeNode(member), describeNode(localNode)));
@@ -76,7 +80,7 @@ public final class SettingsCheck {
     return null;
   }
 
-  private static String describeNode(NodeInfo node) {
+  static String describeNode(NodeInfo node) {
     return "address %s, zone \"%s\", loop count %d%s"
         .formatted(
             node.address(),

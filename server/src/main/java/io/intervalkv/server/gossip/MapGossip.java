@@ -11,6 +11,7 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class MapGossip {
   private final List<NodeAddress> contacts;
   private final long intervalNanos;
   private final Consumer<ClusterMap> mapListener;
+  private final Set<Integer> contactedNodeIds = new HashSet<>();
   private ClusterMap map;
 
   /**
@@ -75,9 +77,25 @@ public final class MapGossip {
     addresses.forEach(this::startExchange);
   }
 
+  /**
+   * Starts an exchange with each of these nodes, unless the last one still runs. A node that has
+   * lost its disk, and knows no member, so learns of its cluster without a periodic exchange.
+   */
+  public void contactUnresponsiveNodes(List<Integer> nodeIds) {
+    for (Integer otherId : nodeIds) {
+      if (map.hasNode(otherId) && contactedNodeIds.add(otherId)) {
+        startExchange(map.getNode(otherId).address(), () -> contactedNodeIds.remove(otherId));
+      }
+    }
+  }
+
+  public ClusterMap getMap() {
+    return map;
+  }
+
   /** Serves a {@link Handshake.Purpose#GOSSIP} connection. */
   public ConnectionListener acceptConnection(Connection connection) {
-    Exchange exchange = new Exchange(false);
+    Exchange exchange = new Exchange(false, () -> {});
     exchange.connection = connection;
     return exchange;
   }
@@ -107,7 +125,11 @@ public final class MapGossip {
   }
 
   private void startExchange(NodeAddress address) {
-    Exchange exchange = new Exchange(true);
+    startExchange(address, () -> {});
+  }
+
+  private void startExchange(NodeAddress address, Runnable onClose) {
+    Exchange exchange = new Exchange(true, onClose);
     Handshake handshake =
         new Handshake(
             Handshake.Purpose.GOSSIP,
@@ -121,10 +143,12 @@ public final class MapGossip {
   /** The side that receives the last frame closes the connection. */
   private final class Exchange implements ConnectionListener {
     private final EventLoop.Timer timer = loop.schedule(EXCHANGE_TIMEOUT_NANOS, this::close);
+    private final Runnable onClose;
     private boolean hasSentEpoch;
     private @Nullable Connection connection;
 
-    Exchange(boolean hasSentEpoch) {
+    Exchange(boolean hasSentEpoch, Runnable onClose) {
+      this.onClose = onClose;
       this.hasSentEpoch = hasSentEpoch;
     }
 
@@ -146,12 +170,13 @@ public final class MapGossip {
 
     @Override
     public void handleClose(String reason, boolean isRefused) {
-      timer.cancel();
+      close();
     }
 
     private void close() {
       timer.cancel();
       Objects.requireNonNull(connection).close();
+      onClose.run();
     }
   }
 }

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.ClusterFormation;
+import io.intervalkv.server.formation.NodeIdConfirmation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
@@ -143,6 +144,14 @@ public final class Node {
             config.tuning().membership().gossipInterval(),
             recordUpdater::offerMap);
     gossip.start();
+    new NodeIdConfirmation(
+            first.eventLoop(),
+            first.connector(),
+            recordStore,
+            joinedRecord.nodeId(),
+            gossip::getMap,
+            recordUpdater::offerMap)
+        .start();
     for (NodeLoop loop : loops) {
       loop.getEventLoop().execute(() -> loop.start(joinedRecord));
     }
@@ -162,6 +171,11 @@ public final class Node {
   /** Reports a committed map, which may be an old one. Called on any loop. */
   void offerMap(ClusterMap map) {
     executeOnFirstLoop(() -> Objects.requireNonNull(recordUpdater).offerMap(map));
+  }
+
+  /** Called on any loop, once the node has joined its cluster. */
+  void contactUnresponsiveNodes(List<Integer> nodeIds) {
+    executeOnFirstLoop(() -> Objects.requireNonNull(gossip).contactUnresponsiveNodes(nodeIds));
   }
 
   /** Called on loop 0, once the node has joined its cluster. */

@@ -19,6 +19,7 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** The lifecycle of one event loop of a node: it checks handshakes, opens storage and starts. */
 final class NodeLoop implements Acceptor {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeLoop.class);
+  private static final int CONTACTS_PER_GOSSIP_INTERVAL = 5;
 
   private final Node node;
   private final NodeTuning tuning;
@@ -89,11 +91,25 @@ final class NodeLoop implements Acceptor {
                 runtime.updateMap(latestMap);
               }
               dispatcher.startServing(runtime);
+              scheduleContacts(runtime);
               LOGGER.info(
                   "{} of cluster {} has started with {} replicas",
                   Endpoints.formatEndpoint(endpoint),
                   HexFormat.of().toHexDigits(clusterId),
                   runtime.getReplicas().size());
+            });
+  }
+
+  private void scheduleContacts(LoopRuntime startedRuntime) {
+    getEventLoop()
+        .schedule(
+            tuning.membership().gossipInterval().toNanos() / CONTACTS_PER_GOSSIP_INTERVAL,
+            () -> {
+              List<Integer> nodeIds = startedRuntime.getPeerMonitor().listUnresponsiveNodeIds();
+              if (!nodeIds.isEmpty()) {
+                node.contactUnresponsiveNodes(nodeIds);
+              }
+              scheduleContacts(startedRuntime);
             });
   }
 

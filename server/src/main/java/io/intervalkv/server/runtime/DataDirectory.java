@@ -168,6 +168,23 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Deletes the record last, so that it tells the next start to repeat an interrupted call. */
+  void deleteNodeFiles() {
+    StorageDirectory root = openNodeDirectory();
+    try {
+      for (String name : root.listFiles()) {
+        if (name.startsWith(LOOP_PREFIX)) {
+          DamagedFiles.deleteTree(path.resolve(name));
+        }
+      }
+    } catch (IOException exception) {
+      throw new StorageIoException("cannot empty " + path + ": " + exception, exception);
+    }
+    root.syncDirectory();
+    root.deleteFile(NodeRecordFile.FILE_NAME);
+    root.syncDirectory();
+  }
+
   Path getPath() {
     return path;
   }

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.NodeConfig;
@@ -168,6 +169,9 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void startRun() {
+    if (NodeRecordFile.hasObsoleteId(directory.openNodeDirectory())) {
+      directory.deleteNodeFiles();
+    }
     if (isRebuildRequired || damagedFiles.isMoveInterrupted()) {
       damagedFiles.moveFiles();
       isRebuildRequired = false;
@@ -220,6 +224,12 @@ public final class NodeServer implements AutoCloseable {
 
   /** Prepares a restart after a disk error. Any other error ends the server. */
   private void recordFailure(Throwable failure) {
+    if (failure instanceof NodeRemovedException
+        && NodeRecordFile.hasObsoleteId(directory.openNodeDirectory())) {
+      diskError = "the node took the id of a removed node from an outdated map, and joins again";
+      LOGGER.warn("Restarting: {}", diskError);
+      return;
+    }
     if (failure instanceof CorruptStorageException) {
       int replicationFactor = findReplicationFactor();
       if (replicationFactor < MIN_REBUILD_REPLICATION_FACTOR) {

@@ -208,6 +208,14 @@ class ClusterFormationTest {
     }
 
     @Override
+    public void setIdConfirmed(boolean isConfirmed, Runnable onDurable) {
+      runAfterRandomDelay(onDurable);
+    }
+
+    @Override
+    public void runIfIdUnconfirmed(Runnable task) {}
+
+    @Override
     public Connection connect(
         NodeAddress address, Handshake handshake, ConnectionListener listener) {
       return createConnection(

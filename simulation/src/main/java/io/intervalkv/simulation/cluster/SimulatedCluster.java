@@ -117,19 +117,17 @@ public final class SimulatedCluster {
     return node;
   }
 
-  /**
-   * Makes each node join through all others from its next start, as it must once founders leave.
-   */
+  /** Makes each node join through all others from its next start. */
   public void configureJoins() {
-    for (SimulatedNode node : nodes) {
-      NodeConfig config = node.getConfig();
-      node.setConfig(
-          configuration.createNodeConfig(
-              config.advertisedAddress(),
-              config.zone(),
-              new ClusterSource.Join(listAddresses()),
-              config.loopCount()));
-    }
+    nodes.forEach(node -> setClusterSource(node, new ClusterSource.Join(listAddresses())));
+  }
+
+  /** Changes the flags with which {@code node} finds its cluster, from its next start. */
+  public void setClusterSource(SimulatedNode node, ClusterSource source) {
+    NodeConfig config = node.getConfig();
+    node.setConfig(
+        configuration.createNodeConfig(
+            config.advertisedAddress(), config.zone(), source, config.loopCount()));
   }
 
   /** Checks the maps of the running nodes, and returns the latest that any call has seen. */

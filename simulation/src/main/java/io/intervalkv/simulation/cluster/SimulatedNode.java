@@ -266,9 +266,8 @@ public final class SimulatedNode {
       }
     }
     if (exception instanceof NodeRemovedException) {
-      trace.recordEvent("node.stopped_after_removal", machine);
       kill();
-      isRemoved = true;
+      handleRemoval();
       return true;
     }
     if (isDiskFailing && exception instanceof StorageIoException) {
@@ -282,6 +281,19 @@ public final class SimulatedNode {
       return true;
     }
     return false;
+  }
+
+  /** Does what the production server does if the map lacks its id. */
+  private void handleRemoval() {
+    disk.nodeDirectory().clearFault();
+    if (NodeRecordFile.hasObsoleteId(disk.nodeDirectory())) {
+      trace.recordEvent("node.obsolete_id", machine);
+      replaceDisk(SimulatedDisk.createEmpty(config.loopCount(), random));
+      machine.getScheduler().schedule(0, this::start);
+    } else {
+      trace.recordEvent("node.stopped_after_removal", machine);
+      isRemoved = true;
+    }
   }
 
   /** Does what the production server does after corruption. */
@@ -341,7 +353,10 @@ public final class SimulatedNode {
     public void listen(List<Acceptor> acceptors) {
       network.listen(
           config.advertisedAddress(),
-          config.cluster().findNodeId(config.advertisedAddress()),
+          // Flags that name no other node do not determine the node id.
+          config.cluster().contacts().size() == 1
+              ? 0
+              : config.cluster().findNodeId(config.advertisedAddress()),
           process,
           acceptors::get);
     }
