@@ -6,6 +6,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.intervalkv.gateway.v1.Error.Code;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -51,6 +52,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
   /** The share of one call. It is released when the stream and all retainers have finished. */
   final class Account extends ServerStreamTracer {
+    private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
     private int referenceCount = 1;
     private @Nullable RequestException refusal;
@@ -117,7 +119,17 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
     @Override
     public Context filterContext(Context context) {
-      return context.withValue(ACCOUNT_KEY, this);
+      streamContext = context.withValue(ACCOUNT_KEY, this).withCancellation();
+      return streamContext;
+    }
+
+    /**
+     * Discards the unsent responses. gRPC has no method for that, but resets a stream whose context
+     * ends with a timeout.
+     */
+    void resetStream() {
+      Objects.requireNonNull(streamContext)
+          .cancel(new TimeoutException("the caller has not read its responses"));
     }
 
     @Override

@@ -8,7 +8,8 @@ interface GatewayCall {
 
   void handleInputEnd();
 
-  void handleCancellation();
+  /** Reports that the stream was cancelled, or has sent all its responses. */
+  void handleStreamEnd();
 
   /** Reports that the caller accepts further responses. */
   default void handleReadiness() {}

@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
@@ -88,6 +89,7 @@ public final class GatewayServer implements AutoCloseable {
 
   private void startListener(InetSocketAddress address, @Nullable CallerAuthenticator authenticator)
       throws IOException {
+    TransportLogFilter.installFilter();
     NettyServerBuilder builder = NettyServerBuilder.forAddress(address);
     if (authenticator != null) {
       authenticator.secureListener(builder);
@@ -99,7 +101,9 @@ public final class GatewayServer implements AutoCloseable {
             .addStreamTracerFactory(budget)
             .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
             // The budget counts bytes on the wire.
-            .decompressorRegistry(DecompressorRegistry.emptyInstance())
+            .decompressorRegistry(
+                DecompressorRegistry.emptyInstance()
+                    .with(Codec.Identity.NONE, /* advertised= */ false))
             .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)

@@ -47,7 +47,8 @@ final class GatewayService implements BindableService {
     EventLoop loop = session.loop();
     CallBudget.Account account = CallBudget.getCurrentAccount();
     GatewayCall call = factory.createCall(session, account, observer);
-    observer.setOnCancelHandler(() -> loop.execute(call::handleCancellation));
+    observer.setOnCancelHandler(() -> loop.execute(call::handleStreamEnd));
+    observer.setOnCloseHandler(() -> loop.execute(call::handleStreamEnd));
     observer.setOnReadyHandler(() -> loop.execute(call::handleReadiness));
     loop.execute(call::start);
     account.setRefusalHandler(refusal -> loop.execute(() -> call.failCall(refusal)));
@@ -59,7 +60,7 @@ final class GatewayService implements BindableService {
 
       @Override
       public void onError(Throwable failure) {
-        loop.execute(call::handleCancellation);
+        loop.execute(call::handleStreamEnd);
       }
 
       @Override

@@ -34,6 +34,7 @@ final class OutcomeCall implements GatewayCall {
 
   @Override
   public void start() {
+    timer.setCallTimeout(Requests.DEFAULT_TIMEOUT);
     timer.startTimeout(
         Requests.DEFAULT_TIMEOUT,
         () -> failCall(new RequestException(Code.UNAVAILABLE, "no request has arrived")));
@@ -68,7 +69,7 @@ final class OutcomeCall implements GatewayCall {
   }
 
   @Override
-  public void handleCancellation() {
+  public void handleStreamEnd() {
     isClosed = true;
     timer.cancelTimeout();
   }
@@ -103,8 +104,8 @@ final class OutcomeCall implements GatewayCall {
     if (!isClosed && !observer.isCancelled()) {
       observer.onNext(response.build());
       observer.onCompleted();
+      timer.startDeliveryTimeout(account);
     }
     isClosed = true;
-    timer.cancelTimeout();
   }
 }

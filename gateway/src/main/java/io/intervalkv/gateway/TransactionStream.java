@@ -85,6 +85,7 @@ final class TransactionStream implements GatewayCall {
 
   @Override
   public void start() {
+    timer.setCallTimeout(Requests.DEFAULT_TIMEOUT);
     startTimer(Requests.DEFAULT_TIMEOUT, "before the first request");
   }
 
@@ -115,8 +116,9 @@ final class TransactionStream implements GatewayCall {
 
   /** A commit that has begun continues, and its outcome stays queryable. */
   @Override
-  public void handleCancellation() {
+  public void handleStreamEnd() {
     closeStream(null);
+    timer.cancelTimeout();
   }
 
   @Override
@@ -160,6 +162,8 @@ final class TransactionStream implements GatewayCall {
     TransactionOptions options =
         Requests.decodeOptions(message).withReadSizeListener(memory::chargeReply);
     callerToken = options.sessionToken();
+    Duration timeout = Objects.requireNonNull(options.timeout());
+    timer.setCallTimeout(timeout);
     if (message.getSnapshot()) {
       // Without a token, any acknowledged commit may be one of this caller.
       view =
@@ -168,7 +172,7 @@ final class TransactionStream implements GatewayCall {
               callerToken == null
                   ? SnapshotFreshness.SNAPSHOT_START
                   : SnapshotFreshness.FIRST_READ);
-      startTimer(Objects.requireNonNull(options.timeout()), "before the snapshot was closed");
+      startTimer(timeout, "before the snapshot was closed");
       state = State.IDLE;
       return;
     }
@@ -392,6 +396,7 @@ final class TransactionStream implements GatewayCall {
         sendResponse(lastResponse);
       }
       observer.onCompleted();
+      timer.startDeliveryTimeout(account);
     }
   }
 

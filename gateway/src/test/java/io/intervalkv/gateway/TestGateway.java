@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusException;
@@ -27,29 +28,37 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A gateway on a free loopback port, a channel to it, and factories of requests. */
 final class TestGateway implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   final GatewayServer server;
-  private final ManagedChannel channel;
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final Channel channel;
 
   TestGateway(EmbeddedCluster cluster) {
     this(cluster, 100, 256 << 20);
   }
 
   TestGateway(EmbeddedCluster cluster, int maxCallCount, long maxBufferedBytes) {
+    this(ConnectString.parse(cluster.getConnectString()), maxCallCount, maxBufferedBytes);
+  }
+
+  TestGateway(ConnectString cluster, int maxCallCount, long maxBufferedBytes) {
     try {
       server =
           GatewayServer.start(
               new GatewaySettings(
                   new NodeAddress("127.0.0.1", 0),
-                  ConnectString.parse(cluster.getConnectString()),
+                  cluster,
                   /* isListenerPlaintext= */ false,
                   /* isInsecure= */ false,
                   2,
@@ -58,12 +67,17 @@ final class TestGateway implements AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    channel =
+    channel = openChannel(NettyChannelBuilder::usePlaintext);
+  }
+
+  /** Returns a channel with its own connection, which closes with the gateway. */
+  Channel openChannel(UnaryOperator<NettyChannelBuilder> configurator) {
+    NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), server.getPort()))
-            .usePlaintext()
-            .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
-            .build();
+            .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES);
+    channels.add(configurator.apply(builder).build());
+    return channels.getLast();
   }
 
   record Stream(BlockingClientCall<TransactRequest, TransactResponse> call) {
@@ -78,6 +92,10 @@ final class TestGateway implements AutoCloseable {
   }
 
   Stream openStream() {
+    return openStream(channel);
+  }
+
+  static Stream openStream(Channel channel) {
     return new Stream(GatewayGrpc.newBlockingV2Stub(channel).transact());
   }
 
@@ -132,7 +150,7 @@ final class TestGateway implements AutoCloseable {
 
   @Override
   public void close() {
-    channel.shutdownNow();
+    channels.forEach(ManagedChannel::shutdownNow);
     waitUntilIdle();
     server.close();
     assertThat(server.awaitTermination()).isEmpty();
