@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { execFile, spawn } from 'node:child_process';
 import { randomUUID } from 'node:crypto';
 import { once } from 'node:events';
+import { readFile } from 'node:fs/promises';
 import { connect, createServer } from 'node:net';
 import { after, before, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
@@ -34,6 +35,11 @@ async function startGateway() {
   await Promise.race([once(child.stdout, 'data'), exit]);
   assert.equal(child.exitCode, null);
   return { address, port, child, exit };
+}
+
+async function pauseProcess(child) {
+  child.kill('SIGSTOP');
+  while (!(await readFile(`/proc/${child.pid}/status`, 'utf8')).includes('(stopped)'));
 }
 
 /** Returns a session that prefers `address`, and the outcomes that it had to resolve. */
@@ -112,6 +118,31 @@ for (const isCommitDelivered of [true, false]) {
     assert.equal(outcomes.length, 1);
     assert.equal(outcomes[0].isCommitted, isCommitDelivered);
     assert.deepEqual(await readValues(session, [resource]), ['4']);
+  });
+}
+
+for (const phase of ['connection', 'read', 'commit']) {
+  test(`fails over from a gateway that pauses before the ${phase}`, async (context) => {
+    const [resource] = createNames(1);
+    const gateway = await startGateway();
+    context.after(() => gateway.child.kill('SIGKILL'));
+    const { session, outcomes } = openSession(context, gateway.address);
+    if (phase !== 'connection') await readValues(session, [resource]);
+
+    if (phase !== 'commit') await pauseProcess(gateway.child);
+    await session.runTransaction(async (transaction) => {
+      const [value] = await transaction.getAllForUpdate([resource]);
+      await pauseProcess(gateway.child);
+      transaction.put(resource, `${Number(value ?? 0) + 1}`);
+    });
+    gateway.child.kill('SIGCONT');
+
+    assert.deepEqual(
+      outcomes.map((outcome) => outcome.isCommitted),
+      phase === 'commit' ? [false] : [],
+    );
+    const { session: resumedSession } = openSession(context, gateway.address);
+    assert.deepEqual(await readValues(resumedSession, [resource]), ['1']);
   });
 }
 

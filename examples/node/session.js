@@ -11,7 +11,12 @@ const { Gateway } = grpc.loadPackageDefinition(
   protoLoader.loadSync(PROTO_PATH, { longs: String, enums: String, oneofs: true, arrays: true }),
 ).intervalkv.v1;
 
+// A paused gateway keeps its connections open, and its kernel accepts new ones.
+const GATEWAY_TIMEOUT_MS = 2000;
 const CHANNEL_OPTIONS = {
+  // The gateway allows one ping a second.
+  'grpc.keepalive_time_ms': 1200,
+  'grpc.keepalive_timeout_ms': GATEWAY_TIMEOUT_MS,
   'grpc.max_receive_message_length': 20 * 1024 * 1024,
   'grpc.max_reconnect_backoff_ms': 1000,
 };
@@ -80,6 +85,15 @@ function createCredentials(tlsDirectory) {
   return grpc.credentials.createSsl(...files.map((name) => readFileSync(join(tlsDirectory, name))));
 }
 
+/** Cancels `call` while its gateway does not complete a connection, which no keepalive detects. */
+function limitConnectTime(gateway, call) {
+  const timer = setInterval(() => {
+    const state = gateway.getChannel().getConnectivityState(false);
+    if (state === grpc.connectivityState.CONNECTING) call.cancel();
+  }, GATEWAY_TIMEOUT_MS);
+  call.on('status', () => clearInterval(timer));
+}
+
 export class Session {
   /** Orders this session's transactions, whichever gateway runs them. */
   token = '';
@@ -124,11 +138,13 @@ export class Session {
     const deadline = Date.now() + this.#timeoutMs;
     for (;;) {
       const gatewayIndex = this.#gatewayIndex;
-      const response = await new Promise((resolve) =>
-        this.#gateways[gatewayIndex].getOutcome({ transactionId }, { deadline }, (error, result) =>
+      const gateway = this.#gateways[gatewayIndex];
+      const response = await new Promise((resolve) => {
+        const call = gateway.getOutcome({ transactionId }, { deadline }, (error, result) =>
           resolve(result ?? { error }),
-        ),
-      );
+        );
+        limitConnectTime(gateway, call);
+      });
       if (!response.error) {
         this.#advanceToken(response.sessionToken);
         this.#onResolution(transactionId, response.result === 'committed');
@@ -149,6 +165,7 @@ export class Session {
   /** Throws StreamBroken only if no attempt of the stream has committed, or ever will. */
   async #runStream(gateway, body, deadline) {
     const stream = gateway.transact({ deadline: deadline + DEADLINE_MARGIN_MS });
+    limitConnectTime(gateway, stream);
     // The iterator reports errors too, but only while a response is awaited.
     stream.on('error', () => {});
     const responses = stream[Symbol.asyncIterator]();
