@@ -11,11 +11,7 @@ import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -66,39 +62,19 @@ class MonitoringTest {
   }
 
   @Test
-  void namesACounterThatManyTransactionsAddToNearItsBound() {
-    Key key = Key.of("truck\n\"7\"");
-    database.runTransaction(
-        transaction -> {
-          transaction.putCounter(key, 10);
-          return true;
+  void reportsTheConflictsOfACounterWithoutItsKey() throws Exception {
+    ContendedCounter counter = new ContendedCounter(database, Key.of("truck"));
+
+    Conditions.waitUntil(
+        TIMEOUT,
+        () -> {
+          counter.runConcurrentAdds();
+          String metrics = fetchAllMetrics();
+          assertThat(metrics).doesNotContain("truck");
+          return !findMatches("intervalkv_max_key_conflicts \\d{3}", metrics).isEmpty();
         });
-    AtomicInteger commitCount = new AtomicInteger();
 
-    assertThat(
-            Polling.waitUntil(
-                () -> {
-                  List<CompletableFuture<?>> calls = new ArrayList<>();
-                  for (int index = 0; index < 40; index++) {
-                    calls.add(
-                        database
-                            .runTransactionAsync(
-                                transaction -> {
-                                  transaction.add(key, -1, 0, 10);
-                                  return CompletableFuture.completedFuture(true);
-                                })
-                            .handle(
-                                (_, error) -> error == null ? commitCount.incrementAndGet() : 0));
-                  }
-                  calls.forEach(CompletableFuture::join);
-                  return fetchAllMetrics()
-                      .contains(
-                          "intervalkv_contended_key_conflicts{key=\"\\\"truck\\\\x0a\\\\x227\\\\x22\\\"\",shard=");
-                },
-                TIMEOUT))
-        .isTrue();
-
-    assertThat(commitCount).hasValue(10);
+    assertThat(counter.getCommitCount()).isEqualTo(ContendedCounter.INITIAL_VALUE);
     assertThat(fetchAllMetrics())
         .containsPattern("intervalkv_transactions_total\\{outcome=\"committed\"} [1-9]")
         .containsPattern("intervalkv_rejections_total\\{reason=\"counter_check_failed\"} [1-9]");

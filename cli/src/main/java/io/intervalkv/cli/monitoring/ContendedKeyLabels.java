@@ -16,7 +16,7 @@ import java.util.SequencedSet;
  */
 final class ContendedKeyLabels {
   private static final int MAX_KEY_COUNT = 5;
-  private static final long MIN_CONFLICT_COUNT = 20;
+  static final long MIN_CONFLICT_COUNT = 20;
 
   private final TokenBucket newKeyBucket = new TokenBucket(Duration.ofMinutes(1), MAX_KEY_COUNT);
 

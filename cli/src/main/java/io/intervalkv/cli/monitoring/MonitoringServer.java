@@ -52,10 +52,10 @@ public final class MonitoringServer implements AutoCloseable {
   private @Nullable PrometheusRegistry registry;
 
   private MonitoringServer(
-      HttpServer server, NodeServer node, Path dataDirectory, @Nullable TlsDirectory tls) {
+      HttpServer server, NodeProbe probe, Path dataDirectory, @Nullable TlsDirectory tls) {
     this.server = server;
     this.tls = tls;
-    this.probe = new NodeProbe(node::collectSnapshot);
+    this.probe = probe;
     this.collector = new NodeCollector(probe, dataDirectory, tls);
   }
 
@@ -76,12 +76,12 @@ public final class MonitoringServer implements AutoCloseable {
         tls == null || socketAddress.getAddress().isLoopbackAddress()
             ? HttpServer.create(socketAddress, 0)
             : createHttpsServer(socketAddress, tls);
-    return startServer(server, node, dataDirectory, tls);
+    return startServer(server, new NodeProbe(node::collectSnapshot), dataDirectory, tls);
   }
 
   static MonitoringServer startServer(
-      HttpServer server, NodeServer node, Path dataDirectory, @Nullable TlsDirectory tls) {
-    MonitoringServer monitoring = new MonitoringServer(server, node, dataDirectory, tls);
+      HttpServer server, NodeProbe probe, Path dataDirectory, @Nullable TlsDirectory tls) {
+    MonitoringServer monitoring = new MonitoringServer(server, probe, dataDirectory, tls);
     server.setExecutor(monitoring.executor);
     server.createContext("/", monitoring::handleExchange);
     server.start();

@@ -67,7 +67,10 @@ class MonitoringServerTest {
     try (node;
         MonitoringServer _ =
             MonitoringServer.startServer(
-                MonitoringServer.createHttpsServer(httpAddress, tls), node, directory, tls)) {
+                MonitoringServer.createHttpsServer(httpAddress, tls),
+                new NodeProbe(node::collectSnapshot),
+                directory,
+                tls)) {
       assertThat(fetchUri(anonymousContext, uri + "/health").statusCode()).isEqualTo(200);
       assertThat(fetchUri(anonymousContext, uri + "/ready"))
           .isEqualTo(new Response(503, "not ready\n"));

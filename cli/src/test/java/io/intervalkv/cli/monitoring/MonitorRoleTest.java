@@ -1,0 +1,120 @@
+package io.intervalkv.cli.monitoring;
+
+import static io.intervalkv.cli.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.bench.cluster.LoopbackPorts;
+import io.intervalkv.certificates.CertificateAuthority;
+import io.intervalkv.certificates.CertificateRequest;
+import io.intervalkv.cli.CommandResult;
+import io.intervalkv.cli.Commands;
+import io.intervalkv.cli.ContendedCounter;
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.server.metrics.NodeSnapshot;
+import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.testkit.EmbeddedCluster;
+import io.intervalkv.transport.tls.TlsCredentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MonitorRoleTest {
+  @TempDir static Path root;
+  private static EmbeddedCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    CertificateAuthority authority =
+        CertificateAuthority.createAuthority(root.resolve("authority"));
+    for (AccessRole role : AccessRole.values()) {
+      authority.issueCertificate(
+          getDirectory(role), CertificateRequest.createForRole(role, "localhost"));
+    }
+    cluster =
+        EmbeddedCluster.start(
+            List.of(LoopbackPorts.findFreeRange(1)), 1, root, getDirectory(AccessRole.NODE));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readsTheStatusButNoRows() {
+    String connectString = getConnectString(AccessRole.MONITOR);
+    assertThat(Commands.runClient(connectString, "status").assertSuccess()).contains(": healthy");
+    for (String command : List.of("get a", "delete a", "export " + root.resolve("rows"))) {
+      CommandResult result = Commands.runClient(connectString, command.split(" ", 2));
+      result.assertError(
+          ExitCode.FAILURE, "requires the role client, but the certificate has the role monitor");
+    }
+  }
+
+  @Test
+  void namesContendedKeysOnlyToTheRoleClient() throws Exception {
+    AtomicReference<ClusterStatus> status = new AtomicReference<>();
+    try (Database client = Database.connect(getConnectString(AccessRole.CLIENT));
+        Database monitor = Database.connect(getConnectString(AccessRole.MONITOR))) {
+      ContendedCounter counter = new ContendedCounter(client, Key.of("truck\n\"7\""));
+      waitUntil(
+          Duration.ofMinutes(1),
+          () -> {
+            counter.runConcurrentAdds();
+            assertThat(monitor.getClusterStatus().toString())
+                .contains("LEADER")
+                .doesNotContain("truck");
+            status.set(client.getClusterStatus());
+            return status.get().nodes().getFirst().status().replicas().stream()
+                .flatMap(replica -> replica.contendedKeys().stream())
+                .anyMatch(key -> key.conflictCount() >= ContendedKeyLabels.MIN_CONFLICT_COUNT);
+          });
+    }
+    assertThat(status.get().toString()).contains("truck");
+
+    NodeSnapshot snapshot =
+        new NodeSnapshot(
+            status.get().map(),
+            1,
+            status.get().nodes().getFirst().status(),
+            new TransactionMetrics());
+    try (MetricsEndpoints endpoints =
+        new MetricsEndpoints(
+            getDirectory(AccessRole.NODE), CompletableFuture.completedFuture(snapshot))) {
+      assertThat(fetchMetrics(endpoints, AccessRole.CLIENT))
+          .contains(
+              "intervalkv_contended_key_conflicts{key=\"\\\"truck\\\\x0a\\\\x227\\\\x22\\\"\",shard=");
+      for (String metrics :
+          List.of(fetchMetrics(endpoints, AccessRole.MONITOR), endpoints.fetchOverHttp().body())) {
+        assertThat(metrics)
+            .containsPattern("\nintervalkv_max_key_conflicts [1-9]")
+            .doesNotContain("truck");
+      }
+    }
+  }
+
+  private static String fetchMetrics(MetricsEndpoints endpoints, AccessRole role) {
+    return endpoints.fetchOverHttps(TlsCredentials.readDirectory(getDirectory(role))).body();
+  }
+
+  private static Path getDirectory(AccessRole role) {
+    return root.resolve(role.toString());
+  }
+
+  private static String getConnectString(AccessRole role) {
+    return ConnectString.parse(cluster.getConnectString())
+        .overrideTlsDirectory(getDirectory(role))
+        .toString();
+  }
+}
