@@ -29,14 +29,16 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
-              <!-- Shares the transport tests' event loop, as client/pom.xml explains. -->
+              <!-- Shares the transport tests' event loop and the protocol tests' frames, as client/pom.xml explains. -->
               <compileSourceRoots>
                 <root>${project.basedir}/src/test/java</root>
                 <root>${project.basedir}/../transport/src/test/java</root>
+                <root>${project.basedir}/../protocol/src/test/java</root>
               </compileSourceRoots>
               <testIncludes>
                 <include>io/intervalkv/server/**/*.java</include>
                 <include>io/intervalkv/transport/testing/ManualEventLoop.java</include>
+                <include>io/intervalkv/protocol/message/FrameGenerator.java</include>
               </testIncludes>
             </configuration>
           </execution>

@@ -24,17 +24,17 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Generates valid frames of every type from a seed. */
-final class FrameGenerator {
+public final class FrameGenerator {
   private static final List<IntentClaim.ReadMode> READ_MODES =
       List.of(IntentClaim.ReadMode.values());
 
   private final Random random;
 
-  FrameGenerator(long seed) {
+  public FrameGenerator(long seed) {
     random = new Random(seed);
   }
 
-  List<RequestFrame> generateRequests() {
+  public List<RequestFrame> generateRequests() {
     return Stream.of(
             new Request.GetClusterMap(),
             new Request.GetStatus(),
