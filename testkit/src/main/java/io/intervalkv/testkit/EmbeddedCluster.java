@@ -74,7 +74,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       for (int index = 0; index < nodeCount; index++) {
         ports.add(PortAllocator.allocateRange(1));
       }
-      return start(ports, shardCount, Path.of(System.getProperty("java.io.tmpdir")), null);
+      return start(ports, shardCount, Path.of(System.getProperty("java.io.tmpdir")));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -83,6 +83,13 @@ public final class EmbeddedCluster implements AutoCloseable {
   /**
    * Like {@link #start(int, int)}, with one node on each loopback port of {@code ports}, and its
    * temporary directory in {@code parentDirectory}.
+   */
+  public static EmbeddedCluster start(List<Integer> ports, int shardCount, Path parentDirectory) {
+    return start(ports, shardCount, parentDirectory, null);
+  }
+
+  /**
+   * Like {@link #start(List, int, Path)}, with mutual TLS.
    *
    * @param tlsDirectory has the role of a node, and also serves the sessions; null for plaintext
    */
