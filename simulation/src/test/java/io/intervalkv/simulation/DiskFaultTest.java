@@ -18,6 +18,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.file.InMemoryDirectory.Fault;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.time.Duration;
@@ -46,7 +47,7 @@ class DiskFaultTest {
     EMPTY_DISK,
     FILE_COPY,
     VOLUME_ROLLBACK,
-    CORRUPT_MANIFEST,
+    DELETED_SEGMENTS,
     CORRUPT_NODE_RECORD
   }
 
@@ -364,9 +365,10 @@ class DiskFaultTest {
       case EMPTY_DISK -> faultyNode.wipeDisk();
       case FILE_COPY -> faultyNode.replaceDisk(fileCopy);
       case VOLUME_ROLLBACK -> faultyNode.replaceDisk(volumeSnapshot);
-      case CORRUPT_MANIFEST -> {
+      case DELETED_SEGMENTS -> {
         faultyNode.replaceDisk(faultyNode.getDisk());
-        faultyNode.getDisk().logDirectories().getFirst().corruptByte("manifest", 10);
+        InMemoryDirectory log = faultyNode.getDisk().logDirectories().getFirst();
+        log.listFiles().stream().filter(name -> name.endsWith(".log")).forEach(log::deleteFile);
       }
       case CORRUPT_NODE_RECORD -> {
         faultyNode.replaceDisk(faultyNode.getDisk());

@@ -29,19 +29,25 @@ final class ChecksumService {
         tryComputeChecksum(
             result ->
                 request.sendReply(
-                    new Reply.ChecksumReply(result.appliedIndex(), result.checksum())));
+                    new Reply.ChecksumReply(result.appliedIndex(), result.checksum())),
+            () ->
+                request.sendReply(
+                    new Reply.Failure(
+                        ErrorCode.OVERLOADED,
+                        "the replica has met a checksum error, and is being repaired")));
     if (!isStarted) {
       request.sendReply(
           new Reply.Failure(
-              ErrorCode.OVERLOADED, "the replica has no state yet, or computes another checksum"));
+              ErrorCode.OVERLOADED,
+              "the replica has no usable state yet, or computes another checksum"));
     }
   }
 
   /**
-   * Returns false, and never calls {@code callback}, if the replica has no applied state or another
+   * Returns false, and calls neither callback, if the replica has no applied state or another
    * computation is running.
    */
-  boolean tryComputeChecksum(Consumer<ReplicaChecksum> callback) {
+  boolean tryComputeChecksum(Consumer<ReplicaChecksum> callback, Runnable onDamage) {
     if (isComputing || !raft.isStateMachineUsable() || raft.getAppliedIndex() == 0) {
       return false;
     }
@@ -50,6 +56,10 @@ final class ChecksumService {
         checksum -> {
           isComputing = false;
           callback.accept(checksum);
+        },
+        () -> {
+          isComputing = false;
+          onDamage.run();
         });
     return true;
   }

@@ -280,10 +280,10 @@ public final class ReplicaDriver implements RequestTarget {
 
   /**
    * Calls {@code callback} with the shard id, unless {@link ChecksumService} refuses the
-   * computation.
+   * computation, or the state is damaged.
    */
   public void computeChecksum(BiConsumer<Integer, ReplicaChecksum> callback) {
-    checksums.tryComputeChecksum(checksum -> callback.accept(shard.shardId(), checksum));
+    checksums.tryComputeChecksum(checksum -> callback.accept(shard.shardId(), checksum), () -> {});
   }
 
   /** A leader logs its cluster time, which never decreases again, so it first checks its clock. */

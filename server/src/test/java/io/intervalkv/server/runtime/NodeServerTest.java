@@ -14,6 +14,7 @@ import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +97,7 @@ class NodeServerTest {
     Path segment =
         logDirectory.resolve(LocalDirectory.openDirectory(logDirectory).listFiles().getLast());
     byte[] bytes = Files.readAllBytes(segment);
-    bytes[9] ^= 1;
+    Arrays.fill(bytes, 0, 64, (byte) 1);
     Files.write(segment, bytes);
 
     try (NodeServer server =

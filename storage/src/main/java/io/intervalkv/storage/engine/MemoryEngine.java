@@ -1,13 +1,18 @@
 package io.intervalkv.storage.engine;
 
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +22,43 @@ public final class MemoryEngine implements StorageEngine {
   private static final int CACHE_MISS_PERIOD = 3;
 
   private final List<EngineBatch> unflushedBatches = new ArrayList<>();
+  private Damage damage = new Damage();
   private Content flushedContent = new Content();
   private Content currentContent = new Content();
   private long cachedSeekCount;
+
+  /** Like a damaged block, it stays when its entries are overwritten or deleted. */
+  private static final class Damage {
+    final Map<KeySpace, NavigableSet<byte[]>> keys = new EnumMap<>(KeySpace.class);
+    boolean hasDamagedFilter;
+  }
+
+  /** Fails each read whose range includes {@code key}. */
+  public synchronized void corruptEntry(KeySpace keySpace, byte[] key) {
+    damage.keys.computeIfAbsent(keySpace, _ -> new TreeSet<>(Arrays::compareUnsigned)).add(key);
+  }
+
+  /** Fails each seek of a row lookup cursor. */
+  public synchronized void corruptFilter() {
+    damage.hasDamagedFilter = true;
+  }
+
+  public synchronized boolean isDamaged() {
+    return damage.hasDamagedFilter || !damage.keys.isEmpty();
+  }
+
+  /** Returns the keys of {@code keySpace} in order, regardless of damage. */
+  public synchronized List<byte[]> listKeys(KeySpace keySpace) {
+    return List.copyOf(currentContent.getEntries(keySpace).keySet());
+  }
+
+  /** Takes the content of the flushed engine {@code source}, which must not be used again. */
+  synchronized void takeContent(MemoryEngine source) {
+    unflushedBatches.clear();
+    damage = source.damage;
+    flushedContent = source.flushedContent;
+    currentContent = source.currentContent;
+  }
 
   /** Keeps a random prefix of the unflushed batches. The engine remains usable. */
   public synchronized void simulateCrash(RandomGenerator random) {
@@ -33,6 +72,8 @@ public final class MemoryEngine implements StorageEngine {
   public synchronized MemoryEngine copyEngine() {
     MemoryEngine copy = new MemoryEngine();
     copy.unflushedBatches.addAll(unflushedBatches);
+    damage.keys.forEach((keySpace, keys) -> copy.damage.keys.put(keySpace, new TreeSet<>(keys)));
+    copy.damage.hasDamagedFilter = damage.hasDamagedFilter;
     copy.flushedContent = flushedContent.copyContent();
     copy.currentContent = currentContent.copyContent();
     return copy;
@@ -48,22 +89,29 @@ public final class MemoryEngine implements StorageEngine {
 
   @Override
   public synchronized byte @Nullable [] get(KeySpace keySpace, byte[] key) {
-    return currentContent.getEntries(keySpace).get(key);
+    EngineCursor cursor = openCursor(keySpace);
+    return cursor.seek(key, Arrays.copyOf(key, key.length + 1)) ? cursor.getValue() : null;
   }
 
   @Override
   public synchronized EngineCursor openCursor(KeySpace keySpace) {
-    return currentContent.openCursor(keySpace);
+    return new Cursor(currentContent, keySpace, damage);
   }
 
   @Override
-  public EngineCursor openRowLookupCursor() {
-    return openCursor(KeySpace.ROWS);
+  public synchronized EngineCursor openRowLookupCursor() {
+    return new Cursor(currentContent, KeySpace.ROWS, damage) {
+      @Override
+      public boolean seek(byte[] startKey, byte[] endKey) {
+        failIfDamaged(damage.hasDamagedFilter);
+        return super.seek(startKey, endKey);
+      }
+    };
   }
 
   @Override
   public synchronized EngineCursor refreshCachedCursor() {
-    return new Cursor(currentContent.getEntries(KeySpace.ROWS)) {
+    return new Cursor(currentContent, KeySpace.ROWS, damage) {
       @Override
       public boolean seek(byte[] startKey, byte[] endKey) {
         if (++cachedSeekCount % CACHE_MISS_PERIOD == 0) {
@@ -76,7 +124,29 @@ public final class MemoryEngine implements StorageEngine {
 
   @Override
   public synchronized EngineSnapshot openSnapshot() {
-    return currentContent.copyContent();
+    Content content = currentContent.copyContent();
+    Damage fileDamage = damage;
+    return new EngineSnapshot() {
+      @Override
+      public EngineCursor openCursor(KeySpace keySpace) {
+        return new Cursor(content, keySpace, fileDamage);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public ScrubStep scrubFile(ScrubPosition position) {
+    failIfDamaged(isDamaged());
+    return ScrubStep.END;
+  }
+
+  private void failIfDamaged(boolean isDamaged) {
+    if (isDamaged) {
+      throw new CorruptStorageException(toString(), "injected checksum mismatch");
+    }
   }
 
   @Override
@@ -94,7 +164,7 @@ public final class MemoryEngine implements StorageEngine {
     return "in-memory state";
   }
 
-  private final class Content implements EngineSnapshot, EngineWriter {
+  private static final class Content implements EngineWriter {
     private final Map<KeySpace, NavigableMap<byte[], byte[]>> entriesByKeySpace =
         new EnumMap<>(KeySpace.class);
 
@@ -123,30 +193,38 @@ public final class MemoryEngine implements StorageEngine {
     public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
       getEntries(keySpace).subMap(startKey, endKey).clear();
     }
-
-    @Override
-    public EngineCursor openCursor(KeySpace keySpace) {
-      return new Cursor(getEntries(keySpace));
-    }
-
-    @Override
-    public void close() {}
   }
 
   private class Cursor implements EngineCursor {
     private final NavigableMap<byte[], byte[]> entries;
+    private final @Nullable NavigableSet<byte[]> damagedKeys;
     private byte[] endKey = new byte[0];
     private Map.@Nullable Entry<byte[], byte[]> currentEntry;
 
-    Cursor(NavigableMap<byte[], byte[]> entries) {
-      this.entries = entries;
+    Cursor(Content content, KeySpace keySpace, Damage fileDamage) {
+      this.entries = content.getEntries(keySpace);
+      this.damagedKeys = fileDamage.keys.get(keySpace);
+    }
+
+    private boolean moveForward(byte[] startKey, boolean isInclusive) {
+      boolean isValid =
+          moveToEntry(isInclusive ? entries.ceilingEntry(startKey) : entries.higherEntry(startKey));
+      checkRange(startKey, isValid ? getKey() : endKey, isValid);
+      return isValid;
+    }
+
+    private void checkRange(byte[] firstKey, byte[] lastKey, boolean isLastIncluded) {
+      byte[] damagedKey = damagedKeys == null ? null : damagedKeys.ceiling(firstKey);
+      failIfDamaged(
+          damagedKey != null
+              && Arrays.compareUnsigned(damagedKey, lastKey) < (isLastIncluded ? 1 : 0));
     }
 
     @Override
     public boolean seek(byte[] startKey, byte[] endKey) {
       this.endKey = endKey;
       synchronized (MemoryEngine.this) {
-        return moveToEntry(entries.ceilingEntry(startKey));
+        return moveForward(startKey, true);
       }
     }
 
@@ -156,14 +234,16 @@ public final class MemoryEngine implements StorageEngine {
       synchronized (MemoryEngine.this) {
         Map.Entry<byte[], byte[]> entry = entries.lowerEntry(endKey);
         boolean isInRange = entry != null && Arrays.compareUnsigned(entry.getKey(), startKey) >= 0;
-        return moveToEntry(isInRange ? entry : null);
+        boolean isValid = moveToEntry(isInRange ? entry : null);
+        checkRange(isValid ? getKey() : startKey, endKey, false);
+        return isValid;
       }
     }
 
     @Override
     public boolean next() {
       synchronized (MemoryEngine.this) {
-        return moveToEntry(entries.higherEntry(getKey()));
+        return moveForward(getKey(), false);
       }
     }
 

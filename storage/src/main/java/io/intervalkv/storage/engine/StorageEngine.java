@@ -1,5 +1,8 @@
 package io.intervalkv.storage.engine;
 
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,20 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
 
   /** Makes all batches durable that were written before the call. */
   void flush();
+
+  /**
+   * Verifies the next part of the engine's files, bypassing the caches. One call runs at a time.
+   *
+   * @throws CorruptStorageException if that part is damaged
+   */
+  ScrubStep scrubFile(ScrubPosition position);
+
+  /**
+   * Reads no data.
+   *
+   * @throws CorruptStorageException if background work has found damage, or the files were deleted
+   */
+  default void checkFiles() {}
 
   /** Returns the space of the engine's file system, unless it has none or cannot measure it. */
   default Optional<DiskSpace> measureDiskSpace() {

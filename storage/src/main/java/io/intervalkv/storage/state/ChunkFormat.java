@@ -4,6 +4,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.KeySpace;
 
 /** Encodes a snapshot chunk: the format version, then engine entries. */
@@ -15,11 +16,12 @@ final class ChunkFormat {
 
   private ChunkFormat() {}
 
-  static SnapshotChunk readChunk(ReplicaScanner scanner, int targetBytes) {
+  static SnapshotChunk readChunk(EngineSnapshot snapshot, ReplicaScanner scanner, int targetBytes) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeVarLong(StateStore.FORMAT_VERSION);
     boolean isLast =
         scanner.scanEntries(
+            snapshot,
             targetBytes,
             (keySpace, key, value) -> {
               writer.writeEnum(keySpace);

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
+import io.intervalkv.storage.engine.ForwardingCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.Arrays;
@@ -79,45 +80,18 @@ final class LargeEntries {
 
   /** Returns a view of {@code rowCursor} without stubs. Closing it closes {@code rowCursor}. */
   static EngineCursor resolveCursor(EngineReader reader, EngineCursor rowCursor) {
-    return new ResolvingCursor(reader, rowCursor);
+    return new ForwardingCursor(rowCursor) {
+      @Override
+      public byte[] getValue() {
+        byte[] entry = super.getValue();
+        return getStubValueLength(entry) == 0 ? entry : resolveEntry(reader, getKey(), entry);
+      }
+    };
   }
 
   private static byte @Nullable [] readEntry(EngineReader reader, KeySpace keySpace, byte[] key) {
     try (EngineCursor cursor = reader.openCursor(keySpace)) {
       return cursor.seek(key, Arrays.copyOf(key, key.length + 1)) ? cursor.getValue() : null;
-    }
-  }
-
-  private record ResolvingCursor(EngineReader reader, EngineCursor rows) implements EngineCursor {
-    @Override
-    public boolean seek(byte[] startKey, byte[] endKey) {
-      return rows.seek(startKey, endKey);
-    }
-
-    @Override
-    public boolean seekLast(byte[] startKey, byte[] endKey) {
-      return rows.seekLast(startKey, endKey);
-    }
-
-    @Override
-    public boolean next() {
-      return rows.next();
-    }
-
-    @Override
-    public byte[] getKey() {
-      return rows.getKey();
-    }
-
-    @Override
-    public byte[] getValue() {
-      byte[] entry = rows.getValue();
-      return getStubValueLength(entry) == 0 ? entry : resolveEntry(reader, rows.getKey(), entry);
-    }
-
-    @Override
-    public void close() {
-      rows.close();
     }
   }
 }

@@ -74,7 +74,8 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
       return ranges;
     }
     try (EngineCursor cursor = reader.openCursor(KeySpace.ROWS)) {
-      byte[] startKey = RowFormat.encodePrefix(0, 0);
+      // Starts at this replica's rows, because those of another may be damaged.
+      byte[] startKey = RowFormat.createKeyRange(0, hashRange).startKey();
       while (cursor.seek(startKey, RowFormat.END_KEY)) {
         int namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
         KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,7 +165,14 @@ final class ReplicaReader {
     store
         .getBackgroundExecutor()
         .submit(
-            () -> PreloadReader.readPage(store.getEngine(), hashRange, position, limits),
+            () -> {
+              try {
+                return PreloadReader.readPage(store.getEngine(), hashRange, position, limits);
+              } catch (CorruptStorageException _) {
+                // The preload is optional. A request or the scrub reports the damage.
+                return new PreloadPage(List.of(), null);
+              }
+            },
             page ->
                 deliverResult(
                     // A buffer that was written meanwhile may have replaced any of the rows.
@@ -226,8 +234,17 @@ final class ReplicaReader {
       Function<EngineCursor, T> lookup, Consumer<T> callback) {
     ReadPin pin = new ReadPin(replica.getAppliedBounds());
     readPins.addLast(pin);
+    int rewriteCount = store.getDamage().getRewriteCount();
     return cursor -> {
-      T result = lookup.apply(cursor);
+      T result;
+      try {
+        result = lookup.apply(cursor);
+      } catch (CorruptStorageException exception) {
+        return () -> {
+          releasePin(pin);
+          store.getDamage().reportFailedRead(replica, rewriteCount, exception);
+        };
+      }
       return () -> {
         releasePin(pin);
         deliverResult(result, callback);

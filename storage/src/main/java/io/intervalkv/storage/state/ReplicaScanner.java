@@ -7,23 +7,21 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Visits one replica's entries in an engine snapshot, in bounded steps that run one at a time. */
+/** Visits one replica's entries in bounded steps that run one at a time. */
 final class ReplicaScanner {
   interface EntryVisitor {
     void visitEntry(KeySpace keySpace, byte[] key, byte[] value);
   }
 
-  private final EngineSnapshot snapshot;
   private final ReplicaKeys keys;
   private @Nullable ArrayDeque<KeyRange> remainingRanges;
 
-  ReplicaScanner(EngineSnapshot snapshot, ReplicaKeys keys) {
-    this.snapshot = snapshot;
+  ReplicaScanner(ReplicaKeys keys) {
     this.keys = keys;
   }
 
   /** Visits entries until their size reaches {@code targetBytes}. Returns true at the end. */
-  boolean scanEntries(int targetBytes, EntryVisitor visitor) {
+  boolean scanEntries(EngineSnapshot snapshot, int targetBytes, EntryVisitor visitor) {
     if (remainingRanges == null) {
       remainingRanges = new ArrayDeque<>(keys.findAllRanges(snapshot));
     }
@@ -49,9 +47,5 @@ final class ReplicaScanner {
       }
     }
     return true;
-  }
-
-  void closeSnapshot() {
-    snapshot.close();
   }
 }

@@ -5,15 +5,18 @@ import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +29,11 @@ import org.jspecify.annotations.Nullable;
  * #runAfterWritten} calls and install steps, whose results would describe discarded data.
  */
 public final class ReplicaState implements ShardState {
-  /** Paces the steps of garbage collection that do not accompany a batch. */
-  private static final long COLLECTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final int CHECKSUM_STEP_BYTES = 4 << 20;
 
   /**
-   * READY and FINISHING become INSTALLING by {@link #beginInstall}; so does INTERRUPTED, which only
-   * occurs at startup. INSTALLING becomes FINISHING by {@link #finishInstall}, and READY after the
-   * flush. Every phase can become DELETED, which is final.
+   * READY and FINISHING become INSTALLING by {@link #beginInstall}; so does INTERRUPTED, which
+   * follows a restart or damage. INSTALLING becomes FINISHING by {@link #finishInstall}, and READY
+   * after the flush. Every phase can become DELETED, which is final.
    */
   private enum Phase {
     READY,
@@ -49,7 +48,9 @@ public final class ReplicaState implements ShardState {
   private final ReplicaKeys keys;
   private final ReplicaStorage storage;
   private ReplicaReader reader;
+  private CollectionScheduler collectionScheduler;
   private Phase phase;
+  private @Nullable DamageListener damageListener;
 
   /** Incremented when the data is discarded, to cancel callbacks. */
   private int generation;
@@ -71,14 +72,15 @@ public final class ReplicaState implements ShardState {
   /** Whether {@link #buffer} covers an entry. */
   private boolean isDirty;
 
-  private boolean isCollectionScheduled;
-
   private VoteTable votes = new VoteTable();
 
   private RetentionBounds bounds;
   private RetentionBounds appliedBounds;
   private @Nullable AppliedPosition appliedPosition;
-  private long storedIndex;
+
+  /** That of the last written batch or install. */
+  private @Nullable AppliedPosition storedPosition;
+
   private long flushedIndex;
 
   ReplicaState(
@@ -91,18 +93,22 @@ public final class ReplicaState implements ShardState {
     this.keys = keys;
     this.storage = storage;
     startBuffer();
-    reader = new ReplicaReader(store, this, buffers);
+    startReader();
     restoreState(loaded);
   }
 
-  private void restoreState(ReplicaStorage.LoadedState loaded) {
+  void restoreState(ReplicaStorage.LoadedState loaded) {
     phase = loaded.isInstallInterrupted() ? Phase.INTERRUPTED : Phase.READY;
     votes.restoreVotes(loaded.voteIds(), loaded.memoryImage().votes());
     bounds = loaded.bounds();
     appliedBounds = bounds;
     appliedPosition = loaded.position();
-    storedIndex = getAppliedIndex();
-    flushedIndex = storedIndex;
+    markPositionFlushed();
+  }
+
+  void markPositionFlushed() {
+    storedPosition = appliedPosition;
+    flushedIndex = getAppliedIndex();
   }
 
   @Override
@@ -257,38 +263,36 @@ public final class ReplicaState implements ShardState {
    * {@code callback} always runs, and must eventually close the reader.
    */
   public void openSnapshot(Consumer<SnapshotReader> callback) {
+    openSnapshot(callback, () -> {});
+  }
+
+  private void openSnapshot(Consumer<SnapshotReader> callback, Runnable onDamage) {
     requirePhase(Phase.READY);
     AppliedPosition position = requireAppliedPosition();
     writeBuffer();
-    writeScheduler.<ReplicaScanner>submitTask(
+    int rewriteCount = store.getDamage().getRewriteCount();
+    Consumer<CorruptStorageException> damageHandler =
+        cause -> {
+          onDamage.run();
+          store.getDamage().reportFailedRead(this, rewriteCount, cause);
+        };
+    writeScheduler.<EngineSnapshot>submitTask(
         0,
-        () -> new ReplicaScanner(store.getEngine().openSnapshot(), keys),
-        scanner ->
-            callback.accept(new SnapshotReader(store.getBackgroundExecutor(), scanner, position)));
+        store.getEngine()::openSnapshot,
+        snapshot ->
+            callback.accept(
+                new SnapshotReader(
+                    store.getBackgroundExecutor(), snapshot, keys, position, damageHandler)));
   }
 
   /**
    * Computes a checksum at the position of the last {@link #markApplied} or install, which must
-   * exist. Replicas of a shard have equal checksums at equal indexes. {@code callback} always runs.
+   * exist. Replicas of a shard have equal checksums at equal indexes. One of the callbacks always
+   * runs.
    */
-  public void computeChecksum(Consumer<ReplicaChecksum> callback) {
+  public void computeChecksum(Consumer<ReplicaChecksum> callback, Runnable onDamage) {
     ChecksumVisitor visitor = new ChecksumVisitor(appliedBounds);
-    openSnapshot(reader -> continueChecksum(reader, visitor, callback));
-  }
-
-  private static void continueChecksum(
-      SnapshotReader reader, ChecksumVisitor visitor, Consumer<ReplicaChecksum> callback) {
-    reader.runScanStep(
-        scanner -> scanner.scanEntries(CHECKSUM_STEP_BYTES, visitor),
-        isComplete -> {
-          if (isComplete) {
-            reader.close();
-            long appliedIndex = reader.getPosition().position().index();
-            callback.accept(new ReplicaChecksum(appliedIndex, visitor.getChecksum()));
-          } else {
-            continueChecksum(reader, visitor, callback);
-          }
-        });
+    openSnapshot(snapshot -> snapshot.computeChecksum(visitor, callback), onDamage);
   }
 
   /**
@@ -298,8 +302,7 @@ public final class ReplicaState implements ShardState {
   public void beginInstall() {
     discardData(Phase.INSTALLING);
     int installGeneration = generation;
-    writeScheduler.submitTask(
-        0, storage::beginInstall, () -> clearedGeneration = installGeneration);
+    submitDeletion(storage::beginInstall, () -> clearedGeneration = installGeneration);
   }
 
   /**
@@ -326,17 +329,19 @@ public final class ReplicaState implements ShardState {
     requirePhase(Phase.INSTALLING);
     phase = Phase.FINISHING;
     int installGeneration = generation;
-    writeScheduler.<ReplicaStorage.LoadedState>submitTask(
-        0,
+    writeScheduler.submitReadingTask(
         () -> storage.finishInstall(position),
-        loaded ->
-            store.flushSealedBatches(
-                () -> {
-                  if (generation == installGeneration) {
-                    restoreState(loaded);
-                    callback.accept(loaded.memoryImage());
-                  }
-                }));
+        loaded -> {
+          storedPosition = position;
+          store.flushSealedBatches(
+              () -> {
+                if (generation == installGeneration) {
+                  restoreState(loaded);
+                  callback.accept(loaded.memoryImage());
+                }
+              });
+        },
+        this::reportLoss);
   }
 
   /** Deletes this replica durably. Once {@code callback} runs, the shard may be opened again. */
@@ -347,8 +352,64 @@ public final class ReplicaState implements ShardState {
           store.removeReplica(keys.shardId());
           callback.run();
         };
-    writeScheduler.submitTask(
-        0, storage::deleteReplica, () -> store.flushSealedBatches(completion));
+    // A rewrite must not meet a new replica under the keys of one that it copies.
+    StoreDamage damage = store.getDamage();
+    damage.runWhenIntact(
+        () ->
+            submitDeletion(
+                storage::deleteReplica,
+                () -> store.flushSealedBatches(() -> damage.runWhenIntact(completion))));
+  }
+
+  /** If {@code deletion} cannot find the replica's rows, the rewrite omits them instead. */
+  private void submitDeletion(Runnable deletion, Runnable callback) {
+    writeScheduler.submitReadingTask(
+        () -> {
+          deletion.run();
+          return callback;
+        },
+        Runnable::run,
+        cause -> {
+          reportLoss(cause);
+          callback.run();
+        });
+  }
+
+  private void reportLoss(CorruptStorageException cause) {
+    store.getDamage().reportLostReplica(this, cause);
+  }
+
+  public void setDamageListener(DamageListener listener) {
+    damageListener = listener;
+  }
+
+  /** Returns whether a checksum error has made the state unusable, and no install may start yet. */
+  public boolean isAwaitingRewrite() {
+    return store.getDamage().isAffected(this);
+  }
+
+  /** Returns false while the replica needs or installs a snapshot, and after {@link #delete}. */
+  public boolean isComplete() {
+    return phase == Phase.READY;
+  }
+
+  void notifyListener(Consumer<DamageListener> event) {
+    if (damageListener != null) {
+      event.accept(damageListener);
+    }
+  }
+
+  /**
+   * Stops all writes, and returns the blocking action that invalidates a partial copy in an engine.
+   */
+  Consumer<StorageEngine> abandonData() {
+    if (phase == Phase.DELETED) {
+      return engine -> new ReplicaStorage(engine, keys).deleteReplica();
+    }
+    notifyListener(DamageListener::onStateUnusable);
+    discardData(Phase.INTERRUPTED);
+    AppliedPosition position = appliedPosition;
+    return engine -> new ReplicaStorage(engine, keys).markIncomplete(position);
   }
 
   private void discardData(Phase newPhase) {
@@ -363,9 +424,14 @@ public final class ReplicaState implements ShardState {
     buffers.clear();
     startBuffer();
     votes = new VoteTable();
-    isCollectionScheduled = false;
+    collectionScheduler.cancelSteps();
     reader.cancelReads();
+    startReader();
+  }
+
+  private void startReader() {
     reader = new ReplicaReader(store, this, buffers);
+    collectionScheduler = new CollectionScheduler(store, storage, reader);
   }
 
   private void startBuffer() {
@@ -410,44 +476,16 @@ public final class ReplicaState implements ShardState {
   }
 
   private void completeBatch(ReplicaBatch batch) {
-    storedIndex = batch.position().position().index();
+    storedPosition = batch.position();
     buffers.removeLast();
     batch.mutations().writeCallbacks.forEach(Runnable::run);
     writeBufferIfAwaited();
-    collectGarbage();
-  }
-
-  private void collectGarbage() {
-    RetentionBounds readBounds = reader.getOldestBounds();
-    Runnable continuation = bindToGeneration(this::scheduleCollection);
-    writeScheduler.<Boolean>submitTask(
-        0,
-        () -> storage.collectGarbage(readBounds),
-        hasGarbage -> {
-          if (hasGarbage) {
-            continuation.run();
-          }
-        });
-  }
-
-  private void scheduleCollection() {
-    if (!isCollectionScheduled) {
-      isCollectionScheduled = true;
-      store
-          .getLoop()
-          .schedule(
-              COLLECTION_DELAY_NANOS,
-              bindToGeneration(
-                  () -> {
-                    isCollectionScheduled = false;
-                    collectGarbage();
-                  }));
-    }
+    collectionScheduler.collectGarbage();
   }
 
   /** Returns the action that records the completion of an engine flush that starts now. */
   Runnable prepareFlush() {
-    long index = storedIndex;
+    long index = getStoredIndex();
     return phase == Phase.READY
         ? bindToGeneration(() -> flushedIndex = Math.max(flushedIndex, index))
         : () -> {};
@@ -478,7 +516,11 @@ public final class ReplicaState implements ShardState {
 
   /** Returns the index of the last batch that has left {@link #buffers}. */
   long getStoredIndex() {
-    return storedIndex;
+    return storedPosition == null ? 0 : storedPosition.position().index();
+  }
+
+  @Nullable AppliedPosition getStoredPosition() {
+    return storedPosition;
   }
 
   RetentionBounds getAppliedBounds() {

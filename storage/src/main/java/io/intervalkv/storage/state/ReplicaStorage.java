@@ -11,6 +11,7 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +27,21 @@ final class ReplicaStorage {
       RetentionBounds bounds,
       ShardState.MemoryImage memoryImage,
       List<AttemptId> voteIds,
-      boolean isInstallInterrupted) {}
+      boolean isInstallInterrupted) {
+    static LoadedState createIncomplete(@Nullable AppliedPosition position) {
+      ShardState.MemoryImage emptyImage = new ShardState.MemoryImage(null, List.of());
+      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, List.of(), true);
+    }
+  }
 
   private final StorageEngine engine;
   private final ReplicaKeys keys;
 
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
+
+  /** False if {@link #beginInstall} has failed. Its later steps may be queued already. */
+  private boolean isOldDataDeleted;
 
   ReplicaStorage(StorageEngine engine, ReplicaKeys keys) {
     this.engine = engine;
@@ -46,8 +55,7 @@ final class ReplicaStorage {
     byte[] positionBytes = getMetadata(ReplicaKeys.POSITION);
     AppliedPosition position = positionBytes == null ? null : decodePosition(positionBytes);
     if (getMetadata(ReplicaKeys.INSTALL_MARKER) != null) {
-      ShardState.MemoryImage emptyImage = new ShardState.MemoryImage(null, List.of());
-      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, List.of(), true);
+      return LoadedState.createIncomplete(position);
     }
     byte[] bounds = getMetadata(ReplicaKeys.BOUNDS);
     storedBounds =
@@ -82,7 +90,13 @@ final class ReplicaStorage {
    */
   boolean collectGarbage(RetentionBounds readBounds) {
     RetentionBounds bounds = storedBounds.selectEarlier(readBounds);
-    engine.write(batch -> garbageCollector.collectGarbage(engine, bounds, batch));
+    try {
+      engine.write(batch -> garbageCollector.collectGarbage(engine, bounds, batch));
+    } catch (CorruptStorageException exception) {
+      // Its position in the queue has passed deletions that were not written.
+      garbageCollector = new GarbageCollector(keys);
+      throw exception;
+    }
     return garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
   }
 
@@ -152,12 +166,27 @@ final class ReplicaStorage {
 
   /** Deletes everything but the position, and marks the replica as incomplete. */
   void beginInstall() {
-    EngineBatch batch = createDataDeletion();
+    isOldDataDeleted = false;
+    markIncomplete(null);
+    engine.write(createDataDeletion());
+    isOldDataDeleted = true;
+  }
+
+  /** Marks the replica as incomplete, and stores {@code position} unless it is null. */
+  void markIncomplete(@Nullable AppliedPosition position) {
+    EngineBatch batch = new EngineBatch();
     putMetadata(ReplicaKeys.INSTALL_MARKER, new byte[0], batch);
+    if (position != null) {
+      putMetadata(ReplicaKeys.POSITION, encodePosition(position), batch);
+    }
     engine.write(batch);
   }
 
   LoadedState finishInstall(AppliedPosition position) {
+    if (!isOldDataDeleted) {
+      throw new CorruptStorageException(
+          engine.toString(), "the old rows of " + keys + " cannot be found");
+    }
     EngineBatch batch = new EngineBatch();
     putMetadata(ReplicaKeys.POSITION, encodePosition(position), batch);
     batch.delete(KeySpace.METADATA, keys.createKey(ReplicaKeys.INSTALL_MARKER));

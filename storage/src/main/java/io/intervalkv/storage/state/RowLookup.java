@@ -5,6 +5,7 @@ import io.intervalkv.storage.engine.CacheMissException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class RowLookup {
   void searchCache(EngineCursor cachedCursor) {
     try {
       searchCursor(cachedCursor, null);
-    } catch (CacheMissException _) {
+    } catch (CacheMissException | CorruptStorageException _) {
       // The lookup stays incomplete, and continues with searchEngine.
     }
   }

@@ -3,23 +3,36 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A consistent snapshot of one replica, confined to the event loop. It retains disk space until it
  * is closed. Later changes to the replica, including its deletion, do not affect it.
  */
 public final class SnapshotReader {
+  private static final int CHECKSUM_STEP_BYTES = 4 << 20;
+
   private final BlockingExecutor executor;
+  private final EngineSnapshot snapshot;
   private final ReplicaScanner scanner;
   private final AppliedPosition position;
+  private final Consumer<CorruptStorageException> onDamage;
   private boolean isReading;
   private boolean isClosed;
 
-  SnapshotReader(BlockingExecutor executor, ReplicaScanner scanner, AppliedPosition position) {
+  SnapshotReader(
+      BlockingExecutor executor,
+      EngineSnapshot snapshot,
+      ReplicaKeys keys,
+      AppliedPosition position,
+      Consumer<CorruptStorageException> onDamage) {
     this.executor = executor;
-    this.scanner = scanner;
+    this.snapshot = snapshot;
+    this.scanner = new ReplicaScanner(keys);
+    this.onDamage = onDamage;
     this.position = position;
   }
 
@@ -29,26 +42,49 @@ public final class SnapshotReader {
 
   /**
    * Reads the next chunk, which exceeds {@code targetBytes} by at most one entry. Only one read may
-   * be in progress. {@code callback} does not run after {@link #close}.
+   * be in progress. {@code callback} does not run after {@link #close}, or after a checksum error,
+   * which the {@link DamageListener} gets.
    */
   public void readChunk(int targetBytes, Consumer<SnapshotChunk> callback) {
-    runScanStep(source -> ChunkFormat.readChunk(source, targetBytes), callback);
+    runScanStep(() -> ChunkFormat.readChunk(snapshot, scanner, targetBytes), callback);
   }
 
-  <T> void runScanStep(Function<ReplicaScanner, T> step, Consumer<T> callback) {
+  /** Reads all entries, and closes this reader. */
+  void computeChecksum(ChecksumVisitor visitor, Consumer<ReplicaChecksum> callback) {
+    runScanStep(
+        () -> scanner.scanEntries(snapshot, CHECKSUM_STEP_BYTES, visitor),
+        isComplete -> {
+          if (isComplete) {
+            close();
+            callback.accept(
+                new ReplicaChecksum(position.position().index(), visitor.getChecksum()));
+          } else {
+            computeChecksum(visitor, callback);
+          }
+        });
+  }
+
+  private <T> void runScanStep(Supplier<T> step, Consumer<T> callback) {
     if (isReading || isClosed) {
       throw new InvariantViolationError(
           "snapshot read with isReading=%b, isClosed=%b".formatted(isReading, isClosed));
     }
     isReading = true;
     executor.submit(
-        () -> step.apply(scanner),
-        result -> {
+        () ->
+            CheckedReads.runRead(
+                step,
+                callback,
+                cause -> {
+                  close();
+                  onDamage.accept(cause);
+                }),
+        completion -> {
           isReading = false;
           if (isClosed) {
             releaseSnapshot();
           } else {
-            callback.accept(result);
+            completion.run();
           }
         });
   }
@@ -64,7 +100,7 @@ public final class SnapshotReader {
   private void releaseSnapshot() {
     executor.submit(
         () -> {
-          scanner.closeSnapshot();
+          snapshot.close();
           return true;
         },
         _ -> {});

@@ -3,19 +3,21 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The applied state of all replicas of one event loop, in one engine. Apart from {@link #openStore}
@@ -36,6 +38,14 @@ public final class StateStore {
   private final WriteScheduler writeScheduler;
   private final ReadScheduler readScheduler;
   private final Map<Integer, ReplicaState> replicas = new LinkedHashMap<>();
+  private final StoreDamage damage = new StoreDamage();
+  private PositionRecorder positionRecorder = (_, onDurable) -> onDurable.run();
+
+  /** Keeps a second copy of the applied positions, with which a replica can outlive its state. */
+  public interface PositionRecorder {
+    /** Gets the flushed positions by shard id. The flush completes when {@code onDurable} runs. */
+    void recordPositions(Map<Integer, AppliedPosition> positions, Runnable onDurable);
+  }
 
   private StateStore(
       EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
@@ -52,21 +62,31 @@ public final class StateStore {
   /** Checks the format version of a newly opened engine, or stores it in an empty one. Blocks. */
   public static StateStore openStore(
       EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
-    byte[] storedVersion = engine.get(KeySpace.METADATA, FORMAT_VERSION_KEY);
-    if (storedVersion == null) {
-      // No flush is needed: whichever batches survive a crash include this first one.
-      BinaryWriter writer = new BinaryWriter();
-      writer.writeInt(FORMAT_VERSION);
-      EngineBatch batch = new EngineBatch();
-      batch.put(KeySpace.METADATA, FORMAT_VERSION_KEY, writer.toByteArray());
-      engine.write(batch);
-    } else {
-      int formatVersion = new BinaryReader(storedVersion).readInt();
-      if (formatVersion != FORMAT_VERSION) {
-        throw new UnknownFormatVersionException(engine.toString(), formatVersion, FORMAT_VERSION);
+    StateStore store = new StateStore(loop, engine, executors, settings);
+    try {
+      byte[] storedVersion = engine.get(KeySpace.METADATA, FORMAT_VERSION_KEY);
+      if (storedVersion == null) {
+        // No flush is needed: whichever batches survive a crash include this first one.
+        writeFormatVersion(engine);
+      } else {
+        int formatVersion = new BinaryReader(storedVersion).readInt();
+        if (formatVersion != FORMAT_VERSION) {
+          throw new UnknownFormatVersionException(engine.toString(), formatVersion, FORMAT_VERSION);
+        }
       }
+    } catch (CorruptStorageException exception) {
+      store.damage.reportDamage(exception);
     }
-    return new StateStore(loop, engine, executors, settings);
+    return store;
+  }
+
+  static void writeFormatVersion(StorageEngine engine) {
+    byte[] version = ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array();
+    engine.write(batch -> batch.put(KeySpace.METADATA, FORMAT_VERSION_KEY, version));
+  }
+
+  public void setPositionRecorder(PositionRecorder recorder) {
+    positionRecorder = recorder;
   }
 
   /**
@@ -86,11 +106,30 @@ public final class StateStore {
       }
     }
     ReplicaStorage storage = new ReplicaStorage(engine, keys);
-    ReplicaStorage.LoadedState loaded = storage.loadState();
+    ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(null);
+    CorruptStorageException error = null;
+    try {
+      loaded = storage.loadState();
+    } catch (CorruptStorageException exception) {
+      error = exception;
+    }
     ReplicaState replica = new ReplicaState(this, keys, storage, loaded);
     replicas.put(shardId, replica);
+    if (error != null) {
+      damage.reportLostReplica(replica, error);
+    }
     return new RecoveredReplica(
         replica, loaded.position(), loaded.memoryImage(), loaded.isInstallInterrupted());
+  }
+
+  /**
+   * Makes a replica that was just opened wait for a snapshot at {@code position} or later. Its
+   * stored entries stay until the install.
+   */
+  public static RecoveredReplica requireSnapshot(ReplicaState replica, AppliedPosition position) {
+    ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(position);
+    replica.restoreState(loaded);
+    return new RecoveredReplica(replica, position, loaded.memoryImage(), true);
   }
 
   /** Returns the ids of the shards that have stored data, in ascending order. Blocks. */
@@ -143,6 +182,10 @@ public final class StateStore {
         () -> {
           List<Runnable> completions =
               replicas.values().stream().map(ReplicaState::prepareFlush).toList();
+          Map<Integer, AppliedPosition> positions = new TreeMap<>();
+          replicas.forEach(
+              (shardId, replica) ->
+                  positions.compute(shardId, (_, _) -> replica.getStoredPosition()));
           backgroundExecutor.submit(
               () -> {
                 engine.flush();
@@ -150,10 +193,26 @@ public final class StateStore {
               },
               _ -> {
                 readScheduler.refreshCachedCursor();
-                completions.forEach(Runnable::run);
-                callback.run();
+                positionRecorder.recordPositions(
+                    positions,
+                    () -> {
+                      completions.forEach(Runnable::run);
+                      callback.run();
+                    });
               });
         });
+  }
+
+  StoreDamage getDamage() {
+    return damage;
+  }
+
+  StateStoreSettings getSettings() {
+    return settings;
+  }
+
+  Collection<ReplicaState> getReplicas() {
+    return replicas.values();
   }
 
   EventLoop getLoop() {

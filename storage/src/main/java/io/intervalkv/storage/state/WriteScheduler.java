@@ -2,6 +2,7 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -134,6 +135,12 @@ final class WriteScheduler {
 
   void submitTask(long sizeBytes, Runnable task, Runnable callback) {
     enqueueTask(sizeBytes, createSupplier(task), _ -> callback.run(), null);
+  }
+
+  /** Is like {@link #submitTask}, for a task that reads the engine and so can meet damage. */
+  <T> void submitReadingTask(
+      Supplier<T> task, Consumer<T> callback, Consumer<CorruptStorageException> onDamage) {
+    enqueueTask(0, () -> CheckedReads.runRead(task, callback, onDamage), Runnable::run, null);
   }
 
   /**

@@ -151,7 +151,7 @@ final class SegmentFiles {
                 retainedSegments.getFirst().number, retainedSegments.getLast().number + 1));
     for (long number : listSegmentNumbers()) {
       if (retainedSegments.stream().noneMatch(segment -> segment.number == number)) {
-        closeAll(openSegments.subMap(number, number + 1));
+        closeAll(openSegments.subMap(number, true, number, true));
         freeFile(formatName(number));
       }
     }
@@ -161,7 +161,7 @@ final class SegmentFiles {
   void releaseSegmentsBelow(long firstNumber) {
     List<Long> releasedNumbers =
         listSegmentNumbers().stream()
-            .filter(openSegments.headMap(firstNumber)::containsKey)
+            .filter(openSegments.headMap(firstNumber, false)::containsKey)
             .toList();
     writeManifest(new Manifest(firstNumber, manifest.endNumber()));
     closeAll(openSegments.headMap(firstNumber, false));

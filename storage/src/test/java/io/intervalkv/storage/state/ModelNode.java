@@ -6,7 +6,12 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.engine.MemoryEngineDirectory;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,20 +22,33 @@ import java.util.stream.IntStream;
 /** A store that applies the logs of {@link ShardModel}s and checks every result against them. */
 final class ModelNode {
   /** What the host knows of one replica. */
-  final class Replica {
+  final class Replica implements DamageListener {
     final ShardModel model;
     ReplicaState state;
     int appliedIndex;
     boolean isIncomplete;
+    int failureCount;
 
     Replica(ShardModel model) {
       this.model = model;
       openState();
     }
 
+    @Override
+    public void onStateUnusable() {
+      isIncomplete = true;
+      failureCount++;
+    }
+
+    @Override
+    public void onStateIntact() {
+      isIncomplete = false;
+    }
+
     void openState() {
       RecoveredReplica recovered = store.openReplica(model.shardId, model.hashRange);
       state = recovered.state();
+      state.setDamageListener(this);
       isIncomplete = recovered.isInstallInterrupted();
       AppliedPosition position = recovered.appliedPosition();
       appliedIndex = position == null ? 0 : (int) position.position().index();
@@ -52,7 +70,7 @@ final class ModelNode {
       for (Consumer<ShardState> command : model.getEntry(appliedIndex + 1).commands()) {
         command.accept(state);
         // A batch that is sealed here must exclude this entry.
-        if (random.nextInt(20) == 0) {
+        if (random.nextInt(20) == 0 && !hasDamage()) {
           runtime.runStep();
         }
       }
@@ -124,6 +142,7 @@ final class ModelNode {
   StorageEngine engine;
   SeededRuntime runtime;
   StateStore store;
+  private StoreRewrite rewrite;
   int checkedReadCount;
   int preloadedRowCount;
   private final RandomGenerator random;
@@ -145,12 +164,52 @@ final class ModelNode {
     runtime = new SeededRuntime(random);
     runtime.setTimerPeriod(1 + random.nextInt(100));
     StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
+    ReplaceableEngine replaceable =
+        engine instanceof MemoryEngine memory
+            ? new ReplaceableEngine(new MemoryEngineDirectory(memory))
+            : null;
     store =
         StateStore.openStore(
             runtime,
-            engine,
+            replaceable == null ? engine : replaceable,
             executors,
             new StateStoreSettings(1, 1 + random.nextInt(100_000), 100_000));
+    rewrite = new StoreRewrite(store, replaceable);
+  }
+
+  void corruptEngine() {
+    MemoryEngine memory = (MemoryEngine) engine;
+    KeySpace keySpace = List.of(KeySpace.values()).get(random.nextInt(KeySpace.values().length));
+    List<byte[]> keys = memory.listKeys(keySpace);
+    if (keys.isEmpty() || random.nextInt(4) == 0) {
+      memory.corruptFilter();
+    } else {
+      memory.corruptEntry(keySpace, keys.get(random.nextInt(keys.size())));
+    }
+  }
+
+  boolean hasDamage() {
+    return engine instanceof MemoryEngine memory && memory.isDamaged();
+  }
+
+  void startRewriteIfRequired() {
+    rewrite.startIfRequired();
+  }
+
+  /** Does what a scrub would. */
+  void startRewriteIfDamaged() {
+    if (hasDamage()) {
+      rewrite.reportDamage(new CorruptStorageException(engine.toString(), "injected damage"));
+    }
+    rewrite.startIfRequired();
+  }
+
+  void awaitRewrite() {
+    runtime.runUntil(
+        () -> {
+          startRewriteIfDamaged();
+          return !rewrite.isStoreDamaged();
+        });
   }
 
   void crashAndRestart() {
@@ -159,7 +218,9 @@ final class ModelNode {
     for (Replica replica : replicas) {
       long flushedIndex = replica.state.getFlushedIndex();
       replica.openState();
-      assertThat((long) replica.appliedIndex).isGreaterThanOrEqualTo(flushedIndex);
+      if (!replica.state.isAwaitingRewrite()) {
+        assertThat((long) replica.appliedIndex).isGreaterThanOrEqualTo(flushedIndex);
+      }
     }
   }
 }

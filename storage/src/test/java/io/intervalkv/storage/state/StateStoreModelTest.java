@@ -7,23 +7,26 @@ import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs two nodes through the same logs, with crashes, snapshot installs and deletions. */
+/** Runs two nodes through the same logs, with crashes, damage, snapshot installs and deletions. */
 class StateStoreModelTest {
   private static final int STEP_COUNT = 600;
 
   private final Map<String, Long> checksumsByPosition = new HashMap<>();
   private RandomGenerator random;
+  private boolean isDamageInjected;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
@@ -34,6 +37,16 @@ class StateStoreModelTest {
   void matchesModelOnMemoryEngine(int seed) {
     List<ShardModel> models = createModels(seed);
     runScenario(createMemoryNode(models), createMemoryNode(models));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWhileOneStoreIsDamagedAndRewritten(int seed) {
+    List<ShardModel> models = createModels(seed);
+    isDamageInjected = true;
+    ModelNode node = createMemoryNode(models);
+    runScenario(createMemoryNode(models), node);
+    assertThat(((MemoryEngine) node.engine).isDamaged()).isFalse();
   }
 
   /** The second node also shows that both engines produce the same chunks and checksums. */
@@ -81,9 +94,14 @@ class StateStoreModelTest {
 
   private void runScenario(ModelNode firstNode, ModelNode secondNode) {
     for (int step = 0; step < STEP_COUNT; step++) {
+      if (isDamageInjected && step % 50 == 49) {
+        secondNode.corruptEngine();
+      }
+      secondNode.startRewriteIfRequired();
       boolean isFirst = random.nextBoolean();
       runRandomAction(isFirst ? firstNode : secondNode, isFirst ? secondNode : firstNode);
     }
+    secondNode.awaitRewrite();
     for (int shardIndex = 0; shardIndex < firstNode.replicas.size(); shardIndex++) {
       int finalIndex =
           1
@@ -134,10 +152,12 @@ class StateStoreModelTest {
           String position = replica.model.shardId + "@" + appliedIndex;
           checksumsByPosition.putIfAbsent(position, result.checksum());
           assertThat(result.checksum()).as(position).isEqualTo(checksumsByPosition.get(position));
-        });
+        },
+        () -> assertThat(isDamageInjected).isTrue());
   }
 
   private static void recreateReplica(ModelNode node, ModelNode.Replica replica) {
+    node.startRewriteIfDamaged();
     node.runtime.awaitCompletion(replica.state::delete);
     replica.openState();
     assertThat(replica.appliedIndex).isZero();
@@ -148,7 +168,7 @@ class StateStoreModelTest {
   private void installSnapshot(ModelNode sender, ModelNode receiver, int shardIndex) {
     ModelNode.Replica source = sender.replicas.get(shardIndex);
     ModelNode.Replica target = receiver.replicas.get(shardIndex);
-    if (source.isIncomplete) {
+    if (source.isIncomplete || target.state.isAwaitingRewrite() || sender.hasDamage()) {
       return;
     }
     do {
@@ -166,15 +186,19 @@ class StateStoreModelTest {
       chunk = sender.runtime.awaitResult(callback -> reader.readChunk(targetBytes, callback));
       target.state.writeSnapshotChunk(chunk.data(), () -> {});
       receiver.runtime.runStep();
-    } while (!chunk.isLast() && random.nextInt(15) != 0);
+    } while (!chunk.isLast() && !target.state.isAwaitingRewrite() && random.nextInt(15) != 0);
     reader.close();
-    if (chunk.isLast()) {
-      ShardState.MemoryImage image =
-          receiver.runtime.awaitResult(
-              callback -> target.state.finishInstall(reader.getPosition(), callback));
+    if (chunk.isLast() && !target.state.isAwaitingRewrite()) {
+      List<ShardState.MemoryImage> images = new ArrayList<>();
+      target.state.finishInstall(reader.getPosition(), images::add);
+      int failureCount = target.failureCount;
+      receiver.runtime.runUntil(() -> !images.isEmpty() || target.failureCount > failureCount);
+      if (images.isEmpty()) {
+        return;
+      }
       target.appliedIndex = snapshotIndex;
       target.isIncomplete = false;
-      target.verifyImage(image);
+      target.verifyImage(images.getFirst());
       assertThat(target.state.getFlushedIndex()).isEqualTo(snapshotIndex);
     } else if (random.nextBoolean()) {
       receiver.crashAndRestart();
@@ -195,6 +219,7 @@ class StateStoreModelTest {
     replica.startOutcomeCheck();
     replica.startPreloadCheck(new byte[0]);
     node.runtime.runUntilIdle();
-    return node.runtime.awaitResult(replica.state::computeChecksum);
+    return node.runtime.awaitResult(
+        callback -> replica.state.computeChecksum(callback, Assertions::fail));
   }
 }

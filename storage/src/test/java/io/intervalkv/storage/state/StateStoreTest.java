@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,7 +79,9 @@ class StateStoreTest {
 
   private long computeChecksum() {
     markApplied();
-    return runtime.<ReplicaChecksum>awaitResult(state::computeChecksum).checksum();
+    return runtime
+        .<ReplicaChecksum>awaitResult(callback -> state.computeChecksum(callback, Assertions::fail))
+        .checksum();
   }
 
   @Test

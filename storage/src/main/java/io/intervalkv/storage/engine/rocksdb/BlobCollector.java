@@ -79,8 +79,7 @@ final class BlobCollector implements AutoCloseable {
     try {
       collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
-      // The error also fails the next write, which stops the node. After a full disk, only a failed
-      // flush does that.
+      // BackgroundErrors handles the cause.
       if (!executor.isShutdown()) {
         LOGGER.warn("Cannot collect the blob files of {}: {}", engine, exception.toString());
       }
@@ -139,11 +138,16 @@ final class BlobCollector implements AutoCloseable {
     return database.getLongProperty(columnFamily, "rocksdb." + name);
   }
 
+  /** Starts no further compaction. */
+  void stopChecks() {
+    executor.shutdown();
+    compactionOptions.setCanceled(true);
+  }
+
   /** Ends all flushes and compactions of the database, and waits for the collector's thread. */
   @Override
   public void close() {
-    executor.shutdown();
-    compactionOptions.setCanceled(true);
+    stopChecks();
     // That flag is not checked while the call waits behind a paced compaction, for up to a minute.
     database.cancelAllBackgroundWork(/* wait= */ false);
     executor.close();

@@ -7,6 +7,8 @@ import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageIoException;
 import java.io.File;
 import java.io.IOException;
@@ -21,12 +23,17 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -45,6 +52,17 @@ public final class RocksDbEngine implements StorageEngine {
   /** A cached seek that meets more deleted entries fails like one that needs the disk. */
   private static final int MAX_CACHED_SKIP_COUNT = 64;
 
+  static final String CURRENT_FILE_NAME = "CURRENT";
+
+  /** Shorter than the second after which RocksDB retries a failed job. */
+  private static final long ERROR_CHECK_INTERVAL_MILLIS = 250;
+
+  /**
+   * A missing file, and an unreadable sector. The Java binding lacks the subcodes of I/O errors.
+   */
+  private static final Pattern DAMAGE_MESSAGE =
+      Pattern.compile("No such file or directory$|While pread.*Input/output error$");
+
   private final Path directory;
   private final RocksDbResources resources;
   private final DBOptions databaseOptions;
@@ -56,6 +74,11 @@ public final class RocksDbEngine implements StorageEngine {
   private final RocksDB database;
   final BlobCollector blobCollector;
   private final RocksDbCursor cachedCursor;
+  private final BackgroundErrors backgroundErrors = new BackgroundErrors(this);
+  private final ScheduledExecutorService errorChecker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
+  private final FileScrubber scrubber;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
@@ -68,6 +91,7 @@ public final class RocksDbEngine implements StorageEngine {
     }
     databaseOptions = resources.createDatabaseOptions();
     throttle.configureOptions(databaseOptions);
+    databaseOptions.setListeners(List.of(backgroundErrors));
     for (KeySpace keySpace : KeySpace.values()) {
       byte[] name =
           keySpace == KeySpace.METADATA
@@ -89,6 +113,7 @@ public final class RocksDbEngine implements StorageEngine {
             .setMaxSkippableInternalKeys(MAX_CACHED_SKIP_COUNT);
     cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
     blobCollector = new BlobCollector(this, database);
+    scrubber = new FileScrubber(this, database, directory);
   }
 
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
@@ -96,6 +121,12 @@ public final class RocksDbEngine implements StorageEngine {
     RocksDbEngine engine = new RocksDbEngine(directory, resources);
     resources.registerDatabase();
     engine.blobCollector.startChecks();
+    var _ =
+        engine.errorChecker.scheduleWithFixedDelay(
+            () -> engine.backgroundErrors.stopAfterFailure(engine.database),
+            0,
+            ERROR_CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     return engine;
   }
 
@@ -119,6 +150,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public void write(Consumer<EngineWriter> batch) {
+    backgroundErrors.throwIfStopped();
     try (WriteBatch writeBatch = new WriteBatch()) {
       RocksDbWriter writer = new RocksDbWriter(this, writeBatch);
       batch.accept(writer);
@@ -130,6 +162,7 @@ public final class RocksDbEngine implements StorageEngine {
         blobCollector.reportDeletions();
       }
     } catch (RocksDBException exception) {
+      backgroundErrors.throwIfStopped();
       throw translateException("write", exception);
     }
   }
@@ -207,12 +240,54 @@ public final class RocksDbEngine implements StorageEngine {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(options, columnFamilies);
     } catch (RocksDBException exception) {
+      backgroundErrors.throwIfStopped();
       throw translateException("flush", exception);
     }
   }
 
   @Override
+  public ScrubStep scrubFile(ScrubPosition position) {
+    try {
+      return scrubber.scrubFile(position);
+    } catch (RocksDBException exception) {
+      throw translateException("scrub", exception);
+    }
+  }
+
+  @Override
+  public void checkFiles() {
+    backgroundErrors.throwIfStopped();
+    backgroundErrors.throwIfDamaged();
+    if (Files.notExists(directory.resolve(CURRENT_FILE_NAME))) {
+      throw new CorruptStorageException(toString(), CURRENT_FILE_NAME + " is missing");
+    }
+  }
+
+  /** Also lifts the write stalls that wait for compactions. */
+  void stopCompactions() {
+    blobCollector.stopChecks();
+    try {
+      for (ColumnFamilyHandle family : columnFamilies) {
+        database.setOptions(
+            family, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      }
+    } catch (RocksDBException exception) {
+      throw translateException("change of options", exception);
+    }
+  }
+
+  long getLiveFileBytes() {
+    try {
+      return database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+          + database.getAggregatedLongProperty("rocksdb.live-blob-file-size");
+    } catch (RocksDBException exception) {
+      throw translateException("property lookup", exception);
+    }
+  }
+
+  @Override
   public void close() {
+    errorChecker.close();
     blobCollector.close();
     cachedCursor.close();
     openSnapshots.forEach(RocksDbSnapshot::close);
@@ -232,6 +307,7 @@ public final class RocksDbEngine implements StorageEngine {
     descriptors.forEach(descriptor -> descriptor.getOptions().close());
     databaseOptions.close();
     throttle.close();
+    backgroundErrors.close();
   }
 
   RocksIterator createIterator(KeySpace keySpace, ReadOptions options) {
@@ -246,10 +322,8 @@ public final class RocksDbEngine implements StorageEngine {
   RuntimeException translateException(String operation, RocksDBException exception) {
     Status status = exception.getStatus();
     String problem = operation + " failed: " + exception.getMessage();
-    // A missing blob file or manifest is an I/O error, whose subcode the Java binding lacks.
-    boolean isFileMissing =
-        problem.endsWith("No such file or directory") && Files.isDirectory(directory);
-    return isFileMissing || (status != null && status.getCode() == Status.Code.Corruption)
+    boolean isFileDamaged = DAMAGE_MESSAGE.matcher(problem).find() && Files.isDirectory(directory);
+    return isFileDamaged || (status != null && status.getCode() == Status.Code.Corruption)
         ? new CorruptStorageException(directory.toString(), problem)
         : new StorageIoException(directory + ": " + problem, exception);
   }

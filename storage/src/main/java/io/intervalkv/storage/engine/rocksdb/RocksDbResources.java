@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -108,7 +109,12 @@ public final class RocksDbResources implements AutoCloseable {
   }
 
   DBOptions createDatabaseOptions() {
-    return new DBOptions()
+    // For FileScrubber. The Java binding has no setter.
+    Properties properties = new Properties();
+    properties.setProperty("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
+    return DBOptions.getDBOptionsFromProps(properties)
+        // See BackgroundErrors.
+        .setParanoidChecks(false)
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         // Without a log, only an atomic flush keeps the column families at one batch boundary.

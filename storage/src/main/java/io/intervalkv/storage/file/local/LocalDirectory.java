@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -62,6 +63,19 @@ public final class LocalDirectory implements StorageDirectory {
     } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
       // Otherwise this user did not create the entry, or cannot sync it.
       syncAction.accept(parent);
+    }
+  }
+
+  /** Deletes {@code root} with its content, if it exists. */
+  public static void deleteTree(Path root) {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      } catch (IOException exception) {
+        throw createFailure("delete", root, exception);
+      }
     }
   }
 

@@ -1,0 +1,27 @@
+package io.intervalkv.storage.engine;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the current engine of one loop, its replacement and its predecessors. All methods block.
+ */
+public interface EngineDirectory {
+  /**
+   * Opens the current engine, and deletes an uncommitted replacement. An engine that is too damaged
+   * to open becomes the predecessor of an empty one.
+   */
+  StorageEngine openEngine();
+
+  /**
+   * Stops the current engine's background work, which its damage would fail forever.
+   *
+   * @return an empty engine, or null while the disk has no space for a copy of the current one
+   */
+  @Nullable StorageEngine createReplacement();
+
+  /** Durably makes the flushed replacement the current engine, and returns that. */
+  StorageEngine commitReplacement();
+
+  /** Deletes the predecessors, which must be closed. */
+  void deletePredecessors();
+}

@@ -1,0 +1,85 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationInfo;
+
+/**
+ * Classifies the failed flushes and compactions of one database.
+ *
+ * <p>With {@code paranoid_checks}, one damaged block in a compaction makes the database read-only,
+ * and its memtables cannot be flushed any more. Without it, RocksDB retries every failure forever,
+ * while flushes and writes wait. So it is off, and this class stops the database after any failure
+ * other than damaged input. It compares counts, because the Java binding cannot deliver {@code
+ * onBackgroundError} for a flush without a log.
+ */
+final class BackgroundErrors extends AbstractEventListener {
+  private final RocksDbEngine engine;
+  private final AtomicLong damagedCompactionCount = new AtomicLong();
+  private volatile @Nullable CorruptStorageException damage;
+  private volatile String lastError = "see the file LOG";
+  private volatile boolean isStopped;
+
+  BackgroundErrors(RocksDbEngine engine) {
+    super(EnabledEventCallback.ON_COMPACTION_COMPLETED, EnabledEventCallback.ON_TABLE_FILE_CREATED);
+    this.engine = engine;
+  }
+
+  /** Precedes RocksDB's increment of its error count. */
+  @Override
+  public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
+    if (recordStatus(job.status()) instanceof CorruptStorageException exception) {
+      damage = exception;
+      damagedCompactionCount.incrementAndGet();
+    }
+  }
+
+  @Override
+  public void onTableFileCreated(TableFileCreationInfo table) {
+    recordStatus(table.getStatus());
+  }
+
+  private @Nullable RuntimeException recordStatus(Status status) {
+    if (status.getCode() != Status.Code.IOError && status.getCode() != Status.Code.Corruption) {
+      return null;
+    }
+    RocksDBException exception = new RocksDBException(status);
+    lastError = String.valueOf(exception.getMessage());
+    return engine.translateException("compaction", exception);
+  }
+
+  /**
+   * Ends all background work, and the calls that wait for it, if a job has failed without damage.
+   */
+  void stopAfterFailure(RocksDB database) {
+    try {
+      if (database.getLongProperty("rocksdb.background-errors") <= damagedCompactionCount.get()) {
+        return;
+      }
+    } catch (RocksDBException exception) {
+      lastError = exception.toString();
+    }
+    isStopped = true;
+    database.cancelAllBackgroundWork(/* wait= */ false);
+  }
+
+  void throwIfStopped() {
+    if (isStopped) {
+      throw new StorageIoException(engine + ": a flush or a compaction failed: " + lastError);
+    }
+  }
+
+  void throwIfDamaged() {
+    CorruptStorageException exception = damage;
+    if (exception != null) {
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import io.intervalkv.storage.engine.EngineDirectory;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The databases of one loop: {@code state}, then {@code state.1} and so on, because an open
+ * database cannot be renamed. The highest one without a file {@code state.N.incomplete} is current.
+ */
+public final class RocksDbDirectory implements EngineDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbDirectory.class);
+  private static final String FIRST_NAME = "state";
+  private static final Pattern LATER_NAME = Pattern.compile(FIRST_NAME + "\\.([1-9][0-9]{0,8})");
+  private static final String MARKER_SUFFIX = ".incomplete";
+
+  private final Path path;
+  private final RocksDbResources resources;
+  private final StorageDirectory directory;
+  private int generation;
+  private @Nullable RocksDbEngine engine;
+  private @Nullable RocksDbEngine replacement;
+
+  /** Creates the loop directory {@code path} if necessary. */
+  public RocksDbDirectory(Path path, RocksDbResources resources) {
+    this.path = path;
+    this.resources = resources;
+    this.directory = LocalDirectory.openDirectory(path);
+  }
+
+  /** Deletes the files in the loop directory {@code path} that its closed databases do not need. */
+  public static void deleteUnusedFiles(Path path) {
+    for (int number : listGenerations(LocalDirectory.openDirectory(path))) {
+      if (Files.exists(path.resolve(formatName(number) + MARKER_SUFFIX))) {
+        LocalDirectory.deleteTree(path.resolve(formatName(number)));
+      }
+      RocksDbEngine.deleteTrashFiles(path.resolve(formatName(number)));
+    }
+  }
+
+  @Override
+  public synchronized StorageEngine openEngine() {
+    deleteUnusedFiles(path);
+    generation = Collections.max(listGenerations(directory));
+    try {
+      engine = openDatabase(generation);
+    } catch (CorruptStorageException exception) {
+      LOGGER.error(
+          "{}. The loop keeps its log, and starts with an empty state", exception.getMessage());
+      advanceGeneration();
+      engine = openDatabase(generation);
+    }
+    return engine;
+  }
+
+  @Override
+  public synchronized @Nullable StorageEngine createReplacement() {
+    RocksDbEngine currentEngine = Objects.requireNonNull(engine);
+    currentEngine.stopCompactions();
+    if (path.toFile().getUsableSpace() < currentEngine.getLiveFileBytes()) {
+      return null;
+    }
+    directory.createFile(formatName(generation + 1) + MARKER_SUFFIX).close();
+    directory.syncDirectory();
+    replacement = openDatabase(generation + 1);
+    return replacement;
+  }
+
+  @Override
+  public synchronized StorageEngine commitReplacement() {
+    advanceGeneration();
+    engine = Objects.requireNonNull(replacement);
+    return engine;
+  }
+
+  @Override
+  public synchronized void deletePredecessors() {
+    for (int number : listGenerations(directory)) {
+      if (number < generation) {
+        LocalDirectory.deleteTree(path.resolve(formatName(number)));
+      }
+    }
+  }
+
+  private void advanceGeneration() {
+    String markerName = formatName(++generation) + MARKER_SUFFIX;
+    if (directory.listFiles().contains(markerName)) {
+      directory.deleteFile(markerName);
+      directory.syncDirectory();
+    }
+  }
+
+  private RocksDbEngine openDatabase(int number) {
+    Path databasePath = path.resolve(formatName(number));
+    List<String> names = LocalDirectory.openDirectory(databasePath).listFiles();
+    // RocksDB might create a new database, and delete the tables.
+    if (!names.contains(RocksDbEngine.CURRENT_FILE_NAME)
+        && names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+      throw new CorruptStorageException(
+          databasePath.toString(), RocksDbEngine.CURRENT_FILE_NAME + " is missing");
+    }
+    return RocksDbEngine.openEngine(databasePath, resources);
+  }
+
+  private static List<Integer> listGenerations(StorageDirectory directory) {
+    return Stream.concat(
+            Stream.of(0),
+            directory.listFiles().stream()
+                .map(LATER_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(matcher -> Integer.parseInt(matcher.group(1))))
+        .toList();
+  }
+
+  private static String formatName(int number) {
+    return number == 0 ? FIRST_NAME : FIRST_NAME + "." + number;
+  }
+}

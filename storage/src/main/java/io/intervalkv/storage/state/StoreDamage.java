@@ -1,0 +1,116 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checksum errors of one store since its last {@link StoreRewrite}. A failed read may have met
+ * a filter or another replica's rows, so it only <em>suspends</em> its replica. A replica is
+ * <em>lost</em> if its own entries cannot be read. Confined to the event loop.
+ */
+final class StoreDamage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreDamage.class);
+
+  private final Set<ReplicaState> suspendedReplicas = new LinkedHashSet<>();
+
+  /** The last writer task of a rewrite reads it. */
+  private final Map<ReplicaState, Consumer<StorageEngine>> removalsByLostReplica =
+      Collections.synchronizedMap(new LinkedHashMap<>());
+
+  private final List<Runnable> deferredActions = new ArrayList<>();
+  private boolean isDamaged;
+  private int rewriteCount;
+
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Identifies the engine that a read which starts now will use, or an earlier one. */
+  int getRewriteCount() {
+    return rewriteCount;
+  }
+
+  boolean isAffected(ReplicaState replica) {
+    return suspendedReplicas.contains(replica) || removalsByLostReplica.containsKey(replica);
+  }
+
+  void reportDamage(CorruptStorageException cause) {
+    if (!isDamaged) {
+      isDamaged = true;
+      LOGGER.error("{}. Its intact replicas are copied to a new database", cause.getMessage());
+    }
+  }
+
+  /**
+   * @param startRewriteCount {@link #getRewriteCount} at the start of the read
+   */
+  void reportFailedRead(
+      ReplicaState replica, int startRewriteCount, CorruptStorageException cause) {
+    if (startRewriteCount == rewriteCount) {
+      reportDamage(cause);
+    }
+    if (replica.isComplete() && suspendedReplicas.add(replica)) {
+      replica.notifyListener(DamageListener::onStateUnusable);
+      if (!isDamaged) {
+        resumeReplicas();
+      }
+    }
+  }
+
+  void reportLostReplica(ReplicaState replica, CorruptStorageException cause) {
+    reportDamage(cause);
+    if (!removalsByLostReplica.containsKey(replica)) {
+      LOGGER.error(
+          "The state of shard {} is damaged, and is rebuilt from another replica: {}",
+          replica.getKeys().shardId(),
+          cause.getMessage());
+      suspendedReplicas.remove(replica);
+      removalsByLostReplica.put(replica, replica.abandonData());
+    }
+  }
+
+  /** Invalidates the partial copies of the lost replicas in {@code replacement}. Blocks. */
+  void removeLostReplicas(StorageEngine replacement) {
+    new ArrayList<>(removalsByLostReplica.values()).forEach(removal -> removal.accept(replacement));
+  }
+
+  /** Runs {@code action} now, or after the rewrite if the store is damaged. */
+  void runWhenIntact(Runnable action) {
+    if (isDamaged) {
+      deferredActions.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  void finishRewrite() {
+    LOGGER.info(
+        "The damaged database is replaced. {} of its replicas need a snapshot",
+        removalsByLostReplica.size());
+    isDamaged = false;
+    rewriteCount++;
+    removalsByLostReplica.keySet().forEach(ReplicaState::markPositionFlushed);
+    removalsByLostReplica.clear();
+    resumeReplicas();
+    List<Runnable> actions = List.copyOf(deferredActions);
+    deferredActions.clear();
+    actions.forEach(this::runWhenIntact);
+  }
+
+  private void resumeReplicas() {
+    List<ReplicaState> replicas =
+        suspendedReplicas.stream().filter(ReplicaState::isComplete).toList();
+    suspendedReplicas.clear();
+    replicas.forEach(replica -> replica.notifyListener(DamageListener::onStateIntact));
+  }
+}

@@ -1,0 +1,144 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.ReplaceableEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs a damaged store while it serves: it copies each readable replica to a new engine, in
+ * writer tasks between the ordinary batches, which go to both engines. A damaged block cannot be
+ * removed in place, because each compaction that reads it fails. Confined to the event loop.
+ */
+public final class StoreRewrite {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreRewrite.class);
+  private static final int MAX_STEP_BYTES = 1 << 20;
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long SPACE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final StateStore store;
+  private final ReplaceableEngine engine;
+  private final StoreDamage damage;
+  private final WriteScheduler writeScheduler;
+
+  /** A replica that is opened later is empty, so both engines get all of its entries. */
+  private final ArrayDeque<ReplicaState> remainingReplicas = new ArrayDeque<>();
+
+  private boolean isRunning;
+
+  /**
+   * @param engine the engine of {@code store}
+   */
+  public StoreRewrite(StateStore store, ReplaceableEngine engine) {
+    this.store = store;
+    this.engine = engine;
+    this.damage = store.getDamage();
+    this.writeScheduler = store.getWriteScheduler();
+  }
+
+  /** Reports damage that no read of a replica has met. */
+  public void reportDamage(CorruptStorageException cause) {
+    damage.reportDamage(cause);
+  }
+
+  /** Returns true from the first checksum error to the end of the rewrite. */
+  public boolean isStoreDamaged() {
+    return damage.isDamaged();
+  }
+
+  public int getRewriteCount() {
+    return damage.getRewriteCount();
+  }
+
+  public void startIfRequired() {
+    if (damage.isDamaged() && !isRunning) {
+      isRunning = true;
+      createReplacement();
+    }
+  }
+
+  private void createReplacement() {
+    writeScheduler.<Boolean>submitTask(
+        0,
+        engine::startReplacement,
+        isStarted -> {
+          if (isStarted) {
+            remainingReplicas.addAll(store.getReplicas());
+            copyNextReplica();
+          } else {
+            LOGGER.error(
+                "The repair of {} waits for as much free disk space as that database uses", engine);
+            store.getLoop().schedule(SPACE_RETRY_NANOS, this::createReplacement);
+          }
+        });
+  }
+
+  private void copyNextReplica() {
+    ReplicaState replica = remainingReplicas.poll();
+    if (replica != null) {
+      continueCopy(replica, new ReplicaScanner(replica.getKeys()));
+      return;
+    }
+    writeScheduler.submitTask(
+        0,
+        () -> {
+          damage.removeLostReplicas(engine.getReplacement());
+          StateStore.writeFormatVersion(engine.getReplacement());
+          engine.finishReplacement();
+        },
+        () -> {
+          isRunning = false;
+          damage.finishRewrite();
+        });
+  }
+
+  private void continueCopy(ReplicaState replica, ReplicaScanner scanner) {
+    writeScheduler.submitReadingTask(
+        () -> copyEntries(replica.getKeys(), scanner),
+        isComplete ->
+            store
+                .getLoop()
+                .schedule(
+                    STEP_DELAY_NANOS,
+                    isComplete ? this::copyNextReplica : () -> continueCopy(replica, scanner)),
+        cause -> {
+          damage.reportLostReplica(replica, cause);
+          copyNextReplica();
+        });
+  }
+
+  /** Returns whether the replica is complete. */
+  private boolean copyEntries(ReplicaKeys keys, ReplicaScanner scanner) {
+    EngineBatch batch = new EngineBatch();
+    boolean isComplete;
+    // The cursors of a snapshot do not fill the block cache.
+    try (EngineSnapshot snapshot = engine.openSnapshot()) {
+      isComplete =
+          scanner.scanEntries(
+              snapshot,
+              (int) Math.min(MAX_STEP_BYTES, store.getSettings().batchBytes()),
+              (keySpace, key, value) -> {
+                if (keySpace == KeySpace.ROWS) {
+                  LargeEntries.putEntry(batch, key, value);
+                } else {
+                  batch.put(keySpace, key, value);
+                }
+              });
+    }
+    // A snapshot lacks these entries.
+    for (int type : List.of(ReplicaKeys.POSITION, ReplicaKeys.INSTALL_MARKER)) {
+      byte[] value = engine.get(KeySpace.METADATA, keys.createKey(type));
+      if (value != null) {
+        batch.put(KeySpace.METADATA, keys.createKey(type), value);
+      }
+    }
+    engine.getReplacement().write(batch);
+    return isComplete;
+  }
+}
