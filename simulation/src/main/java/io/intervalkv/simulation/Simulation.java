@@ -3,6 +3,7 @@ package io.intervalkv.simulation;
 import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
+import io.intervalkv.simulation.check.RetentionChecker;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -75,6 +76,9 @@ public final class Simulation {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
     FaultInjector faults = new FaultInjector(cluster);
+    RetentionChecker retention =
+        new RetentionChecker(scheduler, cluster.getConfiguration().tuning().shard());
+    cluster.getNetwork().addObserver(retention::observeFrame);
     ReplicaComparator comparator = new ReplicaComparator(cluster);
     for (SimulatedNode node : cluster.getNodes()) {
       scheduler.schedule(random.nextLong(MAX_START_DELAY_NANOS), node::start);
@@ -102,6 +106,7 @@ public final class Simulation {
     workload.runAudit();
     PlacementConvergence.waitForConvergence(cluster);
     comparator.waitForConvergence();
+    retention.verifyRetention(cluster.getObserver());
     workload.verifyHistory();
     cluster.getObserver().verifyReadRanges();
   }

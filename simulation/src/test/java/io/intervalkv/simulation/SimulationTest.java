@@ -55,6 +55,9 @@ class SimulationTest {
     assertThat(
             List.of(
                 "check.equal_checksums",
+                "check.expired_idempotency_row",
+                "check.expired_outcome",
+                "check.fenced_calls",
                 "check.real_time_order",
                 "client.commit.COMMITTED",
                 "client.commit.UNKNOWN",

@@ -8,9 +8,11 @@ import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -62,6 +64,10 @@ final class CallTracker {
   }
 
   private void countError(String callName, Throwable error) {
+    if (error instanceof UnsettledRequestException) {
+      countError(callName + ".unsettled", Objects.requireNonNull(error.getCause()));
+      return;
+    }
     String description =
         switch (error) {
           case TransactionAbortedException abort -> abort.getReason().name();

@@ -32,6 +32,7 @@ final class HistoryRecorder {
   private final List<RecordedAttempt> attempts = new ArrayList<>();
   private final Map<Long, IdempotentRequest> requestsByAttempt = new TreeMap<>();
   private final Map<Long, Long> commitVersionsByAttempt = new HashMap<>();
+  private final List<FencedCall> fencedCalls = new ArrayList<>();
   private final long idempotencyRetentionMicros;
   private long time;
 
@@ -94,6 +95,23 @@ final class HistoryRecorder {
               + ", which ran another request");
     }
     recordOutcomeReport(attemptNumber, commitVersion);
+  }
+
+  void recordFencedCall(FencedCall call) {
+    trace.addCount("check.fenced_calls", 1);
+    fencedCalls.add(call);
+  }
+
+  private void verifyFences(long attemptNumber, IdempotentRequest request) {
+    long version = commitVersionsByAttempt.getOrDefault(attemptNumber, 0L);
+    for (FencedCall call : fencedCalls) {
+      if (version > 0
+          && call.excludesCommit(request, attemptNumber, version, idempotencyRetentionMicros)) {
+        throw new SimulationFailure(
+            "transaction %d committed at version %d despite %s"
+                .formatted(attemptNumber, version, call));
+      }
+    }
   }
 
   void verifyMismatch(IdempotentRequest request) {
@@ -169,6 +187,7 @@ final class HistoryRecorder {
         trace.addCount("check.unsettled_attempts", 1);
       }
     }
+    requestsByAttempt.forEach(this::verifyFences);
     requestsByAttempt.forEach(this::addRowExpiry);
     trace.addCount("check.attempts", attempts.size());
     List<Violation> violations =

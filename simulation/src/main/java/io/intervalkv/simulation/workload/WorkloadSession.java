@@ -22,6 +22,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;
@@ -274,6 +275,8 @@ final class WorkloadSession {
       TransactionPlan plan, Origin origin, @Nullable IdempotentRequest request) {
     long startNanos = scheduler.getNowNanos();
     long callTime = recorder.advanceTime();
+    long earlierAttemptCount = recorder.getAttempts().size();
+    long startVersion = getDatabase().getSessionToken().version();
     List<RecordedAttempt> attempts = new ArrayList<>();
     CompletableFuture<TransactionResult<Long>> result =
         getDatabase()
@@ -304,15 +307,26 @@ final class WorkloadSession {
             .thenAccept(success -> finishRun(success, attempts, request, startNanos))
             .exceptionallyCompose(
                 error -> {
-                  if (request != null
-                      && unwrapError(error) instanceof IdempotencyMismatchException) {
-                    recorder.verifyMismatch(request);
+                  if (request != null) {
+                    recordRequestError(
+                        request, unwrapError(error), earlierAttemptCount, startVersion);
                   }
                   return attempts.isEmpty()
                       ? CompletableFuture.failedFuture(error)
                       : recordError(attempts.getLast(), error);
                 }),
         this::scheduleTransaction);
+  }
+
+  private void recordRequestError(
+      IdempotentRequest request, Throwable error, long earlierAttemptCount, long startVersion) {
+    if (error instanceof IdempotencyMismatchException) {
+      recorder.verifyMismatch(request);
+    } else if (!(error instanceof OutcomeUnknownException)) {
+      long endVersion = getDatabase().getSessionToken().version();
+      recorder.recordFencedCall(
+          new FencedCall(request, earlierAttemptCount, startVersion, endVersion));
+    }
   }
 
   private void finishRun(
@@ -342,8 +356,9 @@ final class WorkloadSession {
     if (cause instanceof CounterException failure) {
       attempt.recordFailedAdd(failure.getKey());
     }
-    attempt.finish(
-        cause instanceof OutcomeUnknownException ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED, 0);
+    boolean mayCommit =
+        cause instanceof OutcomeUnknownException && !(cause instanceof UnsettledRequestException);
+    attempt.finish(mayCommit ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED, 0);
     return CompletableFuture.failedFuture(error);
   }
 
