@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,9 +56,13 @@ final class ImportBatcher implements AutoCloseable {
     this.pool = new WorkerPool(parallelism);
   }
 
+  static int getSequenceIndex(Key key) {
+    return key.getHashPosition() >>> (Integer.SIZE - SEQUENCE_BITS);
+  }
+
   /** Ignores a row that an earlier run has written. */
   void addRow(long lineNumber, Row row) throws IOException, InterruptedException {
-    int sequenceIndex = row.key().getHashPosition() >>> (Integer.SIZE - SEQUENCE_BITS);
+    int sequenceIndex = getSequenceIndex(row.key());
     Sequence sequence = sequences.get(sequenceIndex);
     if (lineNumber > sequence.submittedLineNumber) {
       sequence.rows.add(row);

@@ -66,7 +66,7 @@ public final class Restore {
     }
   }
 
-  private static BatchWriter createWriter(
+  static BatchWriter createWriter(
       Database database, TransferSettings settings, RestoreRecord record) {
     return new BatchWriter(database, settings, Long.toHexString(record.jobId()));
   }
@@ -76,11 +76,14 @@ public final class Restore {
     reader.visitVerifiedBlocks(
         "restore",
         writer.readPositions(reader.getManifest().files().size()),
-        (fileIndex, offset, block) ->
-            writer.writeBatch(
-                new Batch(fileIndex, offset, block.endOffset(), block.rows()),
-                transaction ->
-                    block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value()))));
+        (fileIndex, offset, block) -> writeBlock(writer, fileIndex, offset, block));
+  }
+
+  static void writeBlock(BatchWriter writer, int fileIndex, long offset, BlockFormat.Block block)
+      throws InterruptedException {
+    writer.writeBatch(
+        new Batch(fileIndex, offset, block.endOffset(), block.rows()),
+        transaction -> block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value())));
   }
 
   /** Deletes the row that marks an incomplete restore of release 0.1.0; returns if it existed. */

@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,11 @@ class ClusterCommandTest {
   @Test
   void keepsAcknowledgedCommitsAfterAllNodesAreKilled() throws Exception {
     assertThat(createCluster().assertSuccess()).isEqualTo(cluster.getConnectString() + "\n");
+    for (Path directory :
+        List.of(cluster.getDirectory(), cluster.getNodes().getFirst().getLogFile().getParent())) {
+      assertThat(Files.getPosixFilePermissions(directory))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
     Map<String, CommitResult> results = commitUntilNodesAreKilled();
 
     assertThat(runClusterCommand("start").assertSuccess()).contains(cluster.getConnectString());

@@ -148,13 +148,14 @@ class TransferCommandsTest {
 
     try (LocalCluster target = startCluster(1, 3);
         Database database = connect(target)) {
-      Key writtenKey = killAfterFirstBatch(target, database, "import", file, LOW_RATE);
+      Key writtenKey =
+          killAfterFirstBatch(target, database, "import", file, "--overwrite", LOW_RATE);
       byte[] content = Files.readAllBytes(file);
       Files.writeString(file, "\n", StandardOpenOption.APPEND);
       assertThat(runCommand(target, "import", file, "--resume").stderr())
           .contains("whose input was");
       Files.write(file, content);
-      assertResumedOnce(target, database, writtenKey, "import", file);
+      assertResumedOnce(target, database, writtenKey, file);
     }
   }
 
@@ -193,7 +194,7 @@ class TransferCommandsTest {
                 .toList());
     try (LocalCluster target = startCluster(1, 1);
         Database database = connect(target)) {
-      killAfterFirstBatch(target, database, "import", file, LOW_RATE);
+      killAfterFirstBatch(target, database, "import", file, "--skip-existing", LOW_RATE);
       runSuccessfully(target, "import", file, "--abandon");
       runCommand(target, "import", file, "--abandon")
           .assertError(ExitCode.FAILURE, "no incomplete import");
@@ -228,11 +229,11 @@ class TransferCommandsTest {
 
   /** A resumed run must not repeat a committed batch, which would undo a later write. */
   private static void assertResumedOnce(
-      LocalCluster target, Database database, Key writtenKey, String command, Path input) {
+      LocalCluster target, Database database, Key writtenKey, Path file) {
     Map<Key, Value> expectedRows = new HashMap<>(ROWS);
     expectedRows.put(writtenKey, new Value.Counter(7));
     writeRow(target, writtenKey, new Value.Counter(7));
-    runSuccessfully(target, command, input, "--resume", "--unthrottled");
+    runSuccessfully(target, "import", file, "--resume", "--overwrite", "--unthrottled");
 
     assertRows(database, expectedRows);
     assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");

@@ -9,6 +9,8 @@ import static io.intervalkv.gateway.TestGateway.createWrites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.gateway.v1.Add;
 import io.intervalkv.gateway.v1.Commit;
@@ -65,6 +67,30 @@ class TransactTest {
       assertThat(otherGateway.sendRequest(createRead("old", "own")).getRows().getRowsList())
           .map(TransactTest::formatRow)
           .containsExactly("absent", "counter -5");
+    }
+  }
+
+  @Test
+  void refusesCallersDuringRestore() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start();
+        TestGateway connectedGateway = new TestGateway(cluster);
+        Database restoreSession = cluster.connect();
+        RestoreRun run = restoreSession.createRestoreRun()) {
+      run.beginWriting("backup", "/backup", /* isResumeAllowed= */ false).join();
+
+      assertThat(
+              List.of(
+                  connectedGateway.sendRequest(createRead("key")),
+                  connectedGateway.commitWrites(createPut("key", "1"))))
+          .allSatisfy(
+              response -> {
+                assertThat(response.getError().getCode()).isEqualTo(Code.UNAVAILABLE);
+                assertThat(response.getError().getMessage())
+                    .contains("until its restore is complete");
+              });
+
+      run.unlockCluster().join();
+      assertThat(connectedGateway.commitWrites(createPut("key", "1")).hasCommitted()).isTrue();
     }
   }
 

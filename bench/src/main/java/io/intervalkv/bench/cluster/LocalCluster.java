@@ -5,6 +5,7 @@ import io.intervalkv.bench.network.NetworkConditions;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.transport.formation.InitException;
 import io.intervalkv.transport.netty.NettyInitializer;
 import io.intervalkv.transport.netty.PortAllocator;
@@ -118,7 +119,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens or creates the cluster in {@code directory}. Its nodes outlive this JVM. */
   public static LocalCluster open(Path directory, LocalClusterSettings settings) {
     try {
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectories(directory);
+      // If that fails, the directories of the nodes still protect their data.
+      var _ = PrivateFiles.restrictDirectory(directory);
       return new LocalCluster(directory.toRealPath(), settings, false, Set.of(), CpuList.INHERITED);
     } catch (IOException exception) {
       throw new LocalClusterException(

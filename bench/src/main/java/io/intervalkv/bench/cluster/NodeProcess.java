@@ -2,6 +2,7 @@ package io.intervalkv.bench.cluster;
 
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -135,7 +136,7 @@ public final class NodeProcess {
     // of the JVM does not lead a process group.
     builder.command().addFirst("setsid");
     try {
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectories(directory);
       if (features.contains(ClusterFeature.DISK_FAULTS)) {
         // Follows setsid and the java executable.
         builder

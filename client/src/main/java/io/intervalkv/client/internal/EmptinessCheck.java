@@ -44,8 +44,8 @@ final class EmptinessCheck {
     return result
         .handle((value, error) -> snapshot)
         .thenCompose(PinnedSnapshot::releaseAsync)
-        .handle((value, error) -> result)
-        .thenCompose(completedResult -> completedResult);
+        .handle((value, error) -> error == null)
+        .thenCompose(isReleased -> result);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach result.

@@ -1,0 +1,156 @@
+package io.intervalkv.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.RestoreInProgressException;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.testkit.EmbeddedCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreTest extends ClusterFixture {
+  private static final Map<Key, Long> ROWS =
+      LongStream.range(0, 3000)
+          .boxed()
+          .collect(Collectors.toMap(index -> Key.of("row" + index), index -> index));
+
+  @TempDir static Path backup;
+
+  @BeforeAll
+  static void createBackup() throws Exception {
+    try (EmbeddedCluster source = EmbeddedCluster.start(1, 2);
+        Database session = source.connect()) {
+      writeCounters(session, ROWS);
+      Backup.createBackup(session, backup, TIMEOUT, STARTING);
+    }
+  }
+
+  @Test
+  void refusesApplicationsAndToolsAndWritesNoBatchTwice() throws Exception {
+    Map<Key, Long> firstVersions = writeFirstBlock();
+    Path file = Files.writeString(directory.resolve("rows"), "{\"partition\":\"k\",\"counter\":1}");
+
+    assertThatThrownBy(() -> writeCounters(database, Map.of(Key.of("booking"), 1L)))
+        .isInstanceOf(RestoreInProgressException.class);
+    assertThatThrownBy(
+            () -> Backup.createBackup(database, directory.resolve("backup"), TIMEOUT, STARTING))
+        .hasMessageContaining("until its restore is complete");
+    assertThatThrownBy(
+            () -> Import.importRows(database, file, ExistingRowPolicy.OVERWRITE, STARTING))
+        .hasMessageContaining("until its restore is complete");
+    runConcurrently(() -> restoreBackup(backup, RESUMING));
+
+    assertThat(readCounters()).isEqualTo(ROWS);
+    assertThat(readVersions(database)).containsAllEntriesOf(firstVersions);
+    assertNoProgressRows();
+  }
+
+  @Test
+  void writesNothingAfterCompletionThroughAnotherPath() throws Exception {
+    restoreBackup(backup, STARTING);
+    deleteRow(Key.of("row1"));
+    Map<Key, Long> versions = readVersions(database);
+
+    restoreBackup(Files.createSymbolicLink(directory.resolve("link"), backup), RESUMING);
+    assertThatThrownBy(() -> Restore.abandonRestore(database, STARTING))
+        .hasMessageContaining("no incomplete restore");
+
+    assertThat(readVersions(database)).isEqualTo(versions);
+  }
+
+  @Test
+  void refusesClusterWithARow() {
+    writeCounters(database, Map.of(Key.of("booking"), 1L));
+
+    for (TransferSettings settings : List.of(STARTING, RESUMING)) {
+      assertThatThrownBy(() -> restoreBackup(backup, settings))
+          .hasMessageEndingWith("restore into a new cluster");
+    }
+
+    assertThat(readCounters()).containsOnlyKeys(Key.of("booking"));
+  }
+
+  @Test
+  void deletesRowsOfAbandonedRestore() throws Exception {
+    writeFirstBlock();
+
+    Restore.abandonRestore(database, STARTING);
+
+    assertThat(readCounters()).isEmpty();
+    assertNoProgressRows();
+    restoreBackup(backup, STARTING);
+    assertThat(readCounters()).isEqualTo(ROWS);
+  }
+
+  /** Such a restore did not lock the cluster, so applications may have written its rows. */
+  @Test
+  void removesOnlyTheRecordOfARestoreWithoutLock() throws Exception {
+    WriteJob job = new WriteJob("restore", backup.toString(), "the snapshot", "run");
+    database.runTransaction(transaction -> ImportJobs.startJob(transaction, job));
+    writeCounters(database, Map.of(Key.of("booking"), 1L));
+    assertThatThrownBy(() -> Backup.createBackup(database, directory, TIMEOUT, STARTING))
+        .hasMessageContaining("incomplete restore");
+
+    Restore.abandonRestore(database, STARTING);
+
+    assertThat(readCounters()).containsOnlyKeys(Key.of("booking"));
+    assertNoProgressRows();
+  }
+
+  @Test
+  void givesOtherUsersNoAccessToBackupsExportsAndWorkFiles() throws Exception {
+    Path existingDirectory = Files.createDirectory(directory.resolve("existing"));
+    Files.setPosixFilePermissions(existingDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    Backup.createBackup(database, existingDirectory, TIMEOUT, STARTING);
+    Backup.createBackup(database, directory.resolve("new/backup"), TIMEOUT, STARTING);
+    Export.exportRows(database, directory.resolve("rows"), List.of(), TIMEOUT, STARTING);
+    try (WorkDirectory work = WorkDirectory.lockDirectory(directory.resolve("incomplete"))) {
+      work.writeCheckpoint(new WorkDirectory.Checkpoint("token", "all rows", List.of()));
+    }
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertThat(paths)
+          .hasSizeGreaterThan(10)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .endsWith("------"));
+    }
+  }
+
+  private TransferResult restoreBackup(Path input, TransferSettings settings) throws Exception {
+    try (Database session = cluster.connect()) {
+      return Restore.restoreBackup(session, input, settings);
+    }
+  }
+
+  /** Leaves the state of a restore that was killed after one batch, and returns its versions. */
+  private Map<Key, Long> writeFirstBlock() throws Exception {
+    try (Database session = cluster.connect()) {
+      String backupId = Manifest.readManifest(backup).computeBackupId();
+      RestoreRecord record =
+          session.createRestoreRun().beginWriting(backupId, "/backup", false).join();
+      Restore.writeBlock(
+          Restore.createWriter(session, STARTING, record),
+          0,
+          0,
+          BlockFormat.readBlock(Manifest.resolveRowFile(backup, 0), 0));
+      Map<Key, Long> versions = readVersions(session);
+      assertThat(versions).hasSize(1000);
+      return versions;
+    }
+  }
+}
