@@ -2,7 +2,9 @@ package io.intervalkv.cli.server;
 
 import io.intervalkv.cli.ErrorReporter;
 import io.intervalkv.cli.ExitCode;
+import io.intervalkv.cli.output.ServiceOutput;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +24,27 @@ final class ForegroundService {
       Supplier<Optional<Throwable>> terminationWaiter,
       @Nullable Long parentPid,
       Runnable startReporter) {
+    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     Runnable shutdown =
         () -> {
           closer.run();
-          if (terminationWaiter.get().isEmpty()) {
-            Runtime.getRuntime().halt(ExitCode.SUCCESS);
-          }
+          int code = exitCode.join();
+          ServiceOutput.awaitWrites();
+          Runtime.getRuntime().halt(code);
         };
     Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "signal-shutdown"));
-    startReporter.run();
+    try {
+      startReporter.run();
+      closeAfterExit(parentPid, closer);
+      exitCode.complete(
+          terminationWaiter.get().map(ErrorReporter::reportNodeFailure).orElse(ExitCode.SUCCESS));
+    } finally {
+      exitCode.complete(ExitCode.FAILURE);
+    }
+    return exitCode.join();
+  }
+
+  private static void closeAfterExit(@Nullable Long parentPid, Runnable closer) {
     if (parentPid != null) {
       ProcessHandle.of(parentPid)
           .ifPresentOrElse(
@@ -39,6 +53,5 @@ final class ForegroundService {
               },
               closer);
     }
-    return terminationWaiter.get().map(ErrorReporter::reportNodeFailure).orElse(ExitCode.SUCCESS);
   }
 }
