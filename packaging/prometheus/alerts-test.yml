@@ -213,3 +213,49 @@ tests:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
               summary: "Shards changed their leaders over 10 times in 15 minutes on average."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv"}', values: 30x4 19x4}
+      - {series: 'intervalkv_disk_reserve_bytes{job="intervalkv"}', values: 10x9}
+    alert_rule_test:
+      - {alertname: IntervalKvDiskReserveNear, eval_time: 4m}
+      - alertname: IntervalKvDiskReserveNear
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_max_pin_age_seconds{job="intervalkv"}', values: 3330+60x9}
+    alert_rule_test:
+      - {alertname: IntervalKvPinOld, eval_time: 4m}
+      - alertname: IntervalKvPinOld
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "A pin has kept superseded rows for over an hour. Run 'intervalkv pins list'."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_events_total{job="intervalkv", event="pins_ended_for_disk_space"}', values: 0x4 4x4}
+    alert_rule_test:
+      - {alertname: IntervalKvPinEnded, eval_time: 4m}
+      - alertname: IntervalKvPinEnded
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "A pin was ended because a disk was almost full. Its backup, export or audit has failed."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_client_connections{job="intervalkv"}', values: 90x4 91x4}
+      - {series: 'intervalkv_max_client_connections{job="intervalkv"}', values: 100x9}
+    alert_rule_test:
+      - {alertname: IntervalKvConnectionsNearLimit, eval_time: 4m}
+      - alertname: IntervalKvConnectionsNearLimit
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node has over 90% of its limit of client connections, and refuses the excess."

@@ -47,6 +47,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Less than 15% of the data disk is free. The node stops when it is full."
+      - alert: IntervalKvDiskReserveNear
+        expr: intervalkv_disk_free_bytes < 2 * intervalkv_disk_reserve_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
+      - alert: IntervalKvPinOld
+        expr: max by (job) (intervalkv_max_pin_age_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A pin has kept superseded rows for over an hour. Run 'intervalkv pins list'."
+      - alert: IntervalKvPinEnded
+        expr: sum by (job) (increase(intervalkv_events_total{event="pins_ended_for_disk_space"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A pin was ended because a disk was almost full. Its backup, export or audit has failed."
+      - alert: IntervalKvConnectionsNearLimit
+        expr: intervalkv_client_connections > 0.9 * intervalkv_max_client_connections
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has over 90% of its limit of client connections, and refuses the excess."
       - alert: IntervalKvDiskSlow
         expr: max without (loop) (intervalkv_storage_delay_seconds) > 0.012
         for: 5m

@@ -9,16 +9,19 @@ import io.intervalkv.cli.data.OutcomeCommand;
 import io.intervalkv.cli.data.PutCommand;
 import io.intervalkv.cli.data.ScanCommand;
 import io.intervalkv.cli.node.NodeCommand;
+import io.intervalkv.cli.output.ServiceOutput;
 import io.intervalkv.cli.server.GatewayCommand;
 import io.intervalkv.cli.server.InitCommand;
 import io.intervalkv.cli.server.ServerCommand;
 import io.intervalkv.cli.status.LocateCommand;
+import io.intervalkv.cli.status.PinsCommand;
 import io.intervalkv.cli.status.StatusCommand;
 import io.intervalkv.cli.status.UndecidedCommand;
 import io.intervalkv.cli.transfer.BackupCommand;
 import io.intervalkv.cli.transfer.ExportCommand;
 import io.intervalkv.cli.transfer.ImportCommand;
 import io.intervalkv.cli.transfer.RestoreCommand;
+import java.security.Security;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +54,7 @@ public final class Main {
           StatusCommand.class,
           LocateCommand.class,
           UndecidedCommand.class,
+          PinsCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,
@@ -72,14 +76,34 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(runCommand(arguments));
+    limitNameCache();
+    if (arguments.length > 0 && List.of("server", "gateway").contains(arguments[0])) {
+      ServiceOutput.replaceStandardStreams();
+    }
+    int exitCode = runCommand(arguments);
+    ServiceOutput.awaitWrites();
+    // bin/intervalkv sets this property, because a JVM that fails also exits with 1.
+    System.exit(
+        exitCode == ExitCode.KEY_ABSENT
+            ? Integer.getInteger("intervalkv.absentExitCode", exitCode)
+            : exitCode);
+  }
+
+  /** By default, the JVM keeps the old address of a host for 30 s, and a failed lookup for 10 s. */
+  private static void limitNameCache() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /** Returns the exit code of {@code intervalkv} with {@code arguments}. */
   public static int runCommand(String[] arguments) {
-    CommandLine commandLine = new CommandLine(new Main());
-    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-    return runCommand(commandLine, arguments);
+    try {
+      CommandLine commandLine = new CommandLine(new Main());
+      selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+      return runCommand(commandLine, arguments);
+    } catch (RuntimeException | Error failure) {
+      return ErrorReporter.reportFailure(failure);
+    }
   }
 
   /** Runs another top-level command with the parsing and error reporting of this one. */

@@ -9,6 +9,7 @@ import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
@@ -29,12 +30,23 @@ import org.jspecify.annotations.Nullable;
 final class NodeCollector {
   /** Counters that have a metric of their own, or are not events. */
   private static final Set<String> EXCLUDED_COUNTERS =
-      Set.of(CounterNames.CPU_MICROS, CounterNames.UNCHECKED_REPLICAS);
+      Set.of(
+          CounterNames.CPU_MICROS,
+          CounterNames.CLIENT_CONNECTIONS,
+          CounterNames.MAX_CLIENT_CONNECTIONS,
+          CounterNames.DISK_FREE_BYTES,
+          CounterNames.DISK_SIZE_BYTES,
+          CounterNames.DISK_RESERVE_BYTES,
+          CounterNames.UNCHECKED_REPLICAS);
 
   /** Prometheus sees no increase in the first sample of a series, so these start at 0. */
   private static final List<String> INITIAL_COUNTERS =
       List.of(
-          "keys_overloaded", "requests_backlogged", "requests_overloaded", "slow_leader_transfers");
+          CounterNames.PINS_ENDED_FOR_DISK_SPACE,
+          "keys_overloaded",
+          "requests_backlogged",
+          "requests_overloaded",
+          "slow_leader_transfers");
 
   private final NodeProbe probe;
   private final Path dataDirectory;
@@ -77,6 +89,7 @@ final class NodeCollector {
       addContention(metrics, map, snapshot.status(), canNameKeys);
       addLoops(metrics, map, snapshot.status().loops());
       addTransactions(metrics, snapshot.metrics());
+      addResources(metrics, snapshot.status());
       addEvents(metrics, snapshot.status());
     }
     return metrics.createSnapshots();
@@ -229,6 +242,22 @@ final class NodeCollector {
         source.prepares);
     metrics.addHistogram(
         "undecided_duration_seconds", "Time from a vote to its decision.", source.decisions);
+  }
+
+  private static void addResources(MetricList metrics, NodeStatus status) {
+    List<PinStatus> pins = PinStatus.mergePins(status.pins().stream());
+    metrics.addGauge("pins", "Snapshot pins on the shards that the node leads.", pins.size());
+    metrics.addGauge(
+        "max_pin_age_seconds",
+        "Age of the oldest of these pins.",
+        pins.isEmpty() ? 0 : pins.getFirst().ageMillis() / 1e3);
+    Map.of(
+            CounterNames.DISK_RESERVE_BYTES, "Free space below which the node has pins ended.",
+            CounterNames.CLIENT_CONNECTIONS, "Open connections of clients.",
+            CounterNames.MAX_CLIENT_CONNECTIONS, "Limit of the connections of clients.")
+        .forEach(
+            (name, help) ->
+                metrics.addGauge(name, help, (double) status.counters().getOrDefault(name, 0L)));
   }
 
   private static void addEvents(MetricList metrics, NodeStatus status) {

@@ -7,6 +7,7 @@ import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
@@ -29,6 +30,7 @@ final class ClusterDiagnosis {
   private static final long SLOW_DELAY_MICROS = 12_000;
 
   private static final long MAX_CLOCK_OFFSET_MICROS = 1_000_000;
+  private static final long MAX_PIN_AGE_MILLIS = 3_600_000;
   private static final long MAX_UNDECIDED_MILLIS = 5_000;
 
   /** The kinds in the order of their output. A cluster is healthy if it has no problem. */
@@ -41,6 +43,9 @@ final class ClusterDiagnosis {
     EMPTY_NODE_UNREACHABLE(false),
     NODE_STOPPING(false),
     NODE_DRAINING(false),
+    DISK_SPACE_LOW(false),
+    PIN_OLD(false),
+    CONNECTION_LIMIT(false),
     LINK_DOWN(false),
     STORAGE_SLOW(false),
     LOOP_SLOW(false),
@@ -78,6 +83,7 @@ final class ClusterDiagnosis {
     ClusterDiagnosis diagnosis = new ClusterDiagnosis(status);
     status.nodes().forEach(diagnosis::checkNode);
     diagnosis.checkShards();
+    diagnosis.checkPins();
     diagnosis.checkFailureTolerance();
     return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::kind)).toList();
   }
@@ -115,6 +121,7 @@ final class ClusterDiagnosis {
                       + " shards "
                       + IdList.abbreviateIds(shardIds)));
       checkLoops(node, nodeStatus.loops());
+      checkResources(node, nodeStatus.counters());
     } else if (shardIdsByRole.isEmpty()) {
       addFinding(
           Kind.EMPTY_NODE_UNREACHABLE,
@@ -171,6 +178,38 @@ final class ClusterDiagnosis {
         loops.stream().mapToLong(loop -> Math.abs(loop.clockOffsetMicros())),
         MAX_CLOCK_OFFSET_MICROS,
         "has a clock that differs from the cluster time by %d ms");
+  }
+
+  private void checkResources(NodeInfo node, Map<String, Long> counters) {
+    long freeBytes = counters.getOrDefault(CounterNames.DISK_FREE_BYTES, 0L);
+    long sizeBytes = counters.getOrDefault(CounterNames.DISK_SIZE_BYTES, 0L);
+    long reserveBytes = counters.getOrDefault(CounterNames.DISK_RESERVE_BYTES, 0L);
+    if (freeBytes < Math.max(2 * reserveBytes, sizeBytes / 20)) {
+      addFinding(
+          Kind.DISK_SPACE_LOW,
+          node,
+          "is low on disk space: %d of %d MiB are free, and pins end below %d MiB"
+              .formatted(freeBytes >> 20, sizeBytes >> 20, reserveBytes >> 20));
+    }
+    long connectionCount = counters.getOrDefault(CounterNames.CLIENT_CONNECTIONS, 0L);
+    long maxCount = counters.getOrDefault(CounterNames.MAX_CLIENT_CONNECTIONS, 0L);
+    if (connectionCount > maxCount * 9 / 10) {
+      addFinding(
+          Kind.CONNECTION_LIMIT,
+          node,
+          "has %d of at most %d client connections".formatted(connectionCount, maxCount));
+    }
+  }
+
+  private void checkPins() {
+    PinsCommand.listPins(status).stream()
+        .findFirst()
+        .filter(oldest -> oldest.ageMillis() > MAX_PIN_AGE_MILLIS)
+        .map(
+            oldest ->
+                "the pin %016x keeps all rows superseded in the last %d minutes on disk"
+                    .formatted(oldest.pinId(), oldest.ageMillis() / 60_000))
+        .ifPresent(message -> findings.add(new Finding(Kind.PIN_OLD, null, message)));
   }
 
   private void checkLimit(

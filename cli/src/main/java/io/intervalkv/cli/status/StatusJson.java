@@ -41,6 +41,9 @@ final class StatusJson {
     JsonArray shards = new JsonArray();
     status.getShardHealth().forEach(shard -> shards.add(createShardJson(shard)));
     fields.add("shards", shards);
+    JsonArray pins = new JsonArray();
+    PinsCommand.listPins(status).forEach(pin -> pins.add(PinsCommand.createPinJson(pin)));
+    fields.add("pins", pins);
     JsonArray contendedKeys = new JsonArray();
     mostContendedKeys.forEach(key -> contendedKeys.add(createContendedKeyJson(status, key)));
     fields.add("contended_keys", contendedKeys);

@@ -8,6 +8,7 @@ import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.PinStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,12 @@ final class StatusText {
             (kind, findings) ->
                 addFindings(
                     lines, kind.isProblem ? "problem: " : "warning: ", findings, isVerbose));
+    List<PinStatus> pins = PinsCommand.listPins(status);
+    if (!pins.isEmpty()) {
+      lines.add(
+          "pin count %d, the oldest for %d s (see 'intervalkv pins list')"
+              .formatted(pins.size(), pins.getFirst().ageMillis() / 1000));
+    }
     if (isVerbose || status.nodes().size() <= MAX_LISTED_NODE_COUNT) {
       status.nodes().forEach(report -> lines.add(describeNode(report)));
     } else {

@@ -14,13 +14,28 @@ import java.util.TreeMap;
  * @param loops the event loops that have started
  * @param counters totals since the process started, by name; {@link CounterNames} lists the names
  *     that tools depend on
+ * @param pins those of the shards that the node leads, once for each loop
  */
 public record NodeStatus(
-    int nodeId, List<LoopStatus> loops, List<ReplicaStatus> replicas, Map<String, Long> counters)
+    int nodeId,
+    List<LoopStatus> loops,
+    List<ReplicaStatus> replicas,
+    Map<String, Long> counters,
+    List<PinStatus> pins)
     implements Encodable {
+  /** Creates the status of a node without pins. */
+  public NodeStatus(
+      int nodeId,
+      List<LoopStatus> loops,
+      List<ReplicaStatus> replicas,
+      Map<String, Long> counters) {
+    this(nodeId, loops, replicas, counters, List.of());
+  }
+
   /** Returns a mutable status, to which each loop adds its part. */
   public static NodeStatus createEmpty(int nodeId) {
-    return new NodeStatus(nodeId, new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    return new NodeStatus(
+        nodeId, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
   }
 
   public long countLeaders() {
@@ -39,6 +54,7 @@ public record NodeStatus(
               writer.writeString(name);
               writer.writeVarLong(value);
             });
+    writer.writeList(pins);
   }
 
   public static NodeStatus decode(BinaryReader reader) {
@@ -49,6 +65,6 @@ public record NodeStatus(
     for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
       counters.put(reader.readString(), reader.readVarLong());
     }
-    return new NodeStatus(nodeId, loops, replicas, counters);
+    return new NodeStatus(nodeId, loops, replicas, counters, reader.readList(PinStatus::decode));
   }
 }

@@ -199,6 +199,21 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * Tells a leader that the disk of one of its replicas is almost full, so that it ends the pins
+   * that keep old versions; answered with {@link Reply.PinReply}.
+   *
+   * @param isCritical whether the leader must also shorten its version retention
+   */
+  record ReportLowDiskSpace(int nodeId, boolean isCritical) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(25);
+      writer.writeVarLong(nodeId);
+      writer.writeBoolean(isCritical);
+    }
+  }
+
   /** Renews or releases all intents of an owner on one shard. It has no reply: intents expire. */
   record UpdateIntents(long ownerId, boolean isRelease) implements Request {
     @Override
@@ -288,7 +303,7 @@ public sealed interface Request extends Encodable {
    * Creates, renews or removes a pin, which keeps all versions from its own upward readable;
    * answered with {@link Reply.PinReply}.
    *
-   * @param version the version to pin. {@link Read#LATEST} selects a fresh one, such that the
+   * @param version that of the pin to renew. {@link Read#LATEST} selects a fresh one, such that the
    *     maximum over all shards is at or above every commit that was acknowledged before.
    * @param durationMicros up to {@link Limits#MAX_PIN_MICROS}; 0 removes the pin
    */
@@ -473,6 +488,7 @@ public sealed interface Request extends Encodable {
       case 13 -> new UpdateRestore(RestoreRecord.decode(reader));
       case 20 -> new ListUndecided(reader.readVarLong());
       case 29 -> new GetFreshVersion();
+      case 25 -> new ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());
       case 32 -> new ListNodes();
       case 33 -> new SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
       case 34 -> new AddNode(NodeInfo.decode(reader));

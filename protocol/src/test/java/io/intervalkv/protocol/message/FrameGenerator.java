@@ -60,6 +60,7 @@ public final class FrameGenerator {
                 generateLong(),
                 generateTag()),
             new Request.ListUndecided(generateLong()),
+            new Request.ReportLowDiskSpace(generateInt(), random.nextBoolean()),
             new Request.Read(
                 generateLong(),
                 generateLong(),
@@ -107,7 +108,14 @@ public final class FrameGenerator {
                     generateInt(),
                     generateList(this::generateLoopStatus),
                     generateList(this::generateReplicaStatus),
-                    Map.of("a", generateLong(), "é", generateLong()))),
+                    Map.of("a", generateLong(), "é", generateLong()),
+                    generateList(
+                        () ->
+                            new PinStatus(
+                                random.nextLong(),
+                                generateLong(),
+                                generateLong(),
+                                generateInt())))),
             new Reply.ReadReply(generateList(this::generateReadResult)),
             new Reply.StateReply(generateDecision()),
             new Reply.StateReply(generateVote()),

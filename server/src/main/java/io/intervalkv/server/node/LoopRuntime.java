@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.KnownCluster;
@@ -53,6 +54,7 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
+  private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
 
   private final RowCache rowCache;
@@ -96,6 +98,9 @@ final class LoopRuntime
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());
+    this.diskSpaceMonitor =
+        new DiskSpaceMonitor(
+            this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -115,6 +120,7 @@ final class LoopRuntime
     hostedReplicas.applyMap();
     restartCheck.start(lostShardIds);
     peerMonitor.getTickTimer().start();
+    diskSpaceMonitor.measureDisk();
   }
 
   private void tick() {
@@ -184,6 +190,11 @@ final class LoopRuntime
         .counters()
         .merge(CounterNames.UNCHECKED_REPLICAS, (long) restartCheck.getUncheckedCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
+    status
+        .pins()
+        .addAll(
+            PinStatus.mergePins(replicas.stream().flatMap(replica -> replica.listPins().stream())));
+    diskSpaceMonitor.addCounters(status.counters());
     counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));
     status.counters().merge(CounterNames.LOG_SYNCS, storage.getLog().getSyncCount(), Long::sum);
   }
@@ -264,7 +275,11 @@ final class LoopRuntime
 
   @Override
   public boolean admitEntry(int payloadBytes) {
-    return storage.admitEntry(payloadBytes);
+    boolean isAdmitted = storage.admitEntry(payloadBytes);
+    if (isAdmitted) {
+      diskSpaceMonitor.recordEntry(payloadBytes);
+    }
+    return isAdmitted;
   }
 
   @Override

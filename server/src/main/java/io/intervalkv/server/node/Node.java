@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class Node {
   private final NodeEnvironment environment;
 
   private final List<NodeLoop> loops = new ArrayList<>();
+
+  /** See {@link DiskSpaceMonitor}. */
+  final AtomicLong writtenBytesPerSecond = new AtomicLong();
 
   /** Is 0 while a joining node has none. */
   private volatile int nodeId;
@@ -210,6 +214,10 @@ public final class Node {
 
   RestartQuorum getRestartQuorum() {
     return config.restartQuorum();
+  }
+
+  int getLoopCount() {
+    return loops.size();
   }
 
   long getRowCacheBytesPerLoop() {

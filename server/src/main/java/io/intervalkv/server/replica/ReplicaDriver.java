@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -248,6 +249,11 @@ public final class ReplicaDriver implements RequestTarget {
 
   public boolean isServing() {
     return gate.isServing();
+  }
+
+  /** Returns the shard's pins if this replica serves as its leader. */
+  public List<PinStatus> listPins() {
+    return gate.isServing() ? stateMachine.listPins() : List.of();
   }
 
   public ReplicaStatus getStatus() {

@@ -50,6 +50,7 @@ public final class AccessPolicy {
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,
+          Request.ReportLowDiskSpace _,
           Request.AddNode _,
           Request.ReportNodeHealth _,
           Request.ReportMove _ ->

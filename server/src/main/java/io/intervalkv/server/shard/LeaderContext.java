@@ -41,6 +41,8 @@ final class LeaderContext {
   /** The bounds as of the end of the log, which later commands must respect. */
   RetentionBounds proposedBounds;
 
+  EarlyCollection proposedEarlyCollection;
+
   /**
    * New votes start above this version. It runs ahead of the garbage collection version, so that a
    * steady stream of votes cannot hold that back.
@@ -67,6 +69,7 @@ final class LeaderContext {
         new CommandLog(loop.getProposalScheduler(), proposer, state, applied.getLastCommandIndex());
     this.inheritedBatch = log.getLastBatch();
     this.proposedBounds = applied.getBounds();
+    this.proposedEarlyCollection = applied.getEarlyCollection();
     this.voteFloorVersion = proposedBounds.gcVersion();
     this.proposedMaxVersion = applied.getMaxVersion();
     this.keys = new KeyTable(this);

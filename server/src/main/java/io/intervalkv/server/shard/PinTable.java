@@ -1,14 +1,24 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The snapshot pins of a leader, as of the end of its log. */
+/**
+ * The snapshot pins of a leader, as of the end of its log. Only a pin of this table can be renewed.
+ * An expired pin holds no version back, and stays until the garbage collection passes it.
+ */
 final class PinTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PinTable.class);
+
   private final LeaderContext context;
   private List<SnapshotPin> proposedPins;
 
@@ -19,21 +29,45 @@ final class PinTable {
 
   /** Returns whether {@code pinId} exists or is within {@link Limits#MAX_PIN_COUNT}. */
   boolean hasCapacity(long pinId) {
-    return proposedPins.size() < Limits.MAX_PIN_COUNT
-        || proposedPins.stream().anyMatch(pin -> pin.pinId() == pinId);
+    return listLivePins().size() < Limits.MAX_PIN_COUNT || containsPin(pinId);
   }
 
-  /** Returns the lowest pinned version, or {@link Long#MAX_VALUE} if there is no pin. */
-  long getMinVersion() {
-    return proposedPins.stream().mapToLong(SnapshotPin::version).min().orElse(Long.MAX_VALUE);
+  boolean containsPin(long pinId) {
+    return proposedPins.stream().anyMatch(pin -> pin.pinId() == pinId);
   }
 
-  void removeExpiredPins(long nowMicros) {
-    List<SnapshotPin> livePins =
-        proposedPins.stream().filter(pin -> pin.expiryMicros() > nowMicros).toList();
-    if (livePins.size() < proposedPins.size()) {
-      logPins(livePins);
+  /**
+   * Removes the pins that the garbage collection may pass.
+   *
+   * @param shortage if not null, no pin below its version stays
+   * @return the highest garbage collection version up to {@code version} that the others permit
+   */
+  long removePassedPins(long version, @Nullable EarlyCollection shortage) {
+    long gcVersion = version;
+    for (SnapshotPin pin : listLivePins()) {
+      if (shortage == null || pin.version() >= shortage.version()) {
+        gcVersion = Math.min(gcVersion, pin.version());
+      } else {
+        context.loop.countEvent(CounterNames.PINS_ENDED_FOR_DISK_SPACE);
+        LOGGER.warn(
+            "Shard {} ends the pin {}, because the disk of node {} is almost full",
+            context.shard.shardId(),
+            HexFormat.of().toHexDigits(pin.pinId()),
+            shortage.nodeId());
+      }
     }
+    long minVersion = gcVersion;
+    List<SnapshotPin> pins =
+        proposedPins.stream().filter(pin -> pin.version() >= minVersion).toList();
+    if (pins.size() < proposedPins.size()) {
+      logPins(pins);
+    }
+    return gcVersion;
+  }
+
+  private List<SnapshotPin> listLivePins() {
+    long nowMicros = context.loop.getClusterMicros();
+    return proposedPins.stream().filter(pin -> pin.isLive(nowMicros)).toList();
   }
 
   void logPin(Request.Pin request, Responder responder) {
@@ -52,6 +86,9 @@ final class PinTable {
       }
     }
     if (request.durationMicros() > 0) {
+      if (pins.size() >= Limits.MAX_PIN_COUNT) {
+        pins.retainAll(listLivePins());
+      }
       pins.add(
           new SnapshotPin(
               request.pinId(),

@@ -157,7 +157,8 @@ abstract class ReadOperation {
       return false;
     }
     context.loop.countEvent("reads_below_gc_version");
-    responder.sendReply(RequestChecker.createTooOld(version, gcVersion));
+    responder.sendReply(
+        RequestChecker.createTooOld(version, gcVersion, context.proposedEarlyCollection));
     return true;
   }
 }

@@ -68,12 +68,16 @@ final class RequestChecker {
       return createInvalid(
           "durationMicros=" + request.durationMicros() + " exceeds " + Limits.MAX_PIN_MICROS);
     }
+    if (request.version() != Request.Read.LATEST && !context.pins.containsPin(request.pinId())) {
+      return new Reply.Failure(
+          ErrorCode.SNAPSHOT_TOO_OLD,
+          "the pin %016x has expired or was released%s"
+              .formatted(
+                  request.pinId(),
+                  context.proposedEarlyCollection.describeCause(request.version())));
+    }
     if (!context.pins.hasCapacity(request.pinId())) {
       return createInvalid("the shard has the maximum of " + Limits.MAX_PIN_COUNT + " pins");
-    }
-    long gcVersion = context.proposedBounds.gcVersion();
-    if (request.version() != Request.Read.LATEST && request.version() < gcVersion) {
-      return createTooOld(request.version(), gcVersion);
     }
     return checkVersions(request.sessionVersion(), request.version());
   }
@@ -104,10 +108,14 @@ final class RequestChecker {
     return context.shard.range().contains(key.getHashPosition());
   }
 
-  static Reply.Failure createTooOld(long version, long gcVersion) {
+  static Reply.Failure createTooOld(long version, long gcVersion, EarlyCollection collection) {
     return new Reply.Failure(
         ErrorCode.SNAPSHOT_TOO_OLD,
-        "version " + version + " is below the oldest readable version " + gcVersion);
+        "version "
+            + version
+            + " is below the oldest readable version "
+            + gcVersion
+            + collection.describeCause(version));
   }
 
   Reply.@Nullable Failure checkPrepare(Request.Prepare request) {

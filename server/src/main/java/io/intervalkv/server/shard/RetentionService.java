@@ -10,6 +10,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Periodically logs new {@link RetentionBounds}, and exchanges the resolved watermark. */
 final class RetentionService implements ShardRequester.ReplyHandler {
+  /** A node repeats its report every second, for as long as it is true. */
+  private static final long DISK_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The version retention while a disk would fill up with the usual one. */
+  private static final Duration CRITICAL_RETENTION = Duration.ofSeconds(3);
+
   private final LeaderContext context;
   private final long intervalNanos;
   private final WatermarkTree tree;
@@ -18,6 +24,10 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   /** The highest logged time that a descendant in the tree has reported. */
   private long descendantLoggedMicros;
+
+  private int lowSpaceNodeId;
+  private long lowSpaceUntilNanos = Long.MIN_VALUE;
+  private long criticalSpaceUntilNanos = Long.MIN_VALUE;
 
   RetentionService(LeaderContext context) {
     this.context = context;
@@ -30,11 +40,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   void logBounds() {
     ShardSettings settings = context.settings;
     long nowMicros = context.loop.getClusterMicros();
-    context.voteFloorVersion =
-        Math.max(
-            context.voteFloorVersion, subtractDuration(nowMicros, settings.versionRetention()));
-    context.pins.removeExpiredPins(nowMicros);
-    long gcVersion = Math.min(context.voteFloorVersion, context.pins.getMinVersion());
+    long gcVersion = advanceVoteFloor(nowMicros);
     for (Attempt attempt : context.attempts.listVotedAttempts()) {
       gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
     }
@@ -66,6 +72,34 @@ final class RetentionService implements ShardRequester.ReplyHandler {
                   intervalNanos - context.eventLoop.getMonotonicNanos() % intervalNanos,
                   this::logBounds);
             });
+  }
+
+  /** Returns the garbage collection version that the retention and the pins permit. */
+  private long advanceVoteFloor(long nowMicros) {
+    long nowNanos = context.eventLoop.getMonotonicNanos();
+    long version =
+        Math.max(
+            context.voteFloorVersion,
+            subtractDuration(nowMicros, context.settings.versionRetention()));
+    if (nowNanos < criticalSpaceUntilNanos) {
+      version = Math.max(version, subtractDuration(nowMicros, CRITICAL_RETENTION));
+    }
+    context.voteFloorVersion = version;
+    if (nowNanos >= lowSpaceUntilNanos) {
+      return context.pins.removePassedPins(version, null);
+    }
+    context.proposedEarlyCollection = new EarlyCollection(version, lowSpaceNodeId);
+    context.log.appendCommand(new ShardCommand.SetEarlyCollection(context.proposedEarlyCollection));
+    return context.pins.removePassedPins(version, context.proposedEarlyCollection);
+  }
+
+  void handleLowDiskSpace(Request.ReportLowDiskSpace report, Responder responder) {
+    lowSpaceNodeId = report.nodeId();
+    lowSpaceUntilNanos = context.eventLoop.getMonotonicNanos() + DISK_REPORT_NANOS;
+    if (report.isCritical()) {
+      criticalSpaceUntilNanos = lowSpaceUntilNanos;
+    }
+    responder.sendReply(new Reply.PinReply(context.proposedBounds.gcVersion()));
   }
 
   void handleReport(Request.ReportResolved report, Responder responder) {

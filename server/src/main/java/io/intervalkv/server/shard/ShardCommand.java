@@ -299,6 +299,14 @@ sealed interface ShardCommand extends Encodable {
     }
   }
 
+  record SetEarlyCollection(EarlyCollection collection) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(14);
+      collection.encode(writer);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -321,6 +329,7 @@ sealed interface ShardCommand extends Encodable {
       case 12 -> new SetRestore(RestoreRecord.decode(reader));
       case 17 -> new SetElapsedTime(reader.readLong());
       case 18 -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));
+      case 14 -> new SetEarlyCollection(EarlyCollection.decode(reader));
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

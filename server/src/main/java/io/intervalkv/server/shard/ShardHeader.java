@@ -21,6 +21,7 @@ record ShardHeader(
     RetentionBounds bounds,
     RetentionClock retentionClock,
     List<SnapshotPin> pins,
+    EarlyCollection earlyCollection,
     RestoreRecord restore)
     implements Encodable {
   static final ShardHeader INITIAL =
@@ -30,9 +31,11 @@ record ShardHeader(
           RetentionBounds.INITIAL,
           RetentionClock.INITIAL,
           List.of(),
+          EarlyCollection.NONE,
           RestoreRecord.INITIAL);
 
   private static final int RESTORE_TAG = 1;
+  private static final int EARLY_COLLECTION_TAG = 2;
   private static final int RETENTION_CLOCK_TAG = 4;
 
   @Override
@@ -44,6 +47,10 @@ record ShardHeader(
     if (restore.sequenceNumber() > 0) {
       writer.writeByte(RESTORE_TAG);
       restore.encode(writer);
+    }
+    if (earlyCollection.version() > 0) {
+      writer.writeByte(EARLY_COLLECTION_TAG);
+      earlyCollection.encode(writer);
     }
     if (!retentionClock.equals(RetentionClock.INITIAL)) {
       writer.writeByte(RETENTION_CLOCK_TAG);
@@ -58,14 +65,17 @@ record ShardHeader(
     List<SnapshotPin> pins = reader.readList(SnapshotPin::decode);
     RestoreRecord restore = INITIAL.restore;
     RetentionClock retentionClock = INITIAL.retentionClock;
+    EarlyCollection earlyCollection = INITIAL.earlyCollection;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
       switch (tag) {
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
+        case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);
         case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
         default -> throw new MalformedDataException("unknown shard header section " + tag);
       }
     }
-    return new ShardHeader(maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, restore);
+    return new ShardHeader(
+        maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, earlyCollection, restore);
   }
 }

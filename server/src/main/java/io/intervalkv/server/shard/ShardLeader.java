@@ -119,6 +119,7 @@ final class ShardLeader implements LeaderService {
       }
       case Request.ListUndecided list ->
           responder.sendReply(context.diagnostics.listUndecidedVotes(list.minAgeMillis()));
+      case Request.ReportLowDiskSpace report -> retention.handleLowDiskSpace(report, responder);
       case Request.ReportResolved report -> retention.handleReport(report, responder);
       case Request.GetClusterMap _,
           Request.GetStatus _,

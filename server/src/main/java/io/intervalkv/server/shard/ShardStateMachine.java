@@ -4,6 +4,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.ShardCommand.Accept;
 import io.intervalkv.server.shard.ShardCommand.Barrier;
@@ -34,6 +35,7 @@ public final class ShardStateMachine implements StateMachine {
   private final CounterLedger counters;
   private List<SnapshotPin> pins;
   private RestoreRecord restore;
+  private EarlyCollection earlyCollection;
   private long maxVersion;
   private CreationTimeSet outcomeCreationTimes;
   private RetentionBounds bounds;
@@ -63,6 +65,7 @@ public final class ShardStateMachine implements StateMachine {
     retentionClock = header.retentionClock();
     context.observeLoggedTime(bounds.loggedMicros());
     pins = header.pins();
+    earlyCollection = header.earlyCollection();
     restore = header.restore();
     counters = new CounterLedger(state);
     for (byte[] voteBytes : image.votes()) {
@@ -95,6 +98,7 @@ public final class ShardStateMachine implements StateMachine {
         case ShardCommand.Settle settle -> counters.applySettle(settle);
         case ShardCommand.SetPins setPins -> pins = setPins.pins();
         case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
+        case ShardCommand.SetEarlyCollection command -> earlyCollection = command.collection();
         case ShardCommand.Fragment fragment -> applyFragment(fragment);
         case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
         case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
@@ -104,7 +108,14 @@ public final class ShardStateMachine implements StateMachine {
     }
     counters.finishEntry();
     state.putHeader(
-        new ShardHeader(maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, restore));
+        new ShardHeader(
+            maxVersion,
+            outcomeCreationTimes,
+            bounds,
+            retentionClock,
+            pins,
+            earlyCollection,
+            restore));
     lastCommandIndex = index;
     if (leader != null) {
       leader.handleApplied(index);
@@ -241,6 +252,19 @@ public final class ShardStateMachine implements StateMachine {
 
   RestoreRecord getRestore() {
     return restore;
+  }
+
+  @Override
+  public List<PinStatus> listPins() {
+    long nowMicros = context.getClusterMicros();
+    return pins.stream()
+        .filter(pin -> pin.isLive(nowMicros))
+        .map(pin -> pin.createStatus(nowMicros))
+        .toList();
+  }
+
+  EarlyCollection getEarlyCollection() {
+    return earlyCollection;
   }
 
   long getMaxVersion() {

@@ -1,6 +1,8 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,11 @@ public interface StateMachine {
 
   /** Returns the count of votes in the applied log that have no decision. */
   int getUndecidedCount();
+
+  /** Returns the unexpired snapshot pins of the applied log. */
+  default List<PinStatus> listPins() {
+    return List.of();
+  }
 
   /** Returns the applied restore record if it locks the shard, or null. */
   default @Nullable RestoreRecord findRestoreLock() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -26,6 +27,17 @@ public final class MemoryEngine implements StorageEngine {
   private Content flushedContent = new Content();
   private Content currentContent = new Content();
   private long cachedSeekCount;
+  private @Nullable DiskSpace diskSpace;
+
+  /** Sets the result of {@link #measureDiskSpace}. Writes neither change it nor fail. */
+  public synchronized void setDiskSpace(DiskSpace newSpace) {
+    diskSpace = newSpace;
+  }
+
+  @Override
+  public synchronized Optional<DiskSpace> measureDiskSpace() {
+    return Optional.ofNullable(diskSpace);
+  }
 
   /** Like a damaged block, it stays when its entries are overwritten or deleted. */
   private static final class Damage {
