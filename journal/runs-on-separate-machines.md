@@ -140,7 +140,8 @@ The client adopts a token for its session only once a shard has accepted it, so 
 passed the order on regardless. `TransactionOptions` promised it for the one transaction, but three other sentences could be read as a promise for the
 session, **which this run would violate**. Those sentences were narrowed, and the graph now skips attempts that neither read nor committed. A second reader
 accepted that as equally strict for the per-transaction promise. The same record then passed; the run was not repeated. Keeping an unaccepted token
-with the session until a shard accepts or refuses it would give the wider promise, and was not built.
+with the session until a shard accepts or refuses it would give the wider promise, and was not built then. Narrowing the promise was wrong:
+the check had found a real defect. `real-time-order.md` has the fix, and the graph has those edges again.
 
 The run on `df025ee` used `--snapshot-mib-per-second 1`. An interrupted copy starts again, so faults 5 s apart left one shard with two replicas for 11 minutes,
 and only 96 faults ran. The run on `ebd6afe` used 8.
