@@ -12,6 +12,7 @@ import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.formation.ClusterSource;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.check.PlacementConvergence;
@@ -275,7 +276,7 @@ class MembershipTest {
     founders.forEach(node -> setNodeState(node, NodeState.REMOVING));
     PlacementConvergence.waitForConvergence(cluster);
 
-    cluster.configureJoins();
+    cluster.setClusterSource(leader, new ClusterSource.Join(cluster.listAddresses()));
     leader.replaceDisk(backup);
     leader.start();
     cluster.waitUntil("the removed node to stop", leader::isRemoved);

@@ -33,7 +33,9 @@ public final class PlacementConvergence {
         operator.addReplacementNodes(map);
       }
       operator.restartMembers(map);
-      if (isFinal && cluster.getNodes().stream().allMatch(node -> hasConverged(node, map))) {
+      if (isFinal
+          && cluster.getNodes().stream()
+              .allMatch(node -> hasConverged(node, map) || cluster.cannotFindCluster(node))) {
         return map;
       }
       if (scheduler.getNowNanos() > deadlineNanos) {

@@ -4,6 +4,8 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.ClusterSource;
 import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -11,18 +13,21 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 
 /** Adds, drains, removes and loses nodes at random times, independently of the other faults. */
 final class MembershipFaults {
   private static final int MAX_NODE_COUNT = 9;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final double FORMATION_FAULT_PROBABILITY = 0.1;
 
   private enum Kind {
     NODE_JOIN,
@@ -64,7 +69,7 @@ final class MembershipFaults {
                 hasFormed || cluster.getNodes().stream().allMatch(MembershipFaults::hasVoted);
             if (hasFormed) {
               injectFault(Draws.drawElement(random, List.of(Kind.values())));
-              cluster.configureJoins();
+              injectFormationFaults();
             }
             scheduleFault();
           }
@@ -79,6 +84,28 @@ final class MembershipFaults {
   private static boolean hasVoted(SimulatedNode node) {
     return node.isRecovered()
         && node.getReplicas().stream().allMatch(replica -> replica.term() > 0);
+  }
+
+  /** Members otherwise restart with the flags of their first start. */
+  private void injectFormationFaults() {
+    SimulatedNode node = Draws.drawElement(random, cluster.getNodes());
+    if (node.isRecovered() && Draws.drawChance(random, FORMATION_FAULT_PROBABILITY)) {
+      scheduler.getTrace().recordEvent("fault.FLAGS_WITHOUT_CONTACTS", node.getMachine());
+      cluster.setClusterSource(
+          node, new ClusterSettings(List.of(node.getConfig().advertisedAddress()), 1));
+    }
+    if (Draws.drawChance(random, FORMATION_FAULT_PROBABILITY)) {
+      scheduler.getTrace().recordEvent("fault.REPEATED_INIT", operator.getMachine());
+      CompletableFuture<Long> clusterId =
+          cluster.initializeCluster(cluster.listAddresses(), REQUEST_TIMEOUT);
+      scheduler.schedule(
+          REQUEST_TIMEOUT.toNanos(),
+          () -> {
+            if (clusterId.state() == Future.State.SUCCESS) {
+              throw new SimulationFailure("a repeated init has formed a second cluster");
+            }
+          });
+    }
   }
 
   private void injectFault(Kind kind) {
@@ -149,6 +176,8 @@ final class MembershipFaults {
   }
 
   private void restartRemovedNode(SimulatedNode node) {
+    // Only --join adds a machine again.
+    cluster.setClusterSource(node, new ClusterSource.Join(cluster.listAddresses()));
     SimulatedDisk backup = backups.remove(node);
     if (cluster.canWipeDisk(node) && backup != null && random.nextBoolean()) {
       scheduler.getTrace().recordEvent("node.removed_with_old_disk", node.getMachine());
