@@ -2,6 +2,8 @@
 
 ## Formation
 
+This is the first version. Its rules remain, but [init.md](init.md) explains why a cluster now also needs `init`.
+
 **Problem.** Nodes start in any order, from the same list of addresses, with no operator step. If a second cluster forms
 while a node holds the first, acknowledged commits disappear behind an empty database. A node cannot tell "first start"
 from "my disk was replaced" by looking at its own directory.
