@@ -26,11 +26,13 @@ public final class GatewayServer implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Requests.DEFAULT_TIMEOUT.plusSeconds(1);
 
   private final CallBudget budget;
+  private final ConnectionLimiter connectionLimiter;
   private final List<SessionLoop> sessions = new ArrayList<>();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
   private @Nullable Server server;
 
-  private GatewayServer(GatewaySettings settings) {
+  private GatewayServer(GatewaySettings settings, int maxConnectionCount) {
+    this.connectionLimiter = new ConnectionLimiter(maxConnectionCount);
     this.budget = new CallBudget(settings);
   }
 
@@ -41,6 +43,10 @@ public final class GatewayServer implements AutoCloseable {
    * @throws IOException if the port is in use
    */
   public static GatewayServer start(GatewaySettings settings) throws IOException {
+    return start(settings, ConnectionLimiter.computeDefaultLimit());
+  }
+
+  static GatewayServer start(GatewaySettings settings, int maxConnectionCount) throws IOException {
     NodeAddress listenAddress = settings.listenAddress();
     InetSocketAddress address = new InetSocketAddress(listenAddress.host(), listenAddress.port());
     if (address.isUnresolved()) {
@@ -54,7 +60,7 @@ public final class GatewayServer implements AutoCloseable {
         tls == null || settings.isListenerPlaintext() ? null : new CallerAuthenticator(tls);
     ListenerPolicy.checkAddress(
         "--listen", listenAddress, authenticator != null, settings.isInsecure());
-    GatewayServer gateway = new GatewayServer(settings);
+    GatewayServer gateway = new GatewayServer(settings, maxConnectionCount);
     try {
       gateway.connectSessions(settings, tls);
       gateway.startListener(address, authenticator);
@@ -91,6 +97,7 @@ public final class GatewayServer implements AutoCloseable {
       throws IOException {
     TransportLogFilter.installFilter();
     NettyServerBuilder builder = NettyServerBuilder.forAddress(address);
+    connectionLimiter.limitListener(builder);
     if (authenticator != null) {
       authenticator.secureListener(builder);
     }
@@ -139,6 +146,7 @@ public final class GatewayServer implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
+    connectionLimiter.close();
     sessions.forEach(SessionLoop::close);
     termination.complete(Optional.empty());
   }

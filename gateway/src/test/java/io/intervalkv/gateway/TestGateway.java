@@ -53,6 +53,11 @@ final class TestGateway implements AutoCloseable {
   }
 
   TestGateway(ConnectString cluster, int maxCallCount, long maxBufferedBytes) {
+    this(cluster, maxCallCount, maxBufferedBytes, ConnectionLimiter.computeDefaultLimit());
+  }
+
+  TestGateway(
+      ConnectString cluster, int maxCallCount, long maxBufferedBytes, int maxConnectionCount) {
     try {
       server =
           GatewayServer.start(
@@ -63,7 +68,8 @@ final class TestGateway implements AutoCloseable {
                   /* isInsecure= */ false,
                   2,
                   maxCallCount,
-                  maxBufferedBytes));
+                  maxBufferedBytes),
+              maxConnectionCount);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
