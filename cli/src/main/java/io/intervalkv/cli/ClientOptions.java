@@ -35,7 +35,8 @@ public final class ClientOptions {
     Duration statusTimeout =
         Collections.min(List.of(timeout, DatabaseOptions.DEFAULT.statusTimeout()));
     return Database.connect(
-        getConnectString(), new DatabaseOptions(timeout, timeout, statusTimeout));
+        getConnectString(),
+        new DatabaseOptions(timeout, timeout, statusTimeout).withAdministrativeSession());
   }
 
   public static void printJson(JsonObject object) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     overrides the directory of the connect string. If both are absent, connections are plaintext.
  * @param slowThreshold the duration from which a step of a transaction is logged at level INFO
  * @param isShared see {@link #withSharedSession}
+ * @param isAdministrative see {@link #withAdministrativeSession}
  */
 public record DatabaseOptions(
     Duration connectTimeout,
@@ -21,7 +22,8 @@ public record DatabaseOptions(
     Duration statusTimeout,
     @Nullable Path tlsDirectory,
     Duration slowThreshold,
-    boolean isShared) {
+    boolean isShared,
+    boolean isAdministrative) {
   public static final DatabaseOptions DEFAULT =
       new DatabaseOptions(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofSeconds(2));
 
@@ -39,32 +41,63 @@ public record DatabaseOptions(
         statusTimeout,
         null,
         SlowLog.DEFAULT_THRESHOLD,
-        /* isShared= */ false);
+        /* isShared= */ false,
+        /* isAdministrative= */ false);
   }
 
   public DatabaseOptions withTlsDirectory(Path newDirectory) {
     return new DatabaseOptions(
-        connectTimeout, timeout, statusTimeout, newDirectory, slowThreshold, isShared);
+        connectTimeout,
+        timeout,
+        statusTimeout,
+        newDirectory,
+        slowThreshold,
+        isShared,
+        isAdministrative);
   }
 
   public DatabaseOptions withSlowThreshold(Duration newThreshold) {
     return new DatabaseOptions(
-        connectTimeout, timeout, statusTimeout, tlsDirectory, newThreshold, isShared);
+        connectTimeout,
+        timeout,
+        statusTimeout,
+        tlsDirectory,
+        newThreshold,
+        isShared,
+        isAdministrative);
   }
 
   public DatabaseOptions withConnectTimeout(Duration newTimeout) {
     return new DatabaseOptions(
-        newTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold, isShared);
+        newTimeout,
+        timeout,
+        statusTimeout,
+        tlsDirectory,
+        slowThreshold,
+        isShared,
+        isAdministrative);
   }
 
   public DatabaseOptions withTimeout(Duration newTimeout) {
     return new DatabaseOptions(
-        connectTimeout, newTimeout, statusTimeout, tlsDirectory, slowThreshold, isShared);
+        connectTimeout,
+        newTimeout,
+        statusTimeout,
+        tlsDirectory,
+        slowThreshold,
+        isShared,
+        isAdministrative);
   }
 
   public DatabaseOptions withStatusTimeout(Duration newTimeout) {
     return new DatabaseOptions(
-        connectTimeout, timeout, newTimeout, tlsDirectory, slowThreshold, isShared);
+        connectTimeout,
+        timeout,
+        newTimeout,
+        tlsDirectory,
+        slowThreshold,
+        isShared,
+        isAdministrative);
   }
 
   /**
@@ -74,7 +107,28 @@ public record DatabaseOptions(
    */
   public DatabaseOptions withSharedSession() {
     return new DatabaseOptions(
-        connectTimeout, timeout, statusTimeout, tlsDirectory, slowThreshold, /* isShared= */ true);
+        connectTimeout,
+        timeout,
+        statusTimeout,
+        tlsDirectory,
+        slowThreshold,
+        /* isShared= */ true,
+        isAdministrative);
+  }
+
+  /**
+   * For an operator's tool. The session uses the few connections that nodes reserve beyond their
+   * limit for applications, unless its certificate has the role {@code client}.
+   */
+  public DatabaseOptions withAdministrativeSession() {
+    return new DatabaseOptions(
+        connectTimeout,
+        timeout,
+        statusTimeout,
+        tlsDirectory,
+        slowThreshold,
+        isShared,
+        /* isAdministrative= */ true);
   }
 
   static void checkTimeout(String name, Duration value) {

@@ -79,7 +79,8 @@ final class ChecksumRound {
           connector.connect(
               map.getNode(Endpoints.getNodeId(endpoint)).address(),
               new Handshake(
-                  Handshake.Purpose.REQUESTS, map.getClusterId(), Endpoints.NONE, endpoint),
+                      Handshake.Purpose.REQUESTS, map.getClusterId(), Endpoints.NONE, endpoint)
+                  .toAdministrative(),
               this);
       for (int index = 0; index < shardIds.size(); index++) {
         connection.send(

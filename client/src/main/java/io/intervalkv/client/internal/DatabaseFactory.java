@@ -32,6 +32,7 @@ public final class DatabaseFactory {
     NettyEventLoop loop =
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
+    loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
     LoopAccess access = new LoopAccess(loop::isLoopThread, createCounterSource(loop), loop::close);
     loop.execute(
         () ->
