@@ -8,14 +8,25 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions that exchange no token, while one node receives the frames of the others 8 ms late. */
-class RealTimeOrderTest extends ScriptedClusterFixture {
+class RealTimeOrderTest {
   private static final int TRIAL_COUNT = 20;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterConfiguration.DEFAULT.withLatency(Duration.ofNanos(200_000)));
+  private final Database database = connectSession();
+  private final List<Key> keys =
+      List.of(
+          ScriptedClusterFixture.findKey(database, 1), ScriptedClusterFixture.findKey(database, 2));
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -50,7 +61,7 @@ class RealTimeOrderTest extends ScriptedClusterFixture {
   }
 
   private CommitResult commitPut(Transaction transaction, Key key) {
-    transaction.put(key, VALUE);
+    transaction.put(key, ScriptedClusterFixture.VALUE);
     return cluster.waitForResult(transaction.commitAsync());
   }
 

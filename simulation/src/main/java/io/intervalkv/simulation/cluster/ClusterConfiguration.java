@@ -79,6 +79,19 @@ public record ClusterConfiguration(
         tuning.withMembership(settings));
   }
 
+  /** Returns this configuration with {@code latency} for both the network and the disks. */
+  public ClusterConfiguration withLatency(Duration latency) {
+    return new ClusterConfiguration(
+        loopCounts,
+        shardCount,
+        replicationFactor,
+        latency,
+        latency,
+        rowCacheBytes,
+        restartQuorum,
+        tuning);
+  }
+
   public ClusterConfiguration withRestartQuorum(RestartQuorum quorum) {
     return new ClusterConfiguration(
         loopCounts,

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadSession {
   private static final Set<AbortReason> ADD_FAILURES =
       EnumSet.of(AbortReason.BOUND_VIOLATED, AbortReason.COUNTER_ABSENT, AbortReason.NOT_A_COUNTER);
-  private static final double MANIFEST_PROBABILITY = 0.03;
+  private static final double ORDER_SCENARIO_PROBABILITY = 0.03;
   private static final ResultCodec<Long> NUMBER_CODEC =
       new ResultCodec<>(
           number -> ByteBuffer.allocate(Long.BYTES).putLong(number).array(),
@@ -186,8 +187,10 @@ final class WorkloadSession {
               if (workload.drawPinChance(random)) {
                 new PinScenario(workload, scheduler).start(this);
               }
-              if (drawChance(random, MANIFEST_PROBABILITY)) {
-                new ManifestScenario(workload, random).start(this);
+              if (drawChance(random, ORDER_SCENARIO_PROBABILITY)) {
+                new OrderScenario(workload, random).startManifest(this);
+              } else if (drawChance(random, ORDER_SCENARIO_PROBABILITY)) {
+                new OrderScenario(workload, random).startSnapshotAfterWrite(this);
               }
               TransactionPlan plan = workload.drawPlan(random);
               if (plan.isSnapshot()) {
@@ -209,7 +212,18 @@ final class WorkloadSession {
     if (!drawChance(random, 0.15)) {
       return new Origin(options, 0, 0);
     }
-    WorkloadSession source = workload.drawSession(random).orElse(this);
+    return addToken(options, workload.drawSession(random).orElse(this));
+  }
+
+  /** Passes the token of {@code source} to a transaction that reads nothing. */
+  void passToken(WorkloadSession source) {
+    Origin origin = addToken(TransactionOptions.DEFAULT, source);
+    Transaction transaction = getDatabase().beginTransaction(origin.options);
+    transaction.rollback();
+    recordAttempt(transaction, origin, recorder.advanceTime()).finish(Outcome.NOT_COMMITTED, 0);
+  }
+
+  private Origin addToken(TransactionOptions options, WorkloadSession source) {
     SessionToken token = SessionToken.parse(source.getDatabase().getSessionToken().toString());
     return new Origin(
         options.withSessionToken(token), source.client.getClientId(), recorder.advanceTime());
@@ -243,8 +257,24 @@ final class WorkloadSession {
   }
 
   private void runSnapshotTransaction(TransactionPlan plan, Origin origin) {
+    runSnapshot(
+        origin,
+        Draws.drawElement(random, List.of(SnapshotFreshness.values())),
+        attempt -> plan.runSteps(attempt, client.getLoop()),
+        this::scheduleTransaction);
+  }
+
+  void runSnapshot(
+      SnapshotFreshness freshness, Function<RecordedAttempt, CompletableFuture<?>> reads) {
+    runSnapshot(new Origin(TransactionOptions.DEFAULT, 0, 0), freshness, reads, () -> {});
+  }
+
+  private void runSnapshot(
+      Origin origin,
+      SnapshotFreshness freshness,
+      Function<RecordedAttempt, CompletableFuture<?>> reads,
+      Runnable continuation) {
     long startTime = recorder.advanceTime();
-    SnapshotFreshness freshness = Draws.drawElement(random, List.of(SnapshotFreshness.values()));
     SnapshotTransaction snapshot =
         getDatabase().beginSnapshotTransaction(origin.options, freshness);
     RecordedAttempt attempt = recordAttempt(snapshot, origin, startTime);
@@ -258,7 +288,7 @@ final class WorkloadSession {
     }
     calls.trackCall(
         "snapshot",
-        forbidAborts(plan.runSteps(attempt, client.getLoop())),
+        forbidAborts(reads.apply(attempt)),
         () -> {
           snapshot
               .getVersion()
@@ -266,7 +296,7 @@ final class WorkloadSession {
                   version ->
                       recorder.getHistory().markPinnedTransaction(attempt.getNumber(), version));
           attempt.finish(Outcome.NOT_COMMITTED, 0);
-          scheduleTransaction();
+          continuation.run();
         });
   }
 
