@@ -12,9 +12,12 @@ at its timeout. But HTTP/2 queues trailers behind data that waits for the caller
 The reset comes 1 s after the later of the call's timeout and its last response. A caller that half-closes its stream and reads slowly therefore keeps its whole
 timeout. A reset can hide a `committed` response, like any broken stream, and `GetOutcome` resolves that.
 
-Netty fails each queued frame of a reset stream, and gRPC logs each failure with a stack trace. It does the same for an oversized request and a failed
-handshake. A filter on three loggers drops the first kind, and turns the others into one line a second. The first test of the cancellation passed
+Netty fails each queued frame of a reset stream, and gRPC logs each failure with a stack trace. It does the same for an oversized request.
+A filter on three loggers drops the first kind, and turns the other errors of callers into one line a second. The first test of the cancellation passed
 without the filter, probably because it cancelled before the response was queued. It now cancels a finished call.
+
+With real processes, `-Xmx512m`, 16 streams and a caller's window of 1 MiB, 0.1.0 still refused a large read after the timeout and logged 32 stream errors.
+The new gateway served it and logged none. With the caller's default, self-tuning window, one run of 0.1.0 did not show the fault.
 
 ## A paused gateway in the Node.js example
 

@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -155,7 +156,7 @@ class TlsCommandsTest {
   void refusesMessagesAboveTheRoleOfTheCertificate() throws Exception {
     for (String role : List.of("client", "administrator")) {
       String denial = "requires the role node, but the certificate has the role " + role;
-      for (Purpose purpose : Purpose.values()) {
+      for (Purpose purpose : EnumSet.complementOf(EnumSet.of(Purpose.INITIALIZATION))) {
         int source = purpose == Purpose.REQUESTS ? Endpoints.createEndpoint(2, 0) : Endpoints.NONE;
         assertThat(sendFrame(role, new Handshake(purpose, 0, source, Endpoints.NONE), _ -> {}))
             .contains(denial);
@@ -169,6 +170,10 @@ class TlsCommandsTest {
         assertThat(sendRequest(role, request)).contains(denial);
       }
     }
+    Handshake initialization =
+        new Handshake(Purpose.INITIALIZATION, 0, Endpoints.NONE, Endpoints.NONE);
+    assertThat(sendFrame("client", initialization, _ -> {}))
+        .contains("init requires the role administrator");
     for (Request request :
         List.of(new Request.GetChecksum(), new Request.SetNodeState(99, NodeState.DRAINING))) {
       assertThat(sendRequest("client", request)).contains("requires the role administrator");

@@ -25,68 +25,68 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code certificates check}, the expiry metric and the HTTPS listener, with external chains. */
 class CertificateChainTest {
-  private static final Instant TOMORROW =
+  private final Instant tomorrow =
       Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
-  private static final Instant YESTERDAY = TOMORROW.minus(Duration.ofDays(2));
-  private static final Instant NEXT_YEAR = TOMORROW.plus(Duration.ofDays(365));
+  private final Instant yesterday = tomorrow.minus(Duration.ofDays(2));
+  private final Instant nextYear = tomorrow.plus(Duration.ofDays(365));
 
   @TempDir Path parent;
 
   @ParameterizedTest
   @ValueSource(strings = {"CN=root", "CN=intermediate", "OU=node"})
   void reportsTheFirstExpiryOfTheChain(String subject) throws Exception {
-    Path directory = createNodeChain(subject, TOMORROW).writeDirectory(parent);
+    Path directory = createNodeChain(subject, tomorrow).writeDirectory(parent);
 
     CommandResult result = checkDirectory(directory, "--days=2");
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
     assertThat(result.stderr()).contains('"' + subject + '"', "expires within --days 2");
-    assertThat(result.getStdout()).contains("expires at " + TOMORROW);
+    assertThat(result.getStdout()).contains("expires at " + tomorrow);
     try (MetricsEndpoints endpoints = startEndpoints(directory)) {
       assertThat(endpoints.fetchOverHttp().body())
           .contains(
               "\nintervalkv_certificate_expiry_timestamp_seconds "
-                  + (double) TOMORROW.getEpochSecond());
+                  + (double) tomorrow.getEpochSecond());
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"CN=root", "CN=intermediate", "OU=node"})
   void namesAnExpiredElementOfTheChain(String subject) throws Exception {
-    Path directory = createNodeChain(subject, YESTERDAY).writeDirectory(parent);
+    Path directory = createNodeChain(subject, yesterday).writeDirectory(parent);
     assertThatThrownBy(() -> TlsCredentials.readDirectory(directory))
-        .hasMessageContaining("\"%s\" expired at %s", subject, YESTERDAY);
+        .hasMessageContaining("\"%s\" expired at %s", subject, yesterday);
   }
 
   @Test
   void ignoresTheExpiryOfOtherTrustedAuthorities() throws Exception {
     Path directory =
-        createNodeChain("OU=node", NEXT_YEAR)
+        createNodeChain("OU=node", nextYear)
             .writeDirectory(
                 parent,
-                ExternalCertificate.createRoot("CN=retired", YESTERDAY),
-                ExternalCertificate.createRoot("CN=root", TOMORROW));
+                ExternalCertificate.createRoot("CN=retired", yesterday),
+                ExternalCertificate.createRoot("CN=root", tomorrow));
     assertThat(checkDirectory(directory, "--gateway").assertSuccess())
-        .endsWith("expires at " + NEXT_YEAR + "\n");
+        .endsWith("expires at " + nextYear + "\n");
   }
 
   @Test
   void requiresTheKeyUsagesOfTheRole() throws Exception {
-    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", NEXT_YEAR);
+    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
     Map<String, ExternalCertificate> certificatesByError =
         Map.of(
             "TLS server authentication",
-                root.issueLeaf("node", NEXT_YEAR, digitalSignature, id_kp_clientAuth),
+                root.issueLeaf("node", nextYear, digitalSignature, id_kp_clientAuth),
             "TLS client authentication",
-                root.issueLeaf("node", NEXT_YEAR, digitalSignature, id_kp_serverAuth),
+                root.issueLeaf("node", nextYear, digitalSignature, id_kp_serverAuth),
             "digital signatures",
-                root.issueLeaf("monitor", NEXT_YEAR, keyAgreement, id_kp_clientAuth));
+                root.issueLeaf("monitor", nextYear, keyAgreement, id_kp_clientAuth));
     for (var entry : certificatesByError.entrySet()) {
       checkDirectory(entry.getValue().writeDirectory(parent), "--days=2")
           .assertError(ExitCode.USAGE_ERROR, entry.getKey());
     }
 
     Path client =
-        root.issueLeaf("client", NEXT_YEAR, digitalSignature, id_kp_clientAuth)
+        root.issueLeaf("client", nextYear, digitalSignature, id_kp_clientAuth)
             .writeDirectory(parent);
     checkDirectory(client, "--days=2").assertSuccess();
     checkDirectory(client, "--gateway")
@@ -95,8 +95,8 @@ class CertificateChainTest {
 
   @Test
   void refusesAResumedHttpsSessionWhoseIntermediateHasExpired() throws Exception {
-    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", NEXT_YEAR);
-    Path node = issueNode(root, NEXT_YEAR).writeDirectory(parent);
+    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
+    Path node = issueNode(root, nextYear).writeDirectory(parent);
     try (MetricsEndpoints endpoints = startEndpoints(node)) {
       assertThat(endpoints.fetchOverHttps(TlsCredentials.readDirectory(node)).statusCode())
           .isEqualTo(200);
@@ -104,7 +104,7 @@ class CertificateChainTest {
       TlsCredentials monitor =
           TlsCredentials.readDirectory(
               root.issueAuthority("CN=intermediate", expiry)
-                  .issueLeaf("monitor", NEXT_YEAR, digitalSignature, id_kp_clientAuth)
+                  .issueLeaf("monitor", nextYear, digitalSignature, id_kp_clientAuth)
                   .writeDirectory(parent));
       assertThat(endpoints.fetchOverHttps(monitor).statusCode()).isEqualTo(200);
       Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
@@ -115,13 +115,12 @@ class CertificateChainTest {
   }
 
   /** All elements but {@code subject} expire next year. */
-  private static ExternalCertificate createNodeChain(String subject, Instant expiry)
-      throws Exception {
+  private ExternalCertificate createNodeChain(String subject, Instant expiry) throws Exception {
     Map<String, Instant> expiries = Map.of(subject, expiry);
     return issueNode(
-        ExternalCertificate.createRoot("CN=root", expiries.getOrDefault("CN=root", NEXT_YEAR))
-            .issueAuthority("CN=intermediate", expiries.getOrDefault("CN=intermediate", NEXT_YEAR)),
-        expiries.getOrDefault("OU=node", NEXT_YEAR));
+        ExternalCertificate.createRoot("CN=root", expiries.getOrDefault("CN=root", nextYear))
+            .issueAuthority("CN=intermediate", expiries.getOrDefault("CN=intermediate", nextYear)),
+        expiries.getOrDefault("OU=node", nextYear));
   }
 
   private static ExternalCertificate issueNode(ExternalCertificate issuer, Instant expiry)

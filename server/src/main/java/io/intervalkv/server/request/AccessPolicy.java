@@ -24,8 +24,12 @@ public final class AccessPolicy {
           case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
         };
     if (!connection.getPeerRole().includesRole(requiredRole)) {
+      String operation =
+          handshake.purpose() == Handshake.Purpose.INITIALIZATION
+              ? "init"
+              : "a connection between nodes";
       throw new ConnectionRefusedException(
-          describeDenial("a connection between nodes", requiredRole, connection.getPeerRole()));
+          describeDenial(operation, requiredRole, connection.getPeerRole()));
     }
   }
 
