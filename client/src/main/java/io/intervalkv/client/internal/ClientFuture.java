@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both results.
 final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
-  private final Thread loopThread;
+  private final FutureRuntime runtime;
 
   /** Null if the call cannot lead to a commit. */
   private final @Nullable CommitGate gate;
@@ -28,8 +28,8 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** False for a dependent stage, which may also wait for another transaction. */
   private final boolean isCancellable;
 
-  private ClientFuture(Thread loopThread, @Nullable CommitGate gate, boolean isCancellable) {
-    this.loopThread = loopThread;
+  private ClientFuture(FutureRuntime runtime, @Nullable CommitGate gate, boolean isCancellable) {
+    this.runtime = runtime;
     this.gate = gate;
     this.isCancellable = isCancellable;
   }
@@ -43,7 +43,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** Wraps a read. Its dependent stages may commit the transaction of {@code gate}. */
   static <T extends @Nullable Object> CompletableFuture<T> wrapRead(
       Session session, CompletableFuture<T> source, @Nullable CommitGate gate) {
-    ClientFuture<T> future = new ClientFuture<>(session.getLoopThread(), gate, false);
+    ClientFuture<T> future = new ClientFuture<>(session.getFutureRuntime(), gate, false);
     source.handle(future::publishResult);
     return future;
   }
@@ -52,7 +52,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   static <S extends @Nullable Object, T extends @Nullable Object>
       CompletableFuture<T> wrapCancellable(
           Session session, CompletableFuture<S> source, CommitGate gate, Function<S, T> getter) {
-    ClientFuture<T> future = new ClientFuture<>(session.getLoopThread(), gate, true);
+    ClientFuture<T> future = new ClientFuture<>(session.getFutureRuntime(), gate, true);
     source.handle(
         (value, error) -> {
           gate.recordEnd();
@@ -65,8 +65,8 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   /** Wraps a resource, which {@code closer} gets if the application has stopped waiting for it. */
   static <T> CompletableFuture<T> wrapResource(
-      Thread loopThread, CompletableFuture<T> source, Consumer<T> closer) {
-    ClientFuture<T> future = new ClientFuture<>(loopThread, null, false);
+      FutureRuntime runtime, CompletableFuture<T> source, Consumer<T> closer) {
+    ClientFuture<T> future = new ClientFuture<>(runtime, null, false);
     source.whenComplete(
         (resource, error) -> {
           if (!future.publishResult(resource, error) && error == null) {
@@ -86,7 +86,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new ClientFuture<>(loopThread, gate, false);
+    return new ClientFuture<>(runtime, gate, false);
   }
 
   /** The stages of the inherited method would lose the checks of this class. */
@@ -115,7 +115,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   }
 
   private void checkWaitAllowed() {
-    if (!isDone() && Thread.currentThread().equals(loopThread)) {
+    if (!isDone() && runtime.isLoopThread().getAsBoolean()) {
       throw new IllegalStateException(
           "waiting for an incomplete future on the client's event loop would deadlock;"
               + " use thenCompose");
@@ -140,8 +140,14 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   @Override
   public CompletableFuture<T> completeAsync(Supplier<? extends T> supplier, Executor executor) {
-    CompletableFuture.<T>supplyAsync(supplier::get, executor)
-        .handle((value, error) -> error == null ? complete(value) : completeExceptionally(error));
+    executor.execute(
+        () -> {
+          try {
+            complete(supplier.get());
+          } catch (Throwable error) {
+            completeExceptionally(error);
+          }
+        });
     return this;
   }
 
@@ -171,8 +177,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** The timeout ends the wait also if {@code completion} is refused. */
   private CompletableFuture<T> scheduleTimeout(
       long timeout, TimeUnit unit, BooleanSupplier completion) {
-    CompletableFuture<Boolean> timer =
-        new CompletableFuture<Boolean>().completeOnTimeout(true, timeout, unit);
+    CompletableFuture<Boolean> timer = runtime.timerFactory().apply(unit.toNanos(timeout));
     handle((value, error) -> timer.complete(false));
     timer.thenAccept(
         isExpired -> {

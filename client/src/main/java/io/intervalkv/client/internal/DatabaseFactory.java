@@ -13,6 +13,8 @@ import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,7 +35,12 @@ public final class DatabaseFactory {
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
-    LoopAccess access = new LoopAccess(loop::isLoopThread, createCounterSource(loop), loop::close);
+    LoopAccess access =
+        new LoopAccess(
+            loop::isLoopThread,
+            createCounterSource(loop),
+            loop::close,
+            createFutureRuntime(loop::isLoopThread));
     loop.execute(
         () ->
             openSession(
@@ -59,9 +66,12 @@ public final class DatabaseFactory {
           "options.tlsDirectory is set, but connectOnLoop uses the TLS settings of connector");
     }
     CompletableFuture<Database> database = new CompletableFuture<>();
-    LoopAccess access = new LoopAccess(() -> true, createCounterSource(connector), () -> {});
+    Thread loopThread = Thread.currentThread();
+    FutureRuntime runtime = createFutureRuntime(() -> Thread.currentThread().equals(loopThread));
+    LoopAccess access =
+        new LoopAccess(() -> true, createCounterSource(connector), () -> {}, runtime);
     openSession(loop, connector, access, connectString, options, database, router -> {});
-    return ClientFuture.wrapResource(Thread.currentThread(), database, Database::close);
+    return ClientFuture.wrapResource(runtime, database, Database::close);
   }
 
   private static void openSession(
@@ -93,6 +103,14 @@ public final class DatabaseFactory {
                   case CLUSTER_MISMATCH ->
                       new ClusterMismatchException("cluster id mismatch: " + details);
                 }));
+  }
+
+  private static FutureRuntime createFutureRuntime(BooleanSupplier isLoopThread) {
+    return new FutureRuntime(
+        isLoopThread,
+        delayNanos ->
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS));
   }
 
   private static Supplier<NetworkCounters> createCounterSource(Connector connector) {

@@ -11,4 +11,7 @@ import java.util.function.Supplier;
  * @param releaseLoop runs when the session closes
  */
 record LoopAccess(
-    BooleanSupplier isLoopThread, Supplier<NetworkCounters> counterSource, Runnable releaseLoop) {}
+    BooleanSupplier isLoopThread,
+    Supplier<NetworkCounters> counterSource,
+    Runnable releaseLoop,
+    FutureRuntime futureRuntime) {}

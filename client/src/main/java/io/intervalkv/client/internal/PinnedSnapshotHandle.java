@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Implements the public methods of a pinned snapshot. */
 final class PinnedSnapshotHandle implements PinnedSnapshot {
@@ -108,7 +109,7 @@ final class PinnedSnapshotHandle implements PinnedSnapshot {
     CompletableFuture<Void> result = new CompletableFuture<>();
     session.submitOperation(result, () -> visitNextPage(pages, visitor, result));
     return ClientFuture.wrapCancellable(
-        session, result, new CommitGate(() -> result.cancel(false)), value -> value);
+        session, result, new CommitGate(() -> result.cancel(false)), Function.identity());
   }
 
   // Both outcomes of each future reach result. A future of Void completes with null.

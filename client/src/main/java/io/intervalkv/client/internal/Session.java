@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The state that the transactions of one session share, and the access to their event loop. */
 final class Session {
   private final EventLoop loop;
-  private final Thread loopThread = Thread.currentThread();
   private final LoopAccess access;
   private final ShardRouter router;
   private final DatabaseOptions options;
@@ -47,7 +46,6 @@ final class Session {
   private volatile ClusterMap publishedMap;
   private volatile boolean isClosed;
 
-  /** Must be called on the loop. */
   Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
     this.loop = loop;
     this.access = access;
@@ -68,8 +66,8 @@ final class Session {
     return loop;
   }
 
-  Thread getLoopThread() {
-    return loopThread;
+  FutureRuntime getFutureRuntime() {
+    return access.futureRuntime();
   }
 
   ShardRouter getRouter() {

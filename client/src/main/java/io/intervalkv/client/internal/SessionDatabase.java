@@ -173,7 +173,7 @@ final class SessionDatabase implements Database {
   @Override
   public CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration) {
     return ClientFuture.wrapResource(
-        session.getLoopThread(),
+        session.getFutureRuntime(),
         PinCall.createPin(session, duration)
             .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true)),
         PinnedSnapshot::close);
