@@ -28,6 +28,7 @@ final class LeaderContext {
   final RangeTable ranges;
   final IntentTable intents;
   final PinTable pins;
+  final RetentionClockDriver retentionClock;
   final RestoreLock restoreLock;
   final VoteLedger ledger;
   final RecoveryService recovery;
@@ -76,6 +77,7 @@ final class LeaderContext {
     this.attempts = new AttemptTable(this);
     this.ranges = new RangeTable(this, attempts);
     this.intents = new IntentTable(this);
+    this.retentionClock = new RetentionClockDriver(this);
     this.pins = new PinTable(this);
     this.restoreLock = new RestoreLock(this);
     this.ledger = new VoteLedger(this);
@@ -105,6 +107,16 @@ final class LeaderContext {
               version, Math.max(attempt.getLower(), attempt.getAccept().vote().preferredVersion()));
     }
     return version;
+  }
+
+  /**
+   * Logs a barrier for a {@code version} that a session is about to adopt. Without it, all shards
+   * would refuse that session for good if a clock error ends before any entry has recorded it.
+   */
+  CommandLog.Batch logReportedVersion(long version) {
+    long barrierVersion = computeFreshVersion(isFutureVersion(version) ? version : 0);
+    raiseProposedMaxVersion(barrierVersion);
+    return log.joinBarrier(barrierVersion);
   }
 
   void raiseProposedMaxVersion(long version) {

@@ -67,7 +67,8 @@ final class PinTable {
 
   private List<SnapshotPin> listLivePins() {
     long nowMicros = context.loop.getClusterMicros();
-    return proposedPins.stream().filter(pin -> pin.isLive(nowMicros)).toList();
+    long elapsedMicros = context.retentionClock.getElapsedMicros();
+    return proposedPins.stream().filter(pin -> pin.isLive(nowMicros, elapsedMicros)).toList();
   }
 
   void logPin(Request.Pin request, Responder responder) {
@@ -86,14 +87,15 @@ final class PinTable {
       }
     }
     if (request.durationMicros() > 0) {
+      context.logReportedVersion(version);
       if (pins.size() >= Limits.MAX_PIN_COUNT) {
         pins.retainAll(listLivePins());
       }
       pins.add(
-          new SnapshotPin(
+          SnapshotPin.createPin(
               request.pinId(),
               pinnedVersion,
-              context.loop.getClusterMicros() + request.durationMicros()));
+              context.retentionClock.getElapsedMicros() + request.durationMicros()));
     }
     logPins(pins).runAfterApplied(() -> responder.sendReply(new Reply.PinReply(version)));
   }

@@ -19,10 +19,13 @@ final class RetentionClockDriver {
     this.proposedLimits = context.applied.getRetentionClock().limits();
   }
 
+  long getElapsedMicros() {
+    return termStartElapsedMicros + (context.eventLoop.getMonotonicNanos() - termStartNanos) / 1000;
+  }
+
   /** Logs the elapsed time, and the limits if they have changed. Returns the limits. */
   ExpiryLimits logElapsedTime() {
-    long elapsedMicros =
-        termStartElapsedMicros + (context.eventLoop.getMonotonicNanos() - termStartNanos) / 1000;
+    long elapsedMicros = getElapsedMicros();
     context.log.appendCommand(new ShardCommand.SetElapsedTime(elapsedMicros));
     RetentionBounds bounds = context.applied.getBounds();
     ExpiryLimits limits =

@@ -19,7 +19,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private final LeaderContext context;
   private final long intervalNanos;
   private final WatermarkTree tree;
-  private final RetentionClockDriver retentionClock;
   private long watermarkMicros;
 
   /** The highest logged time that a descendant in the tree has reported. */
@@ -31,7 +30,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   RetentionService(LeaderContext context) {
     this.context = context;
-    this.retentionClock = new RetentionClockDriver(context);
     this.tree = new WatermarkTree(context.loop.getClusterMap(), context.shard.shardId());
     this.intervalNanos = context.settings.maintenanceInterval().toNanos();
   }
@@ -44,7 +42,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     for (Attempt attempt : context.attempts.listVotedAttempts()) {
       gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
     }
-    RetentionClock.ExpiryLimits limits = retentionClock.logElapsedTime();
+    RetentionClock.ExpiryLimits limits = context.retentionClock.logElapsedTime();
     long outcomeHorizonMicros =
         limits.outcomeMicros().computeHorizon(nowMicros, settings.outcomeRetention());
     context.proposedBounds =

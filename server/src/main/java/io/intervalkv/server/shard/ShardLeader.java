@@ -143,11 +143,8 @@ final class ShardLeader implements LeaderService {
   /** The commit of the barrier proves that no later leader has logged a vote. */
   private void sendFreshVersion(Responder responder) {
     long version = context.computeVersionCoveringVotes(0);
-    long barrierVersion = context.computeFreshVersion(0);
-    context.raiseProposedMaxVersion(barrierVersion);
     context
-        .log
-        .joinBarrier(barrierVersion)
+        .logReportedVersion(version)
         .runAfterApplied(() -> responder.sendReply(new Reply.VersionReply(version)));
   }
 
@@ -167,6 +164,10 @@ final class ShardLeader implements LeaderService {
     } else {
       context.ledger.logRejection(attempt, (Aborted) request.decision(), request.isFromResolver());
     }
+  }
+
+  long getElapsedMicros() {
+    return context.retentionClock.getElapsedMicros();
   }
 
   void handleApplied(long index) {

@@ -257,9 +257,11 @@ public final class ShardStateMachine implements StateMachine {
   @Override
   public List<PinStatus> listPins() {
     long nowMicros = context.getClusterMicros();
+    long elapsedMicros =
+        leader == null ? retentionClock.elapsedMicros() : leader.getElapsedMicros();
     return pins.stream()
-        .filter(pin -> pin.isLive(nowMicros))
-        .map(pin -> pin.createStatus(nowMicros))
+        .filter(pin -> pin.isLive(nowMicros, elapsedMicros))
+        .map(pin -> pin.createStatus(nowMicros, elapsedMicros))
         .toList();
   }
 

@@ -5,22 +5,38 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.PinStatus;
 
-/** Keeps the garbage collection version at or below {@code version} until a cluster time. */
-record SnapshotPin(long pinId, long version, long expiryMicros) implements Encodable {
-  boolean isLive(long nowMicros) {
-    return expiryMicros > nowMicros;
+/**
+ * Keeps the garbage collection version at or below {@code version} until it expires.
+ *
+ * @param expiry the negated {@link RetentionClock elapsed time} of the expiry. A pin of release
+ *     0.1.0 has a cluster time instead, which is positive.
+ */
+record SnapshotPin(long pinId, long version, long expiry) implements Encodable {
+  static SnapshotPin createPin(long pinId, long version, long expiryElapsedMicros) {
+    return new SnapshotPin(pinId, version, -expiryElapsedMicros);
   }
 
-  PinStatus createStatus(long nowMicros) {
+  boolean isLive(long clusterMicros, long elapsedMicros) {
+    return getRemainingMicros(clusterMicros, elapsedMicros) > 0;
+  }
+
+  PinStatus createStatus(long clusterMicros, long elapsedMicros) {
     return new PinStatus(
-        pinId, Math.max(0, nowMicros - version) / 1000, (expiryMicros - nowMicros) / 1000, 1);
+        pinId,
+        Math.max(0, clusterMicros - version) / 1000,
+        getRemainingMicros(clusterMicros, elapsedMicros) / 1000,
+        1);
+  }
+
+  private long getRemainingMicros(long clusterMicros, long elapsedMicros) {
+    return expiry < 0 ? -expiry - elapsedMicros : expiry - clusterMicros;
   }
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(pinId);
     writer.writeLong(version);
-    writer.writeLong(expiryMicros);
+    writer.writeLong(expiry);
   }
 
   static SnapshotPin decode(BinaryReader reader) {

@@ -17,7 +17,7 @@ class DelayedBoundTest {
     SplittableRandom random = new SplittableRandom(seed);
     long intervalMicros = random.nextLong(1, 10_000);
     long delayMicros = intervalMicros * DelayedBound.SAMPLES_PER_DELAY;
-    long maxStepMicros = 2 + (2 * delayMicros >> random.nextInt(10));
+    long maxStepMicros = 2 + ((2 * delayMicros) >> random.nextInt(10));
     DelayedBound bound = DelayedBound.INITIAL;
     long elapsedMicros = 0;
     for (int step = 0; step < 2000; step++) {

@@ -11,7 +11,9 @@ import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Forgotten;
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The expiry of idempotency rows and outcomes, with the default retention periods. */
+/** The expiry of idempotency rows, outcomes and pins, with the default retention periods. */
 class ShardRetentionTest {
   private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
 
@@ -132,6 +134,42 @@ class ShardRetentionTest {
     ReadResult result = shard.readLatest(key).getResult();
     assertThat(result.value()).isNull();
     assertThat(result.writeVersion()).isGreaterThan(expiryVersion);
+  }
+
+  @Test
+  void keepsAPinForItsDurationInElapsedTime() {
+    Key key = shard.createKey();
+    shard.commitWrite(key, VALUE);
+    long version = pinLatestVersion(Duration.ofMinutes(150));
+    moveWallClock(Duration.ofDays(40));
+    advanceHours(2);
+    assertThat(shard.readAtVersion(key, version).getResult().value()).isEqualTo(VALUE);
+    advanceHours(1);
+    assertThat(shard.readAtVersion(key, version).getErrorCode())
+        .isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
+  }
+
+  @Test
+  void expiresAPinOfTheFirstReleaseAtItsClusterTime() {
+    SnapshotPin pin = new SnapshotPin(1, 2, 5000);
+    assertThat(pin.isLive(4999, 9000)).isTrue();
+    assertThat(pin.isLive(5000, 0)).isFalse();
+  }
+
+  @Test
+  void acceptsTheVersionOfAPinFromAClockErrorThatHasEnded() {
+    moveWallClock(Duration.ofDays(40));
+    long version = pinLatestVersion(Duration.ofMinutes(1));
+    moveWallClock(Duration.ofDays(-40));
+    shard.changeLeader();
+    assertThat(shard.readAtVersion(shard.createKey(), version).reply)
+        .isInstanceOf(Reply.ReadReply.class);
+  }
+
+  private long pinLatestVersion(Duration duration) {
+    Request.Pin request =
+        new Request.Pin(1, 0, Request.Read.LATEST, TimeUnit.MICROSECONDS.convert(duration));
+    return ((Reply.PinReply) shard.sendRequest(request).reply).version();
   }
 
   /** After each hour, continues with a leader that has only the stored state. */
