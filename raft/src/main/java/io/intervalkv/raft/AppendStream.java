@@ -136,9 +136,11 @@ final class AppendStream {
     rewindTo(Math.max(index, 0));
   }
 
-  /** Starts a snapshot transfer, unless one is running or has just ended. */
+  /** Starts a snapshot transfer, unless one is running or has just ended, or there is no state. */
   void requestSnapshot() {
-    if (!isSendingSnapshot && context.clockNanos >= earliestSnapshotNanos) {
+    if (!context.isStateMachineUsable()) {
+      earliestSnapshotNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
+    } else if (!isSendingSnapshot && context.clockNanos >= earliestSnapshotNanos) {
       isSendingSnapshot = true;
       context.host.startSnapshotTransfer(memberId);
     }

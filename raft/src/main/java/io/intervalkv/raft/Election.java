@@ -2,20 +2,27 @@ package io.intervalkv.raft;
 
 import io.intervalkv.raft.RaftMessage.VoteRequest;
 import io.intervalkv.raft.RaftMessage.VoteResponse;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** One round of pre-votes or votes for this replica. */
 final class Election {
   private final ReplicaContext context;
   private final VoteRequest request;
-  private final Set<Integer> supporterIds = new TreeSet<>();
+  private final Map<Integer, Credential> supporters = new TreeMap<>();
 
   Election(ReplicaContext context, boolean isPreVote) {
     this.context = context;
     EntryBuffer entries = context.log.getEntries();
     long term = context.getTerm() + (isPreVote ? 1 : 0);
-    request = new VoteRequest(term, entries.getLastIndex(), entries.getLastTerm(), isPreVote);
+    request =
+        new VoteRequest(
+            term,
+            context.admission.getToken(),
+            context.log.getMembership().generation(),
+            entries.getLastIndex(),
+            entries.getLastTerm(),
+            isPreVote);
   }
 
   boolean isPreVote() {
@@ -26,7 +33,7 @@ final class Election {
   void requestVotes() {
     for (int voterId : context.log.getMembership().voters()) {
       if (voterId == context.memberId) {
-        supporterIds.add(voterId);
+        supporters.put(voterId, context.admission.getCredential());
       } else {
         context.host.sendMessage(voterId, request);
       }
@@ -37,12 +44,29 @@ final class Election {
     if (response.isGranted()
         && response.isPreVote() == request.isPreVote()
         && response.term() == request.term()
+        && response.candidateToken() == request.candidateToken()
         && context.isVoter(senderId)) {
-      supporterIds.add(senderId);
+      supporters.put(senderId, response.credential());
     }
   }
 
   boolean isWon() {
-    return context.log.getMembership().isQuorum(supporterIds::contains);
+    return hasTrustedMajority() || context.quorumRules.isUnanimous(supporters);
+  }
+
+  boolean hasTrustedMajority() {
+    return context
+        .log
+        .getMembership()
+        .isQuorum(
+            voterId -> {
+              Credential credential = supporters.get(voterId);
+              return credential != null && context.quorumRules.isTrusted(voterId, credential);
+            });
+  }
+
+  /** Returns the credentials of the granted votes, by member id. */
+  Map<Integer, Credential> getSupporters() {
+    return supporters;
   }
 }

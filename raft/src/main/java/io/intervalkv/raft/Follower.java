@@ -22,7 +22,7 @@ final class Follower {
   private long leaderCommitIndex;
   private long acknowledgedIndex;
   private boolean isResponseRequired;
-  private boolean isLeavingRecovery;
+  private boolean hasAcknowledgedAsRecovering;
 
   Follower(ReplicaContext context, int leaderId) {
     this.context = context;
@@ -54,6 +54,7 @@ final class Follower {
     }
     for (LogEntry entry : request.entries()) {
       if (entry.index() > verifiedIndex && !entries.containsPosition(entry.index(), entry.term())) {
+        context.reportDiscardedEntries(entry.index());
         log.appendEntry(entry);
       }
     }
@@ -72,29 +73,32 @@ final class Follower {
   void handleHeartbeat(Heartbeat heartbeat) {
     leaderCommitIndex = Math.max(leaderCommitIndex, heartbeat.commitIndex());
     advanceCommitIndex();
-    if (context.isRecovering()
-        && !isLeavingRecovery
-        && heartbeat.recoveryToken() == context.recoveryToken
-        && getMatchIndex() >= heartbeat.recoveryIndex()) {
-      leaveRecovery();
+    if (heartbeat.isVoteFloorRequired()) {
+      context.termState.raiseVoteFloor();
     }
     context.host.sendMessage(
         leaderId,
         new HeartbeatResponse(
             context.getTerm(),
-            context.recoveryToken,
+            context.admission.getCredential(),
             getMatchIndex(),
-            context.stateMachineStatus == StateMachineStatus.SNAPSHOT_REQUIRED));
+            context.stateMachineStatus == StateMachineStatus.SNAPSHOT_REQUIRED,
+            context.termState.isVoteFloorRaised()));
   }
 
   /** Sends one acknowledgement for everything that has become durable since the last. */
   void flushAcknowledgement() {
     long matchIndex = getMatchIndex();
-    if (isResponseRequired || matchIndex > acknowledgedIndex) {
+    boolean isRecovering = context.admission.isRecovering();
+    if (isResponseRequired
+        || matchIndex > acknowledgedIndex
+        || (hasAcknowledgedAsRecovering && !isRecovering)) {
+      hasAcknowledgedAsRecovering = isRecovering;
       isResponseRequired = false;
       acknowledgedIndex = matchIndex;
       context.host.sendMessage(
-          leaderId, new AppendResponse(context.getTerm(), context.recoveryToken, matchIndex));
+          leaderId,
+          new AppendResponse(context.getTerm(), context.admission.getCredential(), matchIndex));
     }
   }
 
@@ -135,27 +139,11 @@ final class Follower {
         leaderId,
         new AppendRejection(
             context.getTerm(),
-            context.recoveryToken,
+            context.admission.getCredential(),
             request.epoch(),
             request.previousIndex(),
             hintIndex,
             entries.getTerm(hintIndex),
             log.getCommitIndex()));
-  }
-
-  /**
-   * Records a vote for the leader, because a vote in this term may have been lost with the disk.
-   */
-  private void leaveRecovery() {
-    isLeavingRecovery = true;
-    context.termState.saveState(context.getTerm(), leaderId);
-    context.store.runAfterDurable(
-        () -> {
-          if (!context.isClosed && context.isRecovering()) {
-            context.recoveryToken = 0;
-            context.isRecoveryNotificationPending = true;
-            context.flushScheduler.run();
-          }
-        });
   }
 }

@@ -1,5 +1,7 @@
 package io.intervalkv.raft;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a leader knows about one other member: its liveness, recovery and share in the quorum. */
 final class FollowerProgress {
   /** A leader outlasts its followers' timeouts, since stepping down helps only once they vote. */
@@ -9,17 +11,20 @@ final class FollowerProgress {
   final AppendStream stream;
   boolean isVoter;
   boolean isSnapshotRequired;
+  boolean isVoteFloorRaised;
 
   private final ReplicaContext context;
 
-  /** The acknowledged index that counts toward a commit. Responses with a token never raise it. */
+  /** The acknowledged index that counts toward a commit. Only a trusted process raises it. */
   private long quorumIndex;
 
   private long lastResponseNanos;
   private long lastQuorumResponseNanos;
   private boolean isRecovering;
-  private long recoveryToken;
-  private long recoveryIndex;
+
+  // From the latest response, which may be that of any process of the member.
+  private @Nullable Credential credential;
+  private long reportedIndex;
 
   FollowerProgress(ReplicaContext context, int memberId, long previousIndex) {
     this.context = context;
@@ -33,46 +38,42 @@ final class FollowerProgress {
     return quorumIndex;
   }
 
-  boolean isNewRecoveryToken(long token) {
-    return token != 0 && token != recoveryToken;
+  @Nullable Credential getCredential() {
+    return credential;
   }
 
-  /**
-   * Starts to track a restart in recovery mode.
-   *
-   * @param index an entry appended after the restart, which no earlier process can have
-   *     acknowledged
-   */
-  void startRecovery(long token, long index) {
-    recoveryToken = token;
-    recoveryIndex = index;
+  long getReportedIndex() {
+    return reportedIndex;
+  }
+
+  /** Forgets the acknowledgements of the process that a new admission replaces. */
+  void startRecovery() {
     quorumIndex = 0;
     stream.resetMatchIndex();
   }
 
-  void recordResponse(long token, long matchIndex) {
+  void recordResponse(Credential senderCredential, long matchIndex) {
+    credential = senderCredential;
+    reportedIndex = matchIndex;
     lastResponseNanos = context.clockNanos;
-    isRecovering = token != 0;
-    if (!isRecovering) {
-      lastQuorumResponseNanos = context.clockNanos;
+    boolean isTrusted = context.quorumRules.isTrusted(memberId, senderCredential);
+    isRecovering = !isTrusted || senderCredential instanceof Credential.Recovering;
+    if (isTrusted) {
+      restartQuorumTimeout();
       quorumIndex = Math.max(quorumIndex, matchIndex);
     }
   }
 
-  boolean isInActiveQuorum() {
-    return isVoter && isWithinTimeout(lastQuorumResponseNanos);
+  void restartQuorumTimeout() {
+    lastQuorumResponseNanos = context.clockNanos;
   }
 
-  void sendHeartbeat() {
-    long commitIndex = context.log.getCommitIndex();
-    boolean mayLeaveRecovery = isRecovering && commitIndex >= recoveryIndex;
-    context.host.sendMessage(
-        memberId,
-        new RaftMessage.Heartbeat(
-            context.getTerm(),
-            commitIndex,
-            mayLeaveRecovery ? recoveryToken : 0,
-            mayLeaveRecovery ? recoveryIndex : 0));
+  boolean isResponsive() {
+    return isWithinTimeout(lastResponseNanos);
+  }
+
+  boolean isInActiveQuorum() {
+    return isVoter && isWithinTimeout(lastQuorumResponseNanos);
   }
 
   FollowerStatus getStatus() {
@@ -80,7 +81,7 @@ final class FollowerProgress {
         memberId,
         stream.getMatchIndex(),
         isRecovering,
-        isWithinTimeout(lastResponseNanos),
+        isResponsive(),
         isSnapshotRequired || stream.isSendingSnapshot());
   }
 

@@ -51,13 +51,27 @@ final class HostNotifier {
     } else if (!isReadinessReported && leader != null && leader.updateReadiness()) {
       isReadinessReported = true;
       context.host.onLeaderReady();
-    } else if (context.isRecoveryNotificationPending) {
-      context.isRecoveryNotificationPending = false;
-      context.host.onRecoveryFinished();
     } else {
-      return false;
+      return reportAdmissionChange();
     }
     return true;
+  }
+
+  private boolean reportAdmissionChange() {
+    LocalAdmission.Change change = context.admission.updateCredential();
+    switch (change) {
+      case ADMITTED -> {
+        context.flushScheduler.run();
+        context.host.onRecoveryFinished();
+      }
+      case REPLACED -> {
+        context.isClosed = true;
+        roles.abandonRole();
+        context.host.onReplaced();
+      }
+      case NONE -> {}
+    }
+    return change != LocalAdmission.Change.NONE;
   }
 
   private boolean applyNextEntry() {

@@ -2,10 +2,12 @@ package io.intervalkv.raft;
 
 import io.intervalkv.raft.RaftMessage.AppendRejection;
 import io.intervalkv.raft.RaftMessage.AppendResponse;
+import io.intervalkv.raft.RaftMessage.Heartbeat;
 import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class Leader {
   private final IntPredicate activityCheck = this::isActive;
   private boolean isVoter;
 
+  /** Whether the election had no trusted majority, and the term's first entry is uncommitted. */
+  private boolean isUnanimityRequired;
+
   /** The no-op that must be applied before the host is told that the leader is ready. */
   private long readyIndex;
 
@@ -29,11 +34,18 @@ final class Leader {
   private long transferDeadlineNanos;
   private boolean isTimeoutNowSent;
 
-  Leader(ReplicaContext context) {
+  /** The first entry of the term admits the recovering processes that voted in {@code election}. */
+  Leader(ReplicaContext context, Election election) {
     this.context = context;
     this.log = context.log;
     updateFollowers();
-    termStartIndex = appendNoOp();
+    isUnanimityRequired = !election.hasTrustedMajority();
+    Membership membership = log.getMembership();
+    for (Map.Entry<Integer, Credential> supporter : election.getSupporters().entrySet()) {
+      membership = membership.admitProcess(supporter.getKey(), supporter.getValue());
+    }
+    termStartIndex =
+        membership.equals(log.getMembership()) ? appendNoOp() : appendMembership(membership);
     readyIndex = termStartIndex;
   }
 
@@ -71,7 +83,7 @@ final class Leader {
       return RaftReplica.REFUSED;
     }
     MembershipRules.validateChange(log.getMembership(), membership);
-    long index = appendEntry(LogEntry.Type.MEMBERSHIP, membership.encodeToBytes());
+    long index = appendMembership(membership.withAdmissions(log.getMembership().admissions()));
     updateFollowers();
     return index;
   }
@@ -99,19 +111,37 @@ final class Leader {
     }
   }
 
-  /** Returns whether this leader has lost its quorum, or is no voter and has committed that. */
+  /**
+   * Returns whether this leader has lost its quorum, or has committed its log and cannot serve: it
+   * is no voter, or its state machine is unusable.
+   */
   boolean isStepDownRequired() {
     boolean isLogCommitted = log.getCommitIndex() >= termStartIndex && log.isMembershipCommitted();
-    return !log.getMembership().isQuorum(activityCheck) || (!isVoter && isLogCommitted);
+    boolean hasQuorum =
+        log.getMembership().isQuorum(activityCheck)
+            || (isUnanimityRequired
+                && followers.stream()
+                    .allMatch(follower -> !follower.isVoter || follower.isResponsive()));
+    return !hasQuorum || (isLogCommitted && !(isVoter && context.isStateMachineUsable()));
   }
 
   private boolean isActive(int voterId) {
     FollowerProgress follower = findFollower(voterId);
-    return follower == null ? voterId == context.memberId : follower.isInActiveQuorum();
+    return follower == null
+        ? voterId == context.memberId
+            && (context.isTrusted() || log.getCommitIndex() >= termStartIndex)
+        : follower.isInActiveQuorum();
   }
 
   void sendHeartbeats() {
-    followers.forEach(FollowerProgress::sendHeartbeat);
+    Heartbeat heartbeat =
+        new Heartbeat(
+            context.getTerm(),
+            log.getCommitIndex(),
+            isUnanimityRequired && isTermStartOnMajority());
+    for (int i = 0; i < followers.size(); i++) {
+      context.host.sendMessage(followers.get(i).memberId, heartbeat);
+    }
     isTimeoutNowSent = false;
   }
 
@@ -130,11 +160,11 @@ final class Leader {
   }
 
   void handleAppendResponse(int senderId, AppendResponse response) {
-    recordResponse(senderId, response.recoveryToken(), response.matchIndex());
+    recordResponse(senderId, response.credential(), response.matchIndex());
   }
 
   void handleRejection(int senderId, AppendRejection rejection) {
-    FollowerProgress follower = recordResponse(senderId, rejection.recoveryToken(), 0);
+    FollowerProgress follower = recordResponse(senderId, rejection.credential(), 0);
     if (follower != null) {
       follower.stream.handleRejection(rejection);
     }
@@ -142,10 +172,11 @@ final class Leader {
 
   void handleHeartbeatResponse(int senderId, HeartbeatResponse response) {
     FollowerProgress follower =
-        recordResponse(senderId, response.recoveryToken(), response.matchIndex());
+        recordResponse(senderId, response.credential(), response.matchIndex());
     if (follower != null) {
       follower.stream.detectLostAppends(response.matchIndex());
       follower.isSnapshotRequired = response.isSnapshotRequired();
+      follower.isVoteFloorRaised = response.isVoteFloorRaised();
       if (response.isSnapshotRequired()) {
         follower.stream.requestSnapshot();
       }
@@ -164,7 +195,8 @@ final class Leader {
     return followers.stream().map(FollowerProgress::getStatus).toList();
   }
 
-  private @Nullable FollowerProgress recordResponse(int senderId, long token, long matchIndex) {
+  private @Nullable FollowerProgress recordResponse(
+      int senderId, Credential credential, long matchIndex) {
     FollowerProgress follower = findFollower(senderId);
     if (follower == null) {
       return null;
@@ -174,10 +206,13 @@ final class Leader {
           "memberId=%d acknowledged matchIndex=%d beyond lastIndex=%d"
               .formatted(senderId, matchIndex, log.getLastIndex()));
     }
-    if (follower.isNewRecoveryToken(token)) {
-      follower.startRecovery(token, appendNoOp());
+    // An admission changes no voter, so it need not wait for the commit of an earlier change.
+    Membership membership = log.getMembership().admitProcess(senderId, credential);
+    if (!membership.equals(log.getMembership())) {
+      appendMembership(membership);
+      follower.startRecovery();
     }
-    follower.recordResponse(token, matchIndex);
+    follower.recordResponse(credential, matchIndex);
     follower.stream.recordMatch(matchIndex);
     context.flushScheduler.run();
     return follower;
@@ -187,7 +222,49 @@ final class Leader {
     return appendEntry(LogEntry.Type.NO_OP, EMPTY_PAYLOAD);
   }
 
+  private long appendMembership(Membership membership) {
+    return appendEntry(LogEntry.Type.MEMBERSHIP, membership.encodeToBytes());
+  }
+
+  /** Returns whether a majority of processes that may be current holds the term's first entry. */
+  private boolean isTermStartOnMajority() {
+    return log.getDurableIndex() >= termStartIndex
+        && log.getMembership()
+            .isQuorum(
+                voterId -> {
+                  FollowerProgress follower = findFollower(voterId);
+                  Credential credential =
+                      follower == null
+                          ? context.admission.getCredential()
+                          : follower.getCredential();
+                  return credential != null
+                      && (follower == null || follower.getReportedIndex() >= termStartIndex)
+                      && context.quorumRules.mayBeCurrent(voterId, credential);
+                });
+  }
+
+  /**
+   * Returns whether no voter can help to elect a log without the term's first entry. The vote floor
+   * stands in for the entry on a voter that lags, so that no snapshot transfer delays the group.
+   */
+  private boolean isTermStartUnanimous() {
+    return isTermStartOnMajority()
+        && followers.stream()
+            .allMatch(
+                follower ->
+                    !follower.isVoter
+                        || follower.isVoteFloorRaised
+                        || follower.getReportedIndex() >= termStartIndex);
+  }
+
   private void advanceCommitIndex() {
+    if (isUnanimityRequired && (log.getCommitIndex() >= termStartIndex || isTermStartUnanimous())) {
+      isUnanimityRequired = false;
+      log.advanceCommitIndex(termStartIndex);
+      // The followers become trusted only once they have learned of this commit.
+      followers.forEach(FollowerProgress::restartQuorumTimeout);
+      sendHeartbeats();
+    }
     commitIfReplicated(log.getDurableIndex());
     for (int i = 0; i < followers.size(); i++) {
       commitIfReplicated(followers.get(i).getQuorumIndex());
@@ -200,7 +277,7 @@ final class Leader {
       return;
     }
     Membership membership = log.getMembership();
-    int holderCount = isVoter && log.getDurableIndex() >= index ? 1 : 0;
+    int holderCount = isVoter && log.getDurableIndex() >= index && context.isTrusted() ? 1 : 0;
     boolean hasSwappedHolder = holderCount > 0 && membership.isSwapped(context.memberId);
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);

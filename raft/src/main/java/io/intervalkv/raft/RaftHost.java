@@ -74,8 +74,17 @@ public interface RaftHost {
    */
   void onLeadershipLost();
 
-  /** Reports that a leader has brought this replica out of recovery mode, durably. */
+  /** Reports that this process durably holds its committed {@link Admission}. */
   void onRecoveryFinished();
+
+  /** Reports that another process was admitted after this one. The replica has closed itself. */
+  void onReplaced();
+
+  /**
+   * Precedes the removal of the entries from {@code firstIndex}, which the leader's log or snapshot
+   * replaces.
+   */
+  default void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
    * Starts to stream the state machine to {@code memberId}, replacing any earlier transfer to it.

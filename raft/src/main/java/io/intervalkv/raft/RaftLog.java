@@ -1,6 +1,9 @@
 package io.intervalkv.raft;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log of one replica: its entries in memory, their writes to the store, and the commit, applied
@@ -25,6 +28,10 @@ final class RaftLog {
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final ArrayDeque<MembershipChange> unappliedChanges = new ArrayDeque<>();
   private Membership appliedMembership;
+
+  /** The index of the entry of {@link #appliedMembership}, or 0 if a durable snapshot holds it. */
+  private long appliedMembershipIndex;
+
   private long commitIndex;
   private long appliedIndex;
   private long durableIndex;
@@ -76,6 +83,35 @@ final class RaftLog {
     return unappliedChanges.isEmpty() ? appliedMembership : unappliedChanges.getLast().membership();
   }
 
+  Membership getCommittedMembership() {
+    MembershipChange change = findCommittedChange();
+    return change == null ? appliedMembership : change.membership();
+  }
+
+  boolean isCommittedMembershipDurable() {
+    MembershipChange change = findCommittedChange();
+    return durableIndex >= (change == null ? appliedMembershipIndex : change.index());
+  }
+
+  /** Returns the last membership that is known to be committed, and all later ones. */
+  List<Membership> listPossibleMemberships() {
+    return Stream.concat(
+            Stream.of(getCommittedMembership()),
+            unappliedChanges.stream()
+                .filter(change -> change.index() > commitIndex)
+                .map(MembershipChange::membership))
+        .toList();
+  }
+
+  private @Nullable MembershipChange findCommittedChange() {
+    return unappliedChanges.isEmpty()
+        ? null
+        : unappliedChanges.reversed().stream()
+            .filter(change -> change.index() <= commitIndex)
+            .findFirst()
+            .orElse(null);
+  }
+
   boolean isMembershipCommitted() {
     return unappliedChanges.isEmpty() || unappliedChanges.getLast().index() <= commitIndex;
   }
@@ -118,6 +154,7 @@ final class RaftLog {
   void advanceAppliedIndex(long index) {
     appliedIndex = Math.max(appliedIndex, index);
     while (!unappliedChanges.isEmpty() && unappliedChanges.getFirst().index() <= index) {
+      appliedMembershipIndex = unappliedChanges.getFirst().index();
       appliedMembership = unappliedChanges.removeFirst().membership();
     }
   }
@@ -140,6 +177,7 @@ final class RaftLog {
     advanceCommitIndex(position.index());
     advanceAppliedIndex(position.index());
     appliedMembership = snapshot.membership();
+    appliedMembershipIndex = 0;
   }
 
   private void bufferEntry(LogEntry entry) {

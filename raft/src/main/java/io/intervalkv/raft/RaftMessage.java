@@ -6,8 +6,7 @@ import java.util.List;
  * A message between two members of one group. The transport supplies the group and the sender, and
  * may lose, duplicate or reorder messages.
  *
- * <p>The {@code recoveryToken} of a response is 0, or the sender's random token while it is in
- * recovery mode. A response with a token counts toward no quorum.
+ * <p>The {@link Credential} of a response determines in which quorums it counts.
  */
 public sealed interface RaftMessage {
   long term();
@@ -34,7 +33,7 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /** Reports that the sender's log is durable and equals the leader's up to {@code matchIndex}. */
-  record AppendResponse(long term, long recoveryToken, long matchIndex) implements RaftMessage {}
+  record AppendResponse(long term, Credential credential, long matchIndex) implements RaftMessage {}
 
   /**
    * Reports that the sender could not verify an {@link AppendRequest} against its log.
@@ -45,7 +44,7 @@ public sealed interface RaftMessage {
    */
   record AppendRejection(
       long term,
-      long recoveryToken,
+      Credential credential,
       long epoch,
       long rejectedIndex,
       long hintIndex,
@@ -56,10 +55,10 @@ public sealed interface RaftMessage {
   /**
    * Asserts leadership.
    *
-   * @param recoveryToken 0, or the token of a receiver that may leave recovery mode once it durably
-   *     holds the leader's log up to {@code recoveryIndex}
+   * @param isVoteFloorRequired whether the receiver must raise its {@link HardState#voteFloorTerm}
+   *     to {@code term}
    */
-  record Heartbeat(long term, long commitIndex, long recoveryToken, long recoveryIndex)
+  record Heartbeat(long term, long commitIndex, boolean isVoteFloorRequired)
       implements RaftMessage {}
 
   /**
@@ -67,17 +66,40 @@ public sealed interface RaftMessage {
    *
    * @param matchIndex as in {@link AppendResponse}
    * @param isSnapshotRequired whether the sender's state machine is unusable
+   * @param isVoteFloorRaised whether the sender's durable vote floor is {@code term}
    */
   record HeartbeatResponse(
-      long term, long recoveryToken, long matchIndex, boolean isSnapshotRequired)
+      long term,
+      Credential credential,
+      long matchIndex,
+      boolean isSnapshotRequired,
+      boolean isVoteFloorRaised)
       implements RaftMessage {}
 
-  /** Requests a vote in {@code term}. A pre-vote changes no state on the receiver. */
-  record VoteRequest(long term, long lastIndex, long lastTerm, boolean isPreVote)
+  /**
+   * Requests a vote in {@code term}. A pre-vote changes no state on the receiver.
+   *
+   * @param candidateToken the sender's {@link Credential.Recovering#token}
+   * @param generation that of the sender's membership, for the receiver's host
+   */
+  record VoteRequest(
+      long term,
+      long candidateToken,
+      long generation,
+      long lastIndex,
+      long lastTerm,
+      boolean isPreVote)
       implements RaftMessage {}
 
-  /** Carries the request's term if {@code isGranted}, and otherwise the sender's term. */
-  record VoteResponse(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+  /**
+   * Carries the request's term if {@code isGranted}, and otherwise the sender's term.
+   *
+   * @param candidateToken that of a granted request, since another process of the candidate's
+   *     member may receive the response
+   */
+  record VoteResponse(
+      long term, Credential credential, long candidateToken, boolean isPreVote, boolean isGranted)
+      implements RaftMessage {}
 
   /** Tells the target of a leadership transfer to start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}

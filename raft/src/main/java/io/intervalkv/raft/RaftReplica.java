@@ -1,6 +1,7 @@
 package io.intervalkv.raft;
 
 import io.intervalkv.raft.ReplicaContext.StateMachineStatus;
+import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public final class RaftReplica {
   private @Nullable AppliedPosition installingSnapshot;
 
   /**
-   * Starts as a follower. The constructor may call {@code store}, but not {@code host}.
+   * Starts as a follower in recovery mode, and needs {@link #describeDisk} before the first event.
+   * The constructor may call {@code store}, but not {@code host}.
    *
    * @param random supplies the recovery token, so its seed must differ between restarts
    */
@@ -39,9 +41,11 @@ public final class RaftReplica {
     if (memberId <= 0) {
       throw new IllegalArgumentException("memberId=" + memberId + " must be positive");
     }
-    context = new ReplicaContext(memberId, settings, host, store, startup, this::scheduleFlush);
+    context =
+        new ReplicaContext(
+            memberId, settings, host, store, startup, random.nextLong(), this::scheduleFlush);
     log = context.log;
-    context.recoveryToken = startup.isRecovering() ? random.nextLong() | 1 : 0;
+
     long lastTerm = log.getEntries().getLastTerm();
     if (context.getTerm() < lastTerm) {
       // The state machine is ahead of the durable term. That term has had its leader, so a vote for
@@ -176,7 +180,12 @@ public final class RaftReplica {
 
   /** Reports that the state machine durably holds the accepted snapshot. */
   public void finishSnapshotInstall() {
-    log.restoreSnapshot(endSnapshotInstall(StateMachineStatus.USABLE));
+    AppliedPosition snapshot = endSnapshotInstall(StateMachineStatus.USABLE);
+    LogPosition position = snapshot.position();
+    if (!log.getEntries().containsPosition(position.index(), position.term())) {
+      context.reportDiscardedEntries(log.getCommitIndex() + 1);
+    }
+    log.restoreSnapshot(snapshot);
     scheduleFlush();
   }
 
@@ -202,27 +211,40 @@ public final class RaftReplica {
   }
 
   /**
-   * Leaves recovery mode because the host has proved that the disk holds every vote and
-   * acknowledgement that this member ever sent, or has covered the rest with {@link #forfeitVote}
-   * and {@link #setVoteFloor}. No notification follows.
+   * States what the host knows of its disk. It has no effect on an admitted process.
+   *
+   * @param diskId random, durable, and equal in all calls
+   * @param mayBeCurrent false if the disk is known to have lost data, or is not examined yet
    */
-  public void finishRecovery() {
-    context.recoveryToken = 0;
+  public void describeDisk(long diskId, boolean mayBeCurrent) {
+    context.admission.describeDisk(diskId, mayBeCurrent);
   }
 
   /**
-   * Casts no further vote in {@code term} or below, because one may have been lost with the disk.
+   * Lets this process count toward a majority before its admission. The caller asserts that the
+   * disk holds every vote and acknowledgement of this member, and that no other process of the
+   * member exists. A false assertion can lose commits. It is not durable.
+   *
+   * @param reportedIncarnations those of this member in the latest memberships of the others
    */
-  public void forfeitVote(long term) {
-    roles.forfeitVote(term);
+  public void confirmDisk(Collection<Long> reportedIncarnations) {
+    context.admission.confirmDisk(reportedIncarnations);
   }
 
   /**
-   * Votes only for logs that are not behind {@code floor}, which includes this replica's own log.
-   * The floor stands in for acknowledged entries that the disk may have lost. It is not durable.
+   * Returns whether another disk has a committed admission, and no later one names {@code diskId}.
    */
-  public void setVoteFloor(LogPosition floor) {
-    context.voteFloor = floor;
+  public boolean isDiskSuperseded(long diskId) {
+    return !context.quorumRules.mayBeCurrent(
+        context.memberId, new Credential.Recovering(0, diskId, true, List.of()));
+  }
+
+  /**
+   * Returns whether {@code membership}, the committed one of a member at {@code commitIndex}, shows
+   * that another process was admitted after this one.
+   */
+  public boolean isReplacedBy(Membership membership, long commitIndex) {
+    return context.admission.isReplacedBy(membership, commitIndex);
   }
 
   /** Stops all activity. No further message is sent and no further notification is delivered. */
@@ -283,12 +305,17 @@ public final class RaftReplica {
     return log.getMembership();
   }
 
+  public Membership getCommittedMembership() {
+    return log.getCommittedMembership();
+  }
+
   public boolean isMembershipCommitted() {
     return log.isMembershipCommitted();
   }
 
+  /** Returns whether this process has yet to be admitted. */
   public boolean isRecovering() {
-    return context.isRecovering();
+    return context.admission.isRecovering();
   }
 
   /** Returns false during a snapshot install, and after an incomplete one. */

@@ -8,19 +8,15 @@ final class ReplicaContext {
   final RaftLogStore store;
   final RaftLog log;
   final TermState termState;
+  final LocalAdmission admission;
+  final QuorumRules quorumRules;
   final Runnable flushScheduler;
 
   /** The time for timeouts. It starts at 0 and omits pauses of this replica. */
   long clockNanos;
 
-  /** Random and nonzero in recovery mode, otherwise 0. */
-  long recoveryToken;
-
-  /** See {@link RaftReplica#setVoteFloor}. */
-  LogPosition voteFloor = LogPosition.START;
-
   StateMachineStatus stateMachineStatus;
-  boolean isRecoveryNotificationPending;
+
   boolean isClosed;
 
   enum StateMachineStatus {
@@ -35,6 +31,7 @@ final class ReplicaContext {
       RaftHost host,
       RaftLogStore store,
       StartupState startup,
+      long token,
       Runnable flushScheduler) {
     this.memberId = memberId;
     this.settings = settings;
@@ -43,6 +40,8 @@ final class ReplicaContext {
     this.flushScheduler = flushScheduler;
     log = new RaftLog(store, startup, flushScheduler);
     termState = new TermState(store, startup.log().hardState(), flushScheduler);
+    admission = new LocalAdmission(memberId, log, termState, token);
+    quorumRules = new QuorumRules(log);
     stateMachineStatus =
         startup.isSnapshotRequired()
             ? StateMachineStatus.SNAPSHOT_REQUIRED
@@ -53,8 +52,18 @@ final class ReplicaContext {
     return termState.getTerm();
   }
 
-  boolean isRecovering() {
-    return recoveryToken != 0;
+  /** Returns whether this process counts toward a majority, by its own log. */
+  boolean isTrusted() {
+    return quorumRules.isTrusted(memberId, admission.getCredential());
+  }
+
+  /**
+   * Tells the host that the entries from {@code firstIndex} on, if any, are about to be removed.
+   */
+  void reportDiscardedEntries(long firstIndex) {
+    if (firstIndex <= log.getLastIndex()) {
+      host.reportDiscardedEntries(firstIndex, log.getLastPosition());
+    }
   }
 
   boolean isStateMachineUsable() {

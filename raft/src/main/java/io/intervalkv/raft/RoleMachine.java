@@ -139,15 +139,6 @@ final class RoleMachine {
     return term == context.getTerm() ? followLeader(leaderId) : null;
   }
 
-  /** See {@link RaftReplica#forfeitVote}. A vote for this member rules out one for another. */
-  void forfeitVote(long term) {
-    if (term > context.getTerm()) {
-      enterTerm(term, context.memberId);
-    } else if (term > 0 && term == context.getTerm() && !context.termState.hasVoted()) {
-      context.termState.saveState(term, context.memberId);
-    }
-  }
-
   /** Ends a campaign or leadership without changing the term. */
   void abandonRole() {
     if (leader != null) {
@@ -173,8 +164,24 @@ final class RoleMachine {
    */
   private void answerObsoleteMessage(int senderId, RaftMessage message) {
     if (message instanceof Heartbeat || message instanceof VoteRequest) {
-      context.host.sendMessage(senderId, new VoteResponse(context.getTerm(), false, false));
+      refuseVote(senderId, false);
     }
+  }
+
+  private void refuseVote(int candidateId, boolean isPreVote) {
+    context.host.sendMessage(
+        candidateId,
+        new VoteResponse(
+            context.getTerm(), context.admission.getCredential(), 0, isPreVote, false));
+  }
+
+  private VoteResponse createGrant(VoteRequest request) {
+    return new VoteResponse(
+        request.term(),
+        context.admission.getCredential(),
+        request.candidateToken(),
+        request.isPreVote(),
+        true);
   }
 
   private void enterTerm(long term, int votedFor) {
@@ -200,7 +207,10 @@ final class RoleMachine {
     return follower;
   }
 
-  /** Votes regardless of the membership, since this log may lack the entry that promoted it. */
+  /**
+   * Votes regardless of the membership, since this log may lack the entry that promoted it. A vote
+   * is never repeated, since the second request may come from another process of the candidate.
+   */
   private void handleVoteRequest(int candidateId, VoteRequest request) {
     LogPosition candidatePosition = new LogPosition(request.lastIndex(), request.lastTerm());
     boolean isLogCurrent = !candidatePosition.isBehind(context.log.getLastPosition());
@@ -208,28 +218,26 @@ final class RoleMachine {
     boolean isVoteAvailable =
         request.isPreVote()
             ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
-            : follower == null && context.termState.canVoteFor(candidateId);
-    if (context.isRecovering()
-        || candidatePosition.isBehind(context.voteFloor)
+            : follower == null && !context.termState.hasVoted();
+    if (request.lastTerm() < context.termState.getVoteFloorTerm()
         || !isLogCurrent
         || !isVoteAvailable) {
-      context.host.sendMessage(
-          candidateId, new VoteResponse(context.getTerm(), request.isPreVote(), false));
+      refuseVote(candidateId, request.isPreVote());
       if (isVoteAvailable) {
         campaignAfterRefusal(request, isLogCurrent);
       }
     } else if (request.isPreVote()) {
-      grantPreVote(candidateId, request.term(), candidatePosition);
+      grantPreVote(candidateId, request, candidatePosition);
     } else {
       abandonRole();
       electionTimer.restartTimeout();
       context.termState.saveState(request.term(), candidateId);
-      context.sendAfterDurable(candidateId, new VoteResponse(request.term(), false, true));
+      context.sendAfterDurable(candidateId, createGrant(request));
     }
   }
 
-  private void grantPreVote(int candidateId, long term, LogPosition candidatePosition) {
-    context.host.sendMessage(candidateId, new VoteResponse(term, true, true));
+  private void grantPreVote(int candidateId, VoteRequest request, LogPosition candidatePosition) {
+    context.host.sendMessage(candidateId, createGrant(request));
     // Of two simultaneous pre-candidates only one may continue, or they would split the vote.
     boolean isLogEqual = candidatePosition.equals(context.log.getLastPosition());
     if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
@@ -254,14 +262,17 @@ final class RoleMachine {
   }
 
   /**
-   * A member that is no voter by its own log campaigns once that log has made it refuse a
-   * candidate. The candidate regards it as a voter, and may be unable to win without it.
+   * A member that is no voter by its own log, or that needs a snapshot, campaigns once its log has
+   * made it refuse a candidate, which may be unable to win without it. It then leads only until
+   * that log is committed.
    */
   private boolean canCampaign() {
-    return !context.isRecovering()
-        && !context.log.getLastPosition().isBehind(context.voteFloor)
-        && context.isStateMachineUsable()
-        && (hasRefusedCandidate || context.isVoter(context.memberId));
+    return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm()
+        && switch (context.stateMachineStatus) {
+          case USABLE -> hasRefusedCandidate || context.isVoter(context.memberId);
+          case SNAPSHOT_REQUIRED -> hasRefusedCandidate;
+          case INSTALLING_SNAPSHOT -> false;
+        };
   }
 
   private void startPreVoteIfLeaderless(long term) {
@@ -309,10 +320,10 @@ final class RoleMachine {
     if (election.isPreVote()) {
       startElection();
     } else if (context.termState.isDurable()) {
-      election = null;
       electionTimer.recordLeaderContact(0);
       isLastKnownLeader = true;
-      leader = new Leader(context);
+      leader = new Leader(context, election);
+      election = null;
     }
   }
 }

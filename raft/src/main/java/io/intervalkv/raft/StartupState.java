@@ -5,9 +5,7 @@ package io.intervalkv.raft;
  *
  * @param applied the position of the durable state machine; {@link LogPosition#START} with the
  *     initial membership for a new group, or with an empty membership for a joining member
- * @param isRecovering whether the disk may be empty or old, so that the replica must not vote yet
  * @param isSnapshotRequired whether a snapshot install was interrupted; {@code applied} is then the
  *     position before that install
  */
-public record StartupState(
-    AppliedPosition applied, RecoveredLog log, boolean isRecovering, boolean isSnapshotRequired) {}
+public record StartupState(AppliedPosition applied, RecoveredLog log, boolean isSnapshotRequired) {}

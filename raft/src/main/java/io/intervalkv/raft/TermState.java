@@ -17,8 +17,8 @@ final class TermState {
     return state.term();
   }
 
-  boolean canVoteFor(int candidateId) {
-    return state.votedFor() == 0 || state.votedFor() == candidateId;
+  long getVoteFloorTerm() {
+    return state.voteFloorTerm();
   }
 
   boolean hasVoted() {
@@ -30,7 +30,22 @@ final class TermState {
   }
 
   void saveState(long term, int votedFor) {
-    state = new HardState(term, votedFor);
+    saveState(new HardState(term, votedFor, state.voteFloorTerm()));
+  }
+
+  /** Raises {@link HardState#voteFloorTerm} to the current term. */
+  void raiseVoteFloor() {
+    if (state.voteFloorTerm() < state.term()) {
+      saveState(new HardState(state.term(), state.votedFor(), state.term()));
+    }
+  }
+
+  boolean isVoteFloorRaised() {
+    return isDurable() && state.voteFloorTerm() == state.term();
+  }
+
+  private void saveState(HardState newState) {
+    state = newState;
     store.saveHardState(state);
     pendingWriteCount++;
     store.runAfterDurable(

@@ -1,6 +1,7 @@
 package io.intervalkv.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.intervalkv.raft.RaftMessage.Heartbeat;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
@@ -35,13 +36,14 @@ class ElectionTest {
     cluster.sentEnvelopes.clear();
     cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS / 2);
     assertThat(cluster.listSentMessages(leader.id, VoteRequest.class))
-        .contains(new VoteRequest(term + 1, follower.replica.getLastIndex(), term, true));
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("candidateToken")
+        .contains(new VoteRequest(term + 1, 0, 0, follower.replica.getLastIndex(), term, true));
   }
 
   @Test
   void campaignsAtOnceAfterRefusingCandidateWithShorterLog() {
     cluster.isolateMember(follower.id);
-    follower.replica.handleMessage(8, new VoteRequest(term + 1, 0, 0, false));
+    follower.replica.handleMessage(8, new VoteRequest(term + 1, 7, 0, 0, 0, false));
     follower.store.completeOperations(follower.store.getPendingCount());
     assertThat(follower.replica.getRole()).isEqualTo(RaftRole.PRE_CANDIDATE);
   }
@@ -101,16 +103,18 @@ class ElectionTest {
   void sendsVoteOnlyOnceDurableAndKeepsItAcrossRestart() {
     cluster.isolateMember(follower.id);
     cluster.sentEnvelopes.clear();
-    VoteRequest request = new VoteRequest(term + 1, 100, term, false);
+    VoteRequest request = new VoteRequest(term + 1, 7, 0, 100, term, false);
     follower.replica.handleMessage(8, request);
     assertThat(cluster.listSentMessages(8, VoteResponse.class)).isEmpty();
     follower.store.completeOperations(follower.store.getPendingCount());
     assertThat(cluster.listSentMessages(8, VoteResponse.class))
-        .containsExactly(new VoteResponse(term + 1, false, true));
+        .containsExactly(
+            new VoteResponse(term + 1, follower.getAdmittedCredential(), 7, false, true));
 
     cluster.restartMember(follower).replica.handleMessage(9, request);
     assertThat(cluster.listSentMessages(9, VoteResponse.class))
-        .containsExactly(new VoteResponse(term + 1, false, false));
+        .extracting(VoteResponse::term, VoteResponse::isGranted)
+        .containsExactly(tuple(term + 1, false));
   }
 
   @Test

@@ -32,6 +32,7 @@ final class RandomFaultRun {
     if (!isMembershipFixed) {
       cluster.startMember(voterCount + 1, cluster.createEmptyDisk(voterCount + 1));
     }
+    cluster.isConfirmingDisks = random.nextBoolean();
     cluster.lossRate = drawRate(0.2);
     cluster.duplicationRate = drawRate(0.2);
     cluster.longDelayRate = drawRate(0.1);
@@ -78,7 +79,7 @@ final class RandomFaultRun {
       return;
     }
     int durationMillis = random.nextInt(1, 300);
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0 -> cluster.isolateMember(member.id);
       case 1 -> cluster.blockLink(member.id, drawMember().id);
       case 2, 3 -> cluster.unblockLinks();
@@ -109,7 +110,8 @@ final class RandomFaultRun {
         member.isConnectionFull = true;
         cluster.scheduleTask(durationMillis, () -> member.isConnectionFull = false);
       }
-      case 13 -> transferCount += member.replica.transferLeadership(drawMember().id) ? 1 : 0;
+      case 13, 15 -> transferCount += member.replica.transferLeadership(drawMember().id) ? 1 : 0;
+      case 14 -> duplicateMember(member, 5 * durationMillis);
       default -> cluster.findLeader().ifPresent(this::changeMembership);
     }
   }
@@ -120,14 +122,32 @@ final class RandomFaultRun {
     cluster.scheduleTask(durationMillis, () -> cluster.startMember(member.id, member.disk));
   }
 
+  private boolean canDamage(SimulatedMember member) {
+    return cluster.listOtherMembers(member).stream().filter(cluster::isFaulty).count()
+        < toleratedFaultCount;
+  }
+
+  /** The first process is unreachable at first, and later shares the links with the second. */
+  private void duplicateMember(SimulatedMember member, int durationMillis) {
+    if (!canDamage(member) || cluster.isFaulty(member)) {
+      return;
+    }
+    List<Integer> otherIds =
+        cluster.listOtherMembers(member).stream().map(other -> other.id).toList();
+    List<Integer> sideIds = otherIds.stream().filter(_ -> random.nextBoolean()).toList();
+    cluster.duplicateMember(
+        member,
+        random.nextBoolean() ? member.disk.createCopy() : cluster.createLostDisk(member.id));
+    cluster.scheduleTask(durationMillis / 3, () -> cluster.routeToDuplicate(member.id, sideIds));
+    cluster.scheduleTask(durationMillis, () -> cluster.removeDuplicate(member.id));
+  }
+
   private void replaceDisk(SimulatedMember member) {
-    long otherRecoveringCount =
-        cluster.listOtherMembers(member).stream().filter(other -> other.disk.isRecovering).count();
-    if (otherRecoveringCount < toleratedFaultCount) {
+    if (canDamage(member)) {
       SimulatedDisk backup = backupsById.get(member.id);
       boolean isWiped = backup == null || random.nextBoolean();
       cluster.restartInRecoveryMode(
-          member, isWiped ? cluster.createEmptyDisk(member.id) : backup.createCopy());
+          member, isWiped ? cluster.createLostDisk(member.id) : backup.createCopy());
     }
   }
 
@@ -171,7 +191,7 @@ final class RandomFaultRun {
     cluster.longDelayRate = 0;
     cluster.installAbortRate = 0;
     // Outlasts the temporary faults and the delayed messages.
-    cluster.runFor(1_000);
+    cluster.runFor(2_000);
   }
 
   /** A leader that is no voter steps down once it has committed its log. */
@@ -194,10 +214,10 @@ final class RandomFaultRun {
     }
     SimulatedMember leader = cluster.waitForLeader();
     long index = cluster.proposeCommands(leader, 1, 4);
+    assertThat(index).isPositive();
     for (int id : leader.replica.getMembership().listMembers()) {
-      SimulatedMember member = cluster.getMember(id);
-      cluster.waitUntilApplied(member, index);
-      cluster.waitUntil(() -> !member.disk.isRecovering);
+      cluster.waitUntil(() -> cluster.getMember(id).replica.getAppliedIndex() >= index);
+      cluster.waitUntil(() -> !cluster.getMember(id).replica.isRecovering());
     }
     hasProgressed = true;
   }

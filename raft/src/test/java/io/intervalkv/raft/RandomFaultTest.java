@@ -42,9 +42,7 @@ class RandomFaultTest {
     System.out.println("seedCount=" + SEED_COUNT + " " + totals);
     if (!failuresBySeed.isEmpty()) {
       long seed = failuresBySeed.keySet().iterator().next();
-      throw new AssertionError(
-          "failureCount=%d, first seed=%d".formatted(failuresBySeed.size(), seed),
-          failuresBySeed.get(seed));
+      throw new AssertionError("failed seeds " + failuresBySeed.keySet(), failuresBySeed.get(seed));
     }
     // Guards against a workload that stops reaching a feature.
     totals.forEach(

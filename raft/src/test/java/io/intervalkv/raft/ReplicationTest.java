@@ -167,7 +167,7 @@ class ReplicationTest {
   void commitsNoUnverifiedEntryOnHeartbeat() {
     cluster.isolateMember(follower.id);
     follower.replica.handleMessage(leader.id, createAppend(term));
-    follower.replica.handleMessage(9, new Heartbeat(term + 1, 2, 0, 0));
+    follower.replica.handleMessage(9, new Heartbeat(term + 1, 2, false));
     assertThat(follower.replica.getLastIndex()).isEqualTo(2);
     assertThat(follower.replica.getCommitIndex()).isEqualTo(1);
   }
@@ -178,13 +178,13 @@ class ReplicationTest {
     follower.store.isStalled = true;
     follower.replica.handleMessage(leader.id, createAppend(term));
     cluster.runFor(1);
-    follower.replica.handleMessage(9, new Heartbeat(term + 1, 1, 0, 0));
+    follower.replica.handleMessage(9, new Heartbeat(term + 1, 1, false));
     int earlierOperationCount = follower.store.getPendingCount();
     follower.replica.handleMessage(9, createAppend(term + 1));
     follower.store.completeOperations(earlierOperationCount);
     cluster.runFor(1);
     assertThat(cluster.listSentMessages(9, AppendResponse.class))
-        .containsExactly(new AppendResponse(term + 1, 0, 1));
+        .containsExactly(new AppendResponse(term + 1, follower.getAdmittedCredential(), 1));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One Raft group on a simulated clock, network and disks. It is fault-free by default. */
 final class SimulatedCluster {
@@ -35,6 +36,10 @@ final class SimulatedCluster {
   final SafetyChecker checker = new SafetyChecker();
   final List<Envelope> sentEnvelopes = new ArrayList<>();
   Predicate<Envelope> dropFilter = _ -> false;
+
+  /** Whether an operator confirms each intact disk at a restart. */
+  boolean isConfirmingDisks;
+
   double lossRate;
   double duplicationRate;
   double longDelayRate;
@@ -50,6 +55,11 @@ final class SimulatedCluster {
   private final Membership initialMembership;
   private final TreeMap<Integer, SimulatedMember> members = new TreeMap<>();
   private final BitSet blockedLinks = new BitSet();
+
+  /** By member id: an earlier process that still runs. */
+  private final TreeMap<Integer, SimulatedMember> duplicates = new TreeMap<>();
+
+  private final BitSet linksToDuplicates = new BitSet();
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
@@ -66,6 +76,7 @@ final class SimulatedCluster {
     initialMembership =
         new Membership(IntStream.rangeClosed(1, voterCount).boxed().toList(), List.of());
     initialMembership.voters().forEach(id -> startMember(id, createEmptyDisk(id)));
+    isConfirmingDisks = true;
     scheduleTask(0, this::tickMembers);
   }
 
@@ -77,7 +88,52 @@ final class SimulatedCluster {
   SimulatedMember startMember(int id, SimulatedDisk disk) {
     SimulatedMember member = new SimulatedMember(this, id, disk);
     members.put(id, member);
+    if (isConfirmingDisks && !isFaulty(member)) {
+      member.replica.confirmDisk(
+          members.values().stream()
+              .map(other -> other.replica.getMembership().getIncarnation(id))
+              .toList());
+    }
     return member;
+  }
+
+  boolean isFaulty(SimulatedMember member) {
+    return member.disk.isRecovering || duplicates.containsKey(member.id);
+  }
+
+  /** Starts a second process of {@code member}, which receives all its messages. */
+  SimulatedMember duplicateMember(SimulatedMember member, SimulatedDisk disk) {
+    duplicates.put(member.id, member);
+    routeToDuplicate(member.id, List.of());
+
+    disk.isRecovering = true;
+    return startMember(member.id, disk);
+  }
+
+  /** Delivers the messages of {@code senderIds} to the earlier process of member {@code id}. */
+  void routeToDuplicate(int id, List<Integer> senderIds) {
+    members
+        .keySet()
+        .forEach(
+            senderId ->
+                linksToDuplicates.set(getLinkIndex(senderId, id), senderIds.contains(senderId)));
+  }
+
+  /** Stops both processes of member {@code id}, and starts one on the disk of either. */
+  void removeDuplicate(int id) {
+    SimulatedMember duplicate = duplicates.remove(id);
+    crashMember(duplicate, 0);
+    SimulatedMember member = members.get(id);
+    member.disk.isRecovering = true;
+    if (member.isAlive) {
+      restartInRecoveryMode(member, random.nextBoolean() ? member.disk : duplicate.disk);
+    }
+  }
+
+  SimulatedDisk createLostDisk(int id) {
+    SimulatedDisk disk = createEmptyDisk(id);
+    disk.isLost = true;
+    return disk;
   }
 
   void crashMember(SimulatedMember member, int survivingOperationCount) {
@@ -204,6 +260,9 @@ final class SimulatedCluster {
           drawNetworkDelayMillis() + (envelope.message().isControl() ? 0 : extraDataDelayMillis),
           () -> {
             SimulatedMember receiver = members.get(envelope.receiverId());
+            if (linksToDuplicates.get(getLinkIndex(envelope.senderId(), envelope.receiverId()))) {
+              receiver = duplicates.getOrDefault(envelope.receiverId(), receiver);
+            }
             if (receiver != null && receiver.isAlive) {
               receiver.replica.handleMessage(envelope.senderId(), envelope.message());
             }
@@ -224,7 +283,8 @@ final class SimulatedCluster {
   }
 
   private void tickMembers() {
-    for (SimulatedMember member : members.values()) {
+    for (SimulatedMember member :
+        Stream.concat(members.values().stream(), duplicates.values().stream()).toList()) {
       if (member.isAlive) {
         member.replica.tick(TimeUnit.MILLISECONDS.toNanos(nowMillis));
       }

@@ -10,7 +10,16 @@ final class SimulatedDisk {
   HardState hardState = HardState.INITIAL;
   AppliedPosition applied;
   long stateHash;
+
+  /** Whether the disk may have lost data, and no process on it was admitted since. */
   boolean isRecovering;
+
+  /** Is 0 until the first start. */
+  long diskId;
+
+  /** Whether the host knows of the loss. */
+  boolean isLost;
+
   boolean isInstalling;
 
   SimulatedDisk(Membership membership) {
@@ -26,6 +35,8 @@ final class SimulatedDisk {
     copy.stateHash = stateHash;
     copy.isRecovering = isRecovering;
     copy.isInstalling = isInstalling;
+    copy.diskId = diskId;
+    copy.isLost = isLost;
     return copy;
   }
 
@@ -45,6 +56,6 @@ final class SimulatedDisk {
     boolean isConflicting = appliedEntry != null && appliedEntry.term() != position.term();
     List<LogEntry> tail =
         isConflicting ? List.of() : List.copyOf(entries.tailMap(position.index(), false).values());
-    return new StartupState(applied, new RecoveredLog(hardState, tail), isRecovering, isInstalling);
+    return new StartupState(applied, new RecoveredLog(hardState, tail), isInstalling);
   }
 }

@@ -38,6 +38,12 @@ final class SimulatedMember implements RaftHost {
     replica =
         new RaftReplica(
             id, cluster.settings, this, store, cluster.random.split(), disk.readStartupState());
+    disk.diskId = disk.diskId == 0 ? cluster.random.nextLong() : disk.diskId;
+    replica.describeDisk(disk.diskId, !disk.isLost);
+  }
+
+  Credential getAdmittedCredential() {
+    return new Credential.Admitted(replica.getMembership().getIncarnation(id));
   }
 
   /** Makes the state machine durable, possibly ahead of the log. */
@@ -64,7 +70,7 @@ final class SimulatedMember implements RaftHost {
         && vote.isGranted()
         && !vote.isPreVote()) {
       requireTrue(
-          disk.hardState.equals(new HardState(vote.term(), memberId)),
+          disk.hardState.term() == vote.term() && disk.hardState.votedFor() == memberId,
           "sent non-durable vote in term",
           vote.term());
     }
@@ -135,7 +141,21 @@ final class SimulatedMember implements RaftHost {
         "recovered without an entry after index",
         committedCountAtStart);
     disk.isRecovering = false;
+    disk.isLost = false;
     cluster.recoveryCount++;
+  }
+
+  /** A delayed message of an earlier process can also cause this. */
+  @Override
+  public void onReplaced() {
+    notifications.add("replaced");
+    scheduleTask(
+        1,
+        () -> {
+          if (cluster.getMember(id).equals(this)) {
+            cluster.restartMember(this);
+          }
+        });
   }
 
   @Override

@@ -46,7 +46,7 @@ class SnapshotTest {
     SimulatedMember restarted = cluster.restartMember(follower);
     assertThat(cluster.waitForLeader().id).isNotEqualTo(follower.id);
     cluster.waitUntilApplied(restarted, index);
-    assertThat(restarted.notifications).containsOnly("FOLLOWER");
+    assertThat(restarted.notifications).containsOnly("FOLLOWER", "recovered");
     assertThat(restarted.replica.isStateMachineUsable()).isTrue();
   }
 
@@ -75,6 +75,7 @@ class SnapshotTest {
 
     SimulatedMember restarted = cluster.restartMember(follower);
     assertThat(restarted.replica.getTerm()).isEqualTo(successor.replica.getTerm());
+    cluster.waitUntil(() -> !restarted.replica.isRecovering());
     long index = cluster.proposeCommands(successor, 1, 4);
     cluster.waitUntil(() -> restarted.replica.getDurableIndex() == index);
     assertThat(cluster.restartMember(restarted).replica.getLastIndex()).isEqualTo(index);

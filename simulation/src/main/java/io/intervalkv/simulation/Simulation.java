@@ -1,6 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.check.RetentionChecker;
@@ -13,6 +12,7 @@ import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import io.intervalkv.simulation.workload.Workload;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,6 +27,8 @@ public final class Simulation {
   private static final long MAX_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long MAP_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(200);
 
   private Simulation() {}
 
@@ -61,17 +63,6 @@ public final class Simulation {
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
   }
 
-  /**
-   * Only for {@link RestartQuorum#ALL}, with which a shard can depend on any member. With a
-   * majority, the clients must commit before the operator acts.
-   */
-  private static void restartMembersPeriodically(SimulatedCluster cluster) {
-    cluster.findLatestMap().ifPresent(new SimulatedOperator(cluster)::restartMembers);
-    cluster
-        .getScheduler()
-        .schedule(MAP_CHECK_INTERVAL_NANOS, () -> restartMembersPeriodically(cluster));
-  }
-
   private static void runPhases(SimulatedCluster cluster, RandomGenerator random) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -90,14 +81,14 @@ public final class Simulation {
 
     workload.start();
     faults.start();
+    SimulatedOperator operator = new SimulatedOperator(cluster);
+    operator.confirmDisksPeriodically(Draws.drawDuration(random, 50, 5000));
     comparator.samplePeriodically();
     checkMapsPeriodically(cluster);
     scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
 
     faults.stop();
-    if (cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL) {
-      restartMembersPeriodically(cluster);
-    }
+    operator.confirmDisksPeriodically(CONFIRMATION_INTERVAL);
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);
     cluster.waitUntilHealthy();

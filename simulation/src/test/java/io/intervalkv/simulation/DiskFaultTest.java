@@ -7,11 +7,11 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.peer.PeerFrame;
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
@@ -63,13 +63,8 @@ class DiskFaultTest {
   private byte committedValue;
 
   @BeforeEach
-  void startDefaultCluster() {
-    startCluster(RestartQuorum.MAJORITY);
-  }
-
-  private void startCluster(RestartQuorum quorum) {
-    cluster =
-        SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withRestartQuorum(quorum));
+  void startCluster() {
+    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
     database = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
     key = ScriptedClusterFixture.findKey(database, SHARD_ID);
     faultyNode = cluster.findLeader(SHARD_ID).orElseThrow();
@@ -151,13 +146,14 @@ class DiskFaultTest {
   }
 
   @ParameterizedTest
-  @EnumSource(RestartQuorum.class)
-  void withholdsVoteAfterUnwitnessedRestoreAlsoAfterSecondRestart(RestartQuorum quorum) {
-    startCluster(quorum);
+  @EnumSource(
+      value = Damage.class,
+      names = {"FILE_COPY", "VOLUME_ROLLBACK"})
+  void withholdsVoteAfterUnwitnessedRestoreAlsoAfterSecondRestart(Damage damage) {
     outsider.cutPower();
     commitNextValue();
     holder.cutPower();
-    damageFaultyNode(quorum == RestartQuorum.ALL ? Damage.VOLUME_ROLLBACK : Damage.FILE_COPY);
+    damageFaultyNode(damage);
     faultyNode.start();
     advanceTime(Duration.ofMillis(100));
     restartFaultyNode(Duration.ofMillis(100));
@@ -168,13 +164,69 @@ class DiskFaultTest {
   }
 
   @Test
-  void servesWithOneDeadNodeAndOneRestart() {
+  void servesWithOneDeadNodeOnlyAfterConfirmationOfEachRestart() {
     holder.cutPower();
+    for (int round = 0; round < 2; round++) {
+      commitNextValue();
+      restartFaultyNode(OBSERVATION_PERIOD);
+      assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
+      assertThat(cluster.getNodes())
+          .filteredOn(SimulatedNode::isConfirmationRequired)
+          .containsExactly(faultyNode);
+      faultyNode.confirmDisk();
+      advanceTime(Duration.ofSeconds(1));
+      assertThat(cluster.findLeader(SHARD_ID)).isPresent();
+      assertThat(faultyNode.isConfirmationRequired()).isFalse();
+      verifyValue();
+    }
+  }
+
+  @Test
+  void servesAfterPowerLossOfAllAndLossOfOneMachineOnceBothDisksAreConfirmed() {
     commitNextValue();
-    restartFaultyNode(Duration.ofSeconds(2));
-    assertThat(cluster.findLeader(SHARD_ID)).isPresent();
-    assertThat(cluster.getServerEventCount("restart_checks_by_majority")).isPositive();
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    holder.loseMachine();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    for (SimulatedNode node : List.of(faultyNode, outsider)) {
+      advanceTime(OBSERVATION_PERIOD);
+      assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).isEmpty();
+      assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
+      assertThat(node.isConfirmationRequired()).isTrue();
+      node.confirmDisk();
+    }
     verifyValue();
+    commitNextValue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Damage.class,
+      names = {"EMPTY_DISK", "VOLUME_ROLLBACK"})
+  void ignoresConfirmationOfDiskThatIsKnownToLackData(Damage damage) {
+    commitWithOutsiderAsWitness();
+    holder.cutPower();
+    damageFaultyNode(damage);
+    restartFaultyNode(OBSERVATION_PERIOD);
+    assertThat(faultyNode.isConfirmationRequired()).isFalse();
+    faultyNode.confirmDisk();
+    verifyShardWaitsForHolder();
+  }
+
+  @Test
+  void reportsDiscardedCommitAfterFalseConfirmation() {
+    outsider.cutPower();
+    commitNextValue();
+    holder.cutPower();
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
+    List<SimulatedNode> survivors = List.of(faultyNode, outsider);
+    survivors.forEach(SimulatedNode::start);
+    advanceTime(OBSERVATION_PERIOD);
+    survivors.forEach(SimulatedNode::confirmDisk);
+    cluster.waitUntil("a leader", () -> cluster.findLeader(SHARD_ID).isPresent());
+    long discardCount = cluster.getServerEventCount("log_tails_discarded");
+    holder.start();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getServerEventCount("log_tails_discarded")).isGreaterThan(discardCount);
   }
 
   /** A leader counts its own disk without telling anybody, so no position reveals this rollback. */
@@ -206,7 +258,7 @@ class DiskFaultTest {
     advanceTime(OBSERVATION_PERIOD);
 
     assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
-    assertThat(findFaultyNodeRole()).isEqualTo(Optional.of(ReplicaStatus.Role.CANDIDATE));
+    assertThat(findFaultyNodeRole()).contains(ReplicaStatus.Role.RECOVERING);
     assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
     holderMessages.remove();
     verifyRecovery();
@@ -214,11 +266,12 @@ class DiskFaultTest {
 
   /** The disk may have lost a vote, and a second vote could give one term two leaders. */
   @Test
-  void grantsNoVoteInTermThatBeganBeforeRestartCheck() {
+  void electsNoLeaderWithVoteOfRestartedProcess() {
     SimulatedNode voter = holder;
     SimulatedNode candidate = outsider;
     long term = findReplica(faultyNode).orElseThrow().term() + 1;
     List<Boolean> votes = new ArrayList<>();
+    List<RaftMessage> heartbeats = new ArrayList<>();
     cluster
         .getNetwork()
         .addObserver(
@@ -227,6 +280,9 @@ class DiskFaultTest {
                   && frame.target().equals(candidate.getMachine())
                   && !response.isPreVote()) {
                 votes.add(response.isGranted());
+              } else if (findRaftMessage(frame, candidate)
+                  instanceof RaftMessage.Heartbeat heartbeat) {
+                heartbeats.add(heartbeat);
               }
             });
     cluster
@@ -235,21 +291,17 @@ class DiskFaultTest {
             frame ->
                 findRaftMessage(frame, faultyNode) != null
                     || findRaftMessage(frame, voter) instanceof RaftMessage.VoteRequest);
-    // The candidate requests votes once its term is durable, which is after the voter's check.
+    // The candidate requests votes once its term is durable, which is after the voter's restart.
     candidate.getMachine().setDiskLatencyNanos(Duration.ofSeconds(1).toNanos());
     cluster.waitUntil("a candidate", () -> findReplica(candidate).orElseThrow().term() == term);
     voter.kill();
     voter.start();
-    cluster.waitUntil(
-        "the restart check",
-        () ->
-            findReplica(voter)
-                .filter(replica -> replica.role() == ReplicaStatus.Role.CANDIDATE)
-                .isPresent());
+
     assertThat(votes).isEmpty();
 
     cluster.waitUntil("a vote", () -> !votes.isEmpty());
-    assertThat(votes).containsExactly(false);
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(heartbeats).isEmpty();
     assertThat(findReplica(voter).orElseThrow().term()).isEqualTo(term);
   }
 

@@ -43,7 +43,6 @@ final class FailoverRun {
                 oneWayLatency,
                 defaults.diskLatency(),
                 defaults.rowCacheBytes(),
-                defaults.restartQuorum(),
                 tuning));
     client = cluster.startClient();
     database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));

@@ -182,6 +182,9 @@ class MembershipTest {
             firstRecord, target.getDisk().logDirectories(), target.getDisk().engines()));
     leader.loseMachine();
     target.start();
+    cluster.waitUntil("a request for confirmation", target::isConfirmationRequired);
+    scheduler.advanceTime(Duration.ofSeconds(1));
+    target.confirmDisk();
 
     verifyAndChangeValue();
   }
@@ -226,6 +229,8 @@ class MembershipTest {
     reports.remove();
     faultyNode.start();
     scheduler.advanceTime(Duration.ofSeconds(3));
+    faultyNode.confirmDisk();
+    scheduler.advanceTime(Duration.ofSeconds(1));
 
     assertThat(listVotingShardIds(faultyNode)).containsExactly(ClusterMap.METADATA_SHARD_ID);
   }

@@ -50,7 +50,6 @@ class ReplicaFaultTest {
                 defaults.networkLatency(),
                 defaults.diskLatency(),
                 defaults.rowCacheBytes(),
-                defaults.restartQuorum(),
                 isLogRetained ? NodeTuning.DEFAULT : createTuningWithShortLog()));
     LongSummaryStatistics frameBytes = new LongSummaryStatistics();
     cluster.getNetwork().addObserver(frame -> frameBytes.accept(frame.bytes().length));

@@ -12,7 +12,6 @@ import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.MemoryLimit;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
@@ -99,12 +98,8 @@ final class ServerOptions {
           "Bound on the resident memory of the process, at least 1024. Default: half of the machine or the container, at most 4096 per core.")
   @Nullable Integer memoryMebibytes;
 
-  @Option(
-      names = "--restart-quorum",
-      paramLabel = "majority|all",
-      description =
-          "Replicas that must answer before a restarted one votes. 'all' also detects volume rollbacks that no reachable node witnessed, but one dead node and one restart then stop a shard. Default: ${DEFAULT-VALUE}.")
-  String restartQuorum = "majority";
+  @Option(names = "--restart-quorum", hidden = true)
+  @Nullable String removedRestartQuorum;
 
   @Option(
       names = "--rebuild-delay",
@@ -191,6 +186,10 @@ final class ServerOptions {
   }
 
   NodeConfig createNodeConfig() {
+    if (removedRestartQuorum != null) {
+      throw new IllegalArgumentException(
+          "remove the setting restart-quorum: a shard now always waits for an unreachable member after a restart, until 'intervalkv node confirm-disk'");
+    }
     ArgumentChecks.checkRange("--warmup-seconds", warmupSeconds, 0, MAX_WARMUP_SECONDS);
     NodeAddress address =
         NodeAddress.parse(Objects.requireNonNullElse(advertisedAddress, listenAddress));
@@ -219,14 +218,6 @@ final class ServerOptions {
             loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
                 ? NodeServer.getDefaultLoopCount()
                 : loopCount)
-        .withAvoidsLeadership(avoidsLeadership)
-        .withRestartQuorum(
-            switch (restartQuorum) {
-              case "majority" -> RestartQuorum.MAJORITY;
-              case "all" -> RestartQuorum.ALL;
-              default ->
-                  throw new IllegalArgumentException(
-                      "--restart-quorum is '" + restartQuorum + "'; expected 'majority' or 'all'");
-            });
+        .withAvoidsLeadership(avoidsLeadership);
   }
 }

@@ -22,6 +22,9 @@ public final class CounterNames {
   /** Not a total: the replicas that have yet to record that their disk is current. */
   public static final String UNCHECKED_REPLICAS = "unchecked_replicas";
 
+  /** Not a total: the replicas that wait for an unreachable member, or for a disk confirmation. */
+  public static final String UNCONFIRMED_REPLICAS = "unconfirmed_replicas";
+
   /** Connections that exceeded a limit of the listener. */
   public static final String CONNECTIONS_REFUSED = "connections_refused";
 

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +89,10 @@ final class LoopRuntime
             endpoint,
             new ClusterClock(loop, tuning.maxClockSkew()),
             new TickTimer(loop, tuning.failureDetection(), this::tick),
-            this::routeFrame);
+            this::routeFrame,
+            peer -> getRestartCheck().createReport(peer, 0));
     this.proposalScheduler = ProposalScheduler.createPaced(loop, this::getRoundTripNanos);
-    this.restartCheck =
-        new RestartCheck(this, storage.getLog(), peerMonitor, endpoint, node.getRestartQuorum());
+    this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler =
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
@@ -118,7 +119,7 @@ final class LoopRuntime
    */
   void start(List<Integer> lostShardIds) {
     hostedReplicas.applyMap();
-    restartCheck.start(lostShardIds);
+    restartCheck.start(lostShardIds, Set.of());
     peerMonitor.getTickTimer().start();
     diskSpaceMonitor.measureDisk();
   }
@@ -189,6 +190,9 @@ final class LoopRuntime
     status
         .counters()
         .merge(CounterNames.UNCHECKED_REPLICAS, (long) restartCheck.getUncheckedCount(), Long::sum);
+    status
+        .counters()
+        .merge(CounterNames.UNCONFIRMED_REPLICAS, restartCheck.getUnconfirmedCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
     status
         .pins()
@@ -328,6 +332,11 @@ final class LoopRuntime
   @Override
   public List<ReplicaDriver> getReplicas() {
     return replicas;
+  }
+
+  @Override
+  public void confirmNodeDisk() {
+    node.confirmDisk();
   }
 
   @Override

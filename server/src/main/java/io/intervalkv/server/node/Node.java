@@ -15,7 +15,6 @@ import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.gossip.MapReceiver;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -212,8 +211,12 @@ public final class Node {
     loops.getFirst().getEventLoop().execute(task);
   }
 
-  RestartQuorum getRestartQuorum() {
-    return config.restartQuorum();
+  /**
+   * Passes an operator's confirmation of the disk to the replicas that wait for it. May be called
+   * on any thread.
+   */
+  public void confirmDisk() {
+    loops.forEach(loop -> loop.getEventLoop().execute(loop::confirmDisk));
   }
 
   int getLoopCount() {

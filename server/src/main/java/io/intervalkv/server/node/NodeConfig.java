@@ -5,7 +5,6 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.ClusterSource;
-import io.intervalkv.server.restart.RestartQuorum;
 
 /**
  * The configuration of one node.
@@ -26,7 +25,6 @@ public record NodeConfig(
     int loopCount,
     long memoryBudgetBytes,
     long rowCacheBytes,
-    RestartQuorum restartQuorum,
     NodeTuning tuning,
     boolean avoidsLeadership) {
   /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
@@ -78,7 +76,6 @@ public record NodeConfig(
         loopCount,
         memoryBudgetBytes,
         memoryBudgetBytes / 2,
-        RestartQuorum.MAJORITY,
         tuning,
         false);
   }
@@ -91,22 +88,8 @@ public record NodeConfig(
         loopCount,
         memoryBudgetBytes,
         rowCacheBytes,
-        restartQuorum,
         tuning,
         newValue);
-  }
-
-  public NodeConfig withRestartQuorum(RestartQuorum quorum) {
-    return new NodeConfig(
-        advertisedAddress,
-        zone,
-        cluster,
-        loopCount,
-        memoryBudgetBytes,
-        rowCacheBytes,
-        quorum,
-        tuning,
-        avoidsLeadership);
   }
 
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
@@ -133,7 +116,6 @@ public record NodeConfig(
         loopCount,
         limit.getRowCacheBytes() + limit.getEngineBytes(),
         limit.getRowCacheBytes(),
-        restartQuorum,
         limit.limitBuffers(tuning, actualLoopCount),
         avoidsLeadership);
   }

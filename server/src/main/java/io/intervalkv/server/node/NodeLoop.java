@@ -196,6 +196,12 @@ final class NodeLoop implements Acceptor {
     }
   }
 
+  void confirmDisk() {
+    if (runtime != null) {
+      runtime.getRestartCheck().confirmDisk();
+    }
+  }
+
   void drainLeaderships(Runnable callback) {
     if (runtime == null) {
       callback.run();

@@ -49,6 +49,9 @@ public final class Peer {
   private final HeartbeatBatch heartbeats;
   private final ReplicationProbe replicationProbe = new ReplicationProbe();
   private long incarnation;
+  private long refusedIncarnation;
+  private long refusalCount;
+  private long nextRefusalNanos;
   private long lastPingSentNanos;
   private long lastPingArrivalNanos;
   private long lastReplicationPingSentNanos;
@@ -91,6 +94,7 @@ public final class Peer {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
             } else if (frame instanceof PeerFrame.Ping ping) {
+              (isControl ? replication : control).retainIncarnation(ping.incarnation());
               if (!isControl) {
                 lastReplicationPingSentNanos = ping.sentNanos();
               }
@@ -105,6 +109,15 @@ public final class Peer {
             if (isControl) {
               handleControlClose(reason, isRefused);
             }
+          }
+
+          @Override
+          public boolean admitContender(PeerFrame.Ping ping, Connection contender) {
+            boolean isAdmitted = ping.incarnation() == incarnation || !isProcessAlive();
+            if (!isAdmitted && isControl) {
+              refuseContender(ping.incarnation(), contender);
+            }
+            return isAdmitted;
           }
         };
     return new PeerChannel(loop, monitor.createDialer(endpoint, purpose), listener);
@@ -143,9 +156,30 @@ public final class Peer {
 
   /** Returns whether both connections work, and a ping has arrived within the election timeout. */
   public boolean isResponsive() {
-    return isReachable
-        && replication.isEstablished()
-        && getSilenceNanos() <= getElectionTimeoutNanos();
+    return replication.isEstablished() && isProcessAlive();
+  }
+
+  private boolean isProcessAlive() {
+    return isReachable && getSilenceNanos() <= getElectionTimeoutNanos();
+  }
+
+  /** Sends the committed admissions, from which a replaced process learns that it must stop. */
+  private void refuseContender(long contenderIncarnation, Connection contender) {
+    // Silence is counted in ticks, so an idle loop would be slow to notice a dead process.
+    monitor.getTickTimer().recordActivity();
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos < nextRefusalNanos) {
+      return;
+    }
+    nextRefusalNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
+    contender.send(monitor.createRefusal(this));
+    refusalCount = contenderIncarnation == refusedIncarnation ? refusalCount + 1 : 1;
+    refusedIncarnation = contenderIncarnation;
+    // The first refusal may concern a process that has restarted after a power loss.
+    if (refusalCount == 2) {
+      LOGGER.warn(
+          "A second process claims to be {}. It is ignored while the first one responds", this);
+    }
   }
 
   /** Returns how long this peer may be silent before it is suspected. */
@@ -249,13 +283,17 @@ public final class Peer {
   ConnectionListener acceptConnection(Handshake.Purpose purpose, Connection connection) {
     PeerChannel channel = purpose == Handshake.Purpose.CONTROL ? control : replication;
     nextKeepaliveNanos = 0;
-    return channel.acceptConnection(connection);
+    return isProcessAlive()
+        ? channel.acceptContender(connection)
+        : channel.acceptConnection(connection);
   }
 
   /** Closes the connections to a peer that no longer shares a shard. It may share one again. */
   void disconnect() {
     control.disconnect();
     replication.disconnect();
+    control.closeContender();
+    replication.closeContender();
     isReachable = false;
     isExcluded = false;
     incarnation = 0;

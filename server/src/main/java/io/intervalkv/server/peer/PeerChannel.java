@@ -25,12 +25,22 @@ final class PeerChannel {
     void handleFrame(PeerFrame frame);
 
     void handleClose(String reason, boolean isRefused);
+
+    /** Returns whether {@code contender}, which sent {@code ping}, may replace the connection. */
+    boolean admitContender(PeerFrame.Ping ping, Connection contender);
   }
 
   private final EventLoop loop;
   private final @Nullable Function<ConnectionListener, Connection> dialer;
   private final Listener listener;
   private @Nullable Connection connection;
+
+  /** An accepted connection whose frames are dropped until {@link Listener#admitContender}. */
+  private @Nullable Connection contender;
+
+  /** That of the pings on the present connection, or 0 before the first. */
+  private long incarnation;
+
   private boolean isEstablished;
   private boolean hasActivity;
   private long silentNanos;
@@ -76,6 +86,55 @@ final class PeerChannel {
     return createConnectionListener();
   }
 
+  /** Accepts a connection without closing the present one, which may be of another process. */
+  ConnectionListener acceptContender(Connection accepted) {
+    closeContender();
+    contender = accepted;
+    ConnectionListener delegate = createConnectionListener();
+    return new ConnectionListener() {
+      private boolean isAdmitted;
+
+      @Override
+      public void handleFrame(BinaryReader frame) {
+        if (isAdmitted) {
+          delegate.handleFrame(frame);
+        } else if (PeerFrame.decode(frame) instanceof PeerFrame.Ping ping
+            && listener.admitContender(ping, accepted)) {
+          isAdmitted = true;
+          contender = null;
+          disconnect();
+          connection = accepted;
+          deliverFrame(ping);
+        }
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {
+        if (isAdmitted) {
+          delegate.handleClose(reason, isRefused);
+        } else {
+          contender = null;
+        }
+      }
+    };
+  }
+
+  void closeContender() {
+    if (contender != null) {
+      contender.close();
+      contender = null;
+    }
+  }
+
+  /**
+   * Closes the connection if it is known to lead to a process other than {@code peerIncarnation}.
+   */
+  void retainIncarnation(long peerIncarnation) {
+    if (incarnation != 0 && incarnation != peerIncarnation) {
+      disconnect();
+    }
+  }
+
   /**
    * Reconnects if necessary.
    *
@@ -108,16 +167,24 @@ final class PeerChannel {
         isEstablished ? MIN_BACKOFF_NANOS : Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     nextDialNanos = loop.getMonotonicNanos() + backoffNanos;
     isEstablished = false;
+    incarnation = 0;
     silentNanos = 0;
+  }
+
+  private void deliverFrame(PeerFrame frame) {
+    isEstablished = true;
+    hasActivity = true;
+    if (frame instanceof PeerFrame.Ping ping) {
+      incarnation = ping.incarnation();
+    }
+    listener.handleFrame(frame);
   }
 
   private ConnectionListener createConnectionListener() {
     return new ConnectionListener() {
       @Override
       public void handleFrame(BinaryReader frame) {
-        isEstablished = true;
-        hasActivity = true;
-        listener.handleFrame(PeerFrame.decode(frame));
+        deliverFrame(PeerFrame.decode(frame));
       }
 
       @Override

@@ -155,30 +155,29 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** Asks for a {@link DiskReport} after a restart. */
-  record DiskQuery(long roundId) implements DiskFrame {
+  /** Asks for a {@link DiskReport} after a restart, or while a shard has no leader. */
+  record DiskQuery(long queryId) implements DiskFrame {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(17);
-      writer.writeLong(roundId);
+      writer.writeLong(queryId);
     }
   }
 
   /**
    * Answers a {@link DiskQuery}.
    *
-   * @param processId random; changes when the sender restarts
+   * @param queryId 0 in the report to a process whose connection is not accepted
    * @param witnessedPosition the highest position of the receiver that the sender remembers
    * @param replicas the sender's replicas of the shards that the receiver is a member of
    */
-  record DiskReport(
-      long roundId, long processId, DurablePosition witnessedPosition, List<ReplicaReport> replicas)
+  record DiskReport(long queryId, DurablePosition witnessedPosition, List<ReplicaReport> replicas)
       implements DiskFrame {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(18);
-      writer.writeLong(roundId);
-      writer.writeLong(processId);
+      writer.writeLong(queryId);
+
       witnessedPosition.encode(writer);
       writer.writeList(replicas);
     }
@@ -236,7 +235,6 @@ public sealed interface PeerFrame extends Encodable {
           case 17 -> new DiskQuery(reader.readLong());
           case 18 ->
               new DiskReport(
-                  reader.readLong(),
                   reader.readLong(),
                   DurablePosition.decode(reader),
                   reader.readList(ReplicaReport::decode));

@@ -27,6 +27,7 @@ public final class PeerMonitor {
 
   private final int localEndpoint;
   private final BiConsumer<Peer, PeerFrame> frameHandler;
+  private final Function<Peer, PeerFrame> refusalFactory;
   private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peersByEndpoint = new HashMap<>();
@@ -46,6 +47,9 @@ public final class PeerMonitor {
   private long roundTripNanos;
   private boolean isReplicationThrottled;
 
+  /**
+   * @param refusalFactory creates the frame for a second process that claims to be a connected peer
+   */
   public PeerMonitor(
       EventLoop loop,
       Connector connector,
@@ -54,13 +58,15 @@ public final class PeerMonitor {
       int localEndpoint,
       ClusterClock clock,
       TickTimer tickTimer,
-      BiConsumer<Peer, PeerFrame> frameHandler) {
+      BiConsumer<Peer, PeerFrame> frameHandler,
+      Function<Peer, PeerFrame> refusalFactory) {
     this.loop = loop;
     this.connector = connector;
     this.settings = settings;
     this.map = map;
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
+    this.refusalFactory = refusalFactory;
     this.health = new LoopHealth(settings.tickInterval().toNanos());
     this.clock = clock;
     this.tickTimer = tickTimer;
@@ -236,6 +242,10 @@ public final class PeerMonitor {
     Handshake handshake = new Handshake(purpose, map.getClusterId(), localEndpoint, endpoint);
     // Only active peers dial, and the map lists their nodes.
     return listener -> connector.connect(map.getHost(endpoint).address(), handshake, listener);
+  }
+
+  PeerFrame createRefusal(Peer peer) {
+    return refusalFactory.apply(peer);
   }
 
   void deliverFrame(Peer sender, PeerFrame frame) {

@@ -3,6 +3,7 @@ package io.intervalkv.server.peer;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
@@ -40,12 +41,12 @@ final class RaftMessageCodec {
       }
       case AppendResponse response -> {
         writeHeader(1, message, writer);
-        writer.writeVarLong(response.recoveryToken());
+        encodeCredential(response.credential(), writer);
         writer.writeVarLong(response.matchIndex());
       }
       case AppendRejection rejection -> {
         writeHeader(2, message, writer);
-        writer.writeVarLong(rejection.recoveryToken());
+        encodeCredential(rejection.credential(), writer);
         writer.writeVarLong(rejection.epoch());
         writer.writeVarLong(rejection.rejectedIndex());
         writer.writeVarLong(rejection.hintIndex());
@@ -55,23 +56,27 @@ final class RaftMessageCodec {
       case Heartbeat heartbeat -> {
         writeHeader(3, message, writer);
         writer.writeVarLong(heartbeat.commitIndex());
-        writer.writeVarLong(heartbeat.recoveryToken());
-        writer.writeVarLong(heartbeat.recoveryIndex());
+        writer.writeBoolean(heartbeat.isVoteFloorRequired());
       }
       case HeartbeatResponse response -> {
         writeHeader(4, message, writer);
-        writer.writeVarLong(response.recoveryToken());
+        encodeCredential(response.credential(), writer);
         writer.writeVarLong(response.matchIndex());
         writer.writeBoolean(response.isSnapshotRequired());
+        writer.writeBoolean(response.isVoteFloorRaised());
       }
       case VoteRequest request -> {
         writeHeader(5, message, writer);
+        writer.writeLong(request.candidateToken());
+        writer.writeVarLong(request.generation());
         writer.writeVarLong(request.lastIndex());
         writer.writeVarLong(request.lastTerm());
         writer.writeBoolean(request.isPreVote());
       }
       case VoteResponse response -> {
         writeHeader(6, message, writer);
+        encodeCredential(response.credential(), writer);
+        writer.writeLong(response.candidateToken());
         writer.writeBoolean(response.isPreVote());
         writer.writeBoolean(response.isGranted());
       }
@@ -90,27 +95,65 @@ final class RaftMessageCodec {
     long term = reader.readVarLong();
     return switch (type) {
       case 0 -> decodeAppendRequest(term, reader);
-      case 1 -> new AppendResponse(term, reader.readVarLong(), reader.readVarLong());
+      case 1 -> new AppendResponse(term, decodeCredential(reader), reader.readVarLong());
       case 2 ->
           new AppendRejection(
               term,
-              reader.readVarLong(),
+              decodeCredential(reader),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong());
-      case 3 ->
-          new Heartbeat(term, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      case 3 -> new Heartbeat(term, reader.readVarLong(), reader.readBoolean());
       case 4 ->
           new HeartbeatResponse(
-              term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+              term,
+              decodeCredential(reader),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
       case 5 ->
-          new VoteRequest(term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
-      case 6 -> new VoteResponse(term, reader.readBoolean(), reader.readBoolean());
+          new VoteRequest(
+              term,
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean());
+      case 6 ->
+          new VoteResponse(
+              term,
+              decodeCredential(reader),
+              reader.readLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
       case 7 -> new TimeoutNow(term);
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
+  }
+
+  private static void encodeCredential(Credential credential, BinaryWriter writer) {
+    writer.writeBoolean(credential instanceof Credential.Admitted);
+    switch (credential) {
+      case Credential.Admitted admitted -> writer.writeLong(admitted.incarnation());
+      case Credential.Recovering recovering -> {
+        writer.writeVarLong(recovering.predecessors().size());
+        recovering.predecessors().forEach(writer::writeLong);
+        writer.writeLong(recovering.token());
+        writer.writeLong(recovering.diskId());
+        writer.writeBoolean(recovering.mayBeCurrent());
+      }
+    }
+  }
+
+  private static Credential decodeCredential(BinaryReader reader) {
+    if (reader.readBoolean()) {
+      return new Credential.Admitted(reader.readLong());
+    }
+    List<Long> predecessors = reader.readList(BinaryReader::readLong);
+    return new Credential.Recovering(
+        reader.readLong(), reader.readLong(), reader.readBoolean(), predecessors);
   }
 
   static Membership decodeMembership(BinaryReader reader) {

@@ -7,31 +7,38 @@ import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 
 /**
- * The election state of one replica, for a member that has restarted.
+ * The state of one replica, for a member that has restarted or knows no leader.
  *
- * @param lastPosition the end of its log, or {@link LogPosition#START} if it cannot become leader
- * @param membership the one at the end of its log
- * @param generation that of the shard in the sender's map
+ * @param isLost whether the replica is known to lack data
+ * @param membership the one at {@code lastPosition}, the end of its log
+ * @param committedMembership the one at {@code commitIndex}
  */
 public record ReplicaReport(
-    int shardId, long term, LogPosition lastPosition, Membership membership, long generation)
+    int shardId,
+    boolean isLost,
+    LogPosition lastPosition,
+    Membership membership,
+    long commitIndex,
+    Membership committedMembership)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(shardId);
-    writer.writeVarLong(term);
+    writer.writeBoolean(isLost);
     writer.writeVarLong(lastPosition.index());
     writer.writeVarLong(lastPosition.term());
     writer.writeBytes(membership.encodeToBytes());
-    writer.writeVarLong(generation);
+    writer.writeVarLong(commitIndex);
+    writer.writeBytes(committedMembership.encodeToBytes());
   }
 
   static ReplicaReport decode(BinaryReader reader) {
     return new ReplicaReport(
         reader.readVarInt(),
-        reader.readVarLong(),
+        reader.readBoolean(),
         new LogPosition(reader.readVarLong(), reader.readVarLong()),
         RaftMessageCodec.decodeMembership(reader),
-        reader.readVarLong());
+        reader.readVarLong(),
+        RaftMessageCodec.decodeMembership(reader));
   }
 }

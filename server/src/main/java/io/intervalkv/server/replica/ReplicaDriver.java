@@ -22,13 +22,13 @@ import io.intervalkv.raft.RaftRole;
 import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.raft.RecoveredLog;
 import io.intervalkv.raft.StartupState;
+import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
-import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaChecksum;
@@ -87,7 +87,7 @@ public final class ReplicaDriver implements RequestTarget {
   private long quantumBytes;
 
   /**
-   * Starts in recovery mode, which a leader or the {@link RestartCheck} ends.
+   * Starts in recovery mode, which ends once its shard has admitted this process.
    *
    * @param foundingShard the shard in the first map, whose replicas are the members of an empty log
    */
@@ -113,11 +113,8 @@ public final class ReplicaDriver implements RequestTarget {
             new Host(),
             storage.logStore(),
             loop.getRandom(),
-            new StartupState(
-                applied,
-                storage.log(),
-                /* isRecovering= */ true,
-                recovered.isInstallInterrupted()));
+            new StartupState(applied, storage.log(), recovered.isInstallInterrupted()));
+
     int shardId = shard.shardId();
     leaderFilter = new ExcludedLeaderFilter(raft, electionBackoff);
     environment.getRestartCheck().addReplica(shardId, raft);
@@ -213,6 +210,9 @@ public final class ReplicaDriver implements RequestTarget {
       tickTimer.recordActivity();
     }
     switch (frame) {
+      case PeerFrame.RaftFrame raftFrame
+          when mover.isVoteRequestObsolete(shard, raftFrame.message()) ->
+          environment.countEvent("obsolete_vote_requests");
       case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
       case PeerFrame.ForwardedRequest forwarded ->
           gate.handleRequest(InboundRequest.createForwarded(forwarded.request()));
@@ -416,6 +416,24 @@ public final class ReplicaDriver implements RequestTarget {
       environment.getRestartCheck().handleRecoveryEnd(shard.shardId());
       environment.countEvent("recoveries_finished");
       LOGGER.info("Shard {} has recovered and votes again", shard.shardId());
+    }
+
+    @Override
+    public void onReplaced() {
+      throw new NodeReplacedException(raft.getMemberId(), shard.shardId());
+    }
+
+    @Override
+    public void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {
+      environment.countEvent("log_tails_discarded");
+      LOGGER.warn(
+          "Shard {} discards its entries {} to {} (last term {}) for those of the leader of term {}. Its commit index is {}",
+          shard.shardId(),
+          firstIndex,
+          lastPosition.index(),
+          lastPosition.term(),
+          raft.getTerm(),
+          raft.getCommitIndex());
     }
 
     @Override

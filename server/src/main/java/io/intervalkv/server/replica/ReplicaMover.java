@@ -7,6 +7,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.Membership;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.peer.Peer;
 import java.util.Comparator;
@@ -86,12 +87,28 @@ final class ReplicaMover {
     return Endpoints.NONE;
   }
 
+  /**
+   * Returns whether {@code message} requests the vote of an earlier, deleted replica on the target
+   * of a move. The new one is empty, and would complete a unanimous quorum of former voters.
+   */
+  boolean isVoteRequestObsolete(ShardInfo shard, RaftMessage message) {
+    ReplicaMove move = shard.move();
+    return move != null
+        && move.target() == raft.getMemberId()
+        && message instanceof RaftMessage.VoteRequest request
+        && request.generation() < getStartGeneration(shard, move);
+  }
+
+  private static long getStartGeneration(ShardInfo shard, ReplicaMove move) {
+    return shard.generation() - (move.isCancelled() ? 1 : 0);
+  }
+
   private void advanceLearner(
       ShardInfo shard, ReplicaMove move, Membership membership, long nowNanos) {
-    long startGeneration = shard.generation() - (move.isCancelled() ? 1 : 0);
+
     if (membership.voters().contains(move.target())) {
       // With another generation, this is a deposed leader, and the target was a voter earlier.
-      if (membership.generation() == startGeneration) {
+      if (membership.generation() == getStartGeneration(shard, move)) {
         reportMove(
             shard,
             true,

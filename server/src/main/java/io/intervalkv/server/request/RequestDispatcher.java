@@ -50,6 +50,9 @@ public final class RequestDispatcher {
 
     Collection<? extends RequestTarget> getReplicas();
 
+    /** Applies an operator's confirmation of the disk on all loops, before any later status. */
+    void confirmNodeDisk();
+
     /** Gathers the status of all loops. {@code callback} runs on this loop. */
     void collectNodeStatus(Consumer<NodeStatus> callback);
 

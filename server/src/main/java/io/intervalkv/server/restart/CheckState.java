@@ -7,32 +7,40 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The part of an unfinished {@link RestartCheck} that must survive a restart, because the writes
- * during the check would otherwise make an old disk look current.
+ * The part of a {@link RestartCheck} that must survive a restart, because the writes during the
+ * check would otherwise make an old disk look current.
  *
+ * @param diskId random; 0 for an empty log, and for one that release 0.1 wrote
  * @param uncheckedPositions by endpoint: the log's position at the first start that this peer has
  *     not answered for
- * @param suspicions by shard id, for each replica that the log holds
+ * @param isLostByShardId for each replica that the log holds: whether it is known to lack data
  */
 record CheckState(
-    Map<Integer, DurablePosition> uncheckedPositions, Map<Integer, DiskSuspicion> suspicions) {
-  static CheckState createEmpty() {
-    return new CheckState(new TreeMap<>(), new TreeMap<>());
+    long diskId,
+    Map<Integer, DurablePosition> uncheckedPositions,
+    Map<Integer, Boolean> isLostByShardId) {
+  /** Release 0.1 also wrote 1, for copied files, which are not known to lack data. */
+  private static final int LOST_CODE = 2;
+
+  static CheckState createEmpty(long diskId) {
+    return new CheckState(diskId, new TreeMap<>(), new TreeMap<>());
   }
 
   static CheckState decode(byte[] bytes) {
-    CheckState state = createEmpty();
-    if (bytes.length > 0) {
-      BinaryReader reader = new BinaryReader(bytes);
-      for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-        state.uncheckedPositions.put(reader.readVarInt(), DurablePosition.decode(reader));
-      }
-      for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-        state.suspicions.put(reader.readVarInt(), reader.readEnum(DiskSuspicion.values()));
-      }
-      reader.requireEnd();
+    CheckState state = createEmpty(0);
+    if (bytes.length == 0) {
+      return state;
     }
-    return state;
+    BinaryReader reader = new BinaryReader(bytes);
+    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+      state.uncheckedPositions.put(reader.readVarInt(), DurablePosition.decode(reader));
+    }
+    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+      state.isLostByShardId.put(reader.readVarInt(), reader.readByte() == LOST_CODE);
+    }
+    long diskId = reader.hasRemaining() ? reader.readLong() : 0;
+    reader.requireEnd();
+    return new CheckState(diskId, state.uncheckedPositions, state.isLostByShardId);
   }
 
   byte[] encodeToBytes() {
@@ -43,12 +51,13 @@ record CheckState(
           writer.writeVarLong(endpoint);
           position.encode(writer);
         });
-    writer.writeVarLong(suspicions.size());
-    suspicions.forEach(
-        (shardId, suspicion) -> {
+    writer.writeVarLong(isLostByShardId.size());
+    isLostByShardId.forEach(
+        (shardId, isLost) -> {
           writer.writeVarLong(shardId);
-          writer.writeEnum(suspicion);
+          writer.writeByte(isLost ? LOST_CODE : 0);
         });
+    writer.writeLong(diskId);
     return writer.toByteArray();
   }
 }

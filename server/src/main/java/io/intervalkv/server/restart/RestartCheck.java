@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
@@ -13,19 +14,27 @@ import io.intervalkv.storage.wal.DurablePosition;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the replicas of one loop from voting with an old disk, and witnesses the disks of its
- * peers. Each Raft message carries the log's durable position. After a restart, each peer reports
- * the highest position that it remembers, and a log behind that is old. See docs/disk-faults.md.
+ * Gives the disk of one loop its id, collects the evidence against it, and witnesses the disks of
+ * its peers. Each Raft message carries the log's durable position. After a restart, each peer
+ * reports the highest position that it remembers, and a log behind that is old.
+ *
+ * <p>Raft's quorum rules tolerate a minority of old disks without this evidence. It keeps a shard
+ * from serving with a majority of them, and an operator from confirming one. See
+ * docs/disk-faults.md.
  */
 public final class RestartCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartCheck.class);
 
   /** The low bits of an incarnation count checks, and the high bits hold an epoch of the map. */
   private static final int INCARNATION_EPOCH_SHIFT = 16;
+
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The running loop. */
   public interface Host {
@@ -43,43 +52,53 @@ public final class RestartCheck {
   private final WriteAheadLog log;
   private final PeerMonitor peerMonitor;
   private final int endpoint;
-  private final RestartQuorum quorum;
+  private final long diskId;
   private final List<Witness> witnesses = new ArrayList<>();
   private final List<ReplicaCheck> replicas = new ArrayList<>();
   private final List<ReplicaCheck> uncheckedReplicas = new ArrayList<>();
 
-  /** Random. It is also the first round id, so that reports for an earlier process are ignored. */
+  /**
+   * Random and positive. It is the id of the queries, so that reports for an earlier process are
+   * ignored.
+   */
   private final long processId;
 
   private final DurablePosition startPosition;
   private boolean isStarted;
-  private long roundId;
+  private long nextQueryNanos;
+
+  /**
+   * Whether all replicas have been admitted. Until then peers get no position, so that this disk
+   * cannot make another one of the same node look old.
+   */
+  private boolean isPositionPublic;
+
   private List<Integer> lostShardIds = List.of();
 
   /** Includes the replicas whose finished check is not durable yet. */
   private int uncheckedCount;
 
-  public RestartCheck(
-      Host host, WriteAheadLog log, PeerMonitor peerMonitor, int endpoint, RestartQuorum quorum) {
+  public RestartCheck(Host host, WriteAheadLog log, PeerMonitor peerMonitor, int endpoint) {
     this.host = host;
     this.log = log;
     this.peerMonitor = peerMonitor;
     this.endpoint = endpoint;
-    this.quorum = quorum;
+    long storedDiskId = CheckState.decode(log.getCheckState()).diskId();
+    this.diskId = storedDiskId != 0 ? storedDiskId : host.getEventLoop().getRandom().nextLong() | 1;
     this.processId = host.getEventLoop().getRandom().nextLong(1, 1L << 62);
-    this.roundId = processId;
+
     this.startPosition = log.getDurablePosition();
   }
 
   /** Adds a replica that is in recovery mode. One that is added after {@link #start} is new. */
   public void addReplica(int shardId, RaftReplica raft) {
-    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host);
+    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host, this::getWitness, diskId);
     replicas.add(replica);
     uncheckedReplicas.add(replica);
     uncheckedCount++;
     if (isStarted) {
       // An earlier replica on this endpoint may have voted, and was deleted.
-      replica.suspicion = DiskSuspicion.OLD;
+      replica.isLost = true;
       host.countEvent("replicas_created");
       saveState();
     }
@@ -100,8 +119,9 @@ public final class RestartCheck {
    * log, so that the position at startup is durable with the first batch that advances it.
    *
    * @param lostShardIds the shards whose replicas the node record lists as recovering
+   * @param lostLogShardIds the shards whose entries were damaged in the log
    */
-  public void start(List<Integer> lostShardIds) {
+  public void start(List<Integer> lostShardIds, Set<Integer> lostLogShardIds) {
     this.lostShardIds = lostShardIds;
     isStarted = true;
     boolean isLogNew = log.getCheckState().length == 0;
@@ -111,23 +131,16 @@ public final class RestartCheck {
         .forEach((peerId, position) -> getWitness(peerId).uncheckedPosition = position);
     for (ReplicaCheck replica : replicas) {
       // A log that does not list the replica has deleted it, or has yet to receive it.
-      replica.suspicion =
-          state
-              .suspicions()
-              .getOrDefault(replica.shardId, isLogNew ? DiskSuspicion.NONE : DiskSuspicion.OLD);
       // The node record lags behind the log, which holds the verdict from its first batch on.
-      if (isLogNew && lostShardIds.contains(replica.shardId)) {
-        replica.suspicion = DiskSuspicion.OLD;
-      } else if (replica.suspicion == DiskSuspicion.NONE && !log.hasOriginalFiles()) {
-        replica.suspicion = DiskSuspicion.COPIED;
-      }
+      replica.isLost =
+          state
+                  .isLostByShardId()
+                  .getOrDefault(
+                      replica.shardId, !isLogNew || lostShardIds.contains(replica.shardId))
+              || lostLogShardIds.contains(replica.shardId);
       replica.listOtherMembers().forEach(this::getWitness);
     }
-    if (!log.hasOriginalFiles() && !log.getDurablePosition().equals(DurablePosition.START)) {
-      LOGGER.warn(
-          "The log of {} is a copy. Its replicas vote once all other members have answered, or once they have caught up",
-          Endpoints.formatEndpoint(endpoint));
-    }
+
     saveState();
   }
 
@@ -139,7 +152,6 @@ public final class RestartCheck {
     uncheckedReplicas.stream()
         .filter(replica -> replica.shardId == shardId)
         .findFirst()
-        .filter(ReplicaCheck::finishIfCurrent)
         .ifPresent(this::finishCheck);
   }
 
@@ -148,11 +160,21 @@ public final class RestartCheck {
     return uncheckedCount;
   }
 
+  /** Returns the count of replicas whose shards wait for a member, or for {@link #confirmDisk}. */
+  public long getUnconfirmedCount() {
+    return replicas.stream().filter(ReplicaCheck::isConfirmationRequired).count();
+  }
+
+  /** Applies an operator's confirmation to the replicas that wait for it now. */
+  public void confirmDisk() {
+    replicas.forEach(ReplicaCheck::confirmDisk);
+  }
+
   /** Sends {@code message} with the durable position, or drops it if that must not be sent yet. */
   public void sendMessage(int memberId, int shardId, RaftMessage message) {
     Witness witness = getWitness(memberId);
     if (witness.canSendPositions) {
-      witness.lastSentPosition = log.getDurablePosition();
+      witness.lastSentPosition = getPublicPosition();
       witness.peer.sendFrame(new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, message));
     }
   }
@@ -164,18 +186,27 @@ public final class RestartCheck {
       case PeerFrame.RaftFrame raftFrame ->
           witness.peerPosition.advanceTo(raftFrame.senderPosition());
       case PeerFrame.DiskPosition update -> witness.peerPosition.advanceTo(update.senderPosition());
-      case PeerFrame.DiskQuery query -> sendReport(witness, query.roundId());
+      case PeerFrame.DiskQuery query -> sender.sendFrame(createReport(sender, query.queryId()));
       case PeerFrame.DiskReport report -> handleReport(witness, report);
       default -> {}
     }
   }
 
   public void tick(long nowNanos) {
-    boolean areReportsRequired = !uncheckedReplicas.isEmpty() && evaluateReplicas(nowNanos);
-    DurablePosition position = log.getDurablePosition();
+    boolean isShardLeaderless = false;
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).tick(nowNanos);
+      isShardLeaderless |= replicas.get(index).isLeaderless();
+    }
+    // An ordinary failover ends before the first query.
+    boolean isQueryDue = isShardLeaderless && nowNanos >= nextQueryNanos;
+    if (isQueryDue || !isShardLeaderless) {
+      nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
+    }
+    DurablePosition position = getPublicPosition();
     for (Witness witness : witnesses) {
-      if (areReportsRequired || witness.uncheckedPosition != null) {
-        witness.peer.sendFrame(new PeerFrame.DiskQuery(roundId));
+      if (isQueryDue || witness.uncheckedPosition != null) {
+        witness.peer.sendFrame(new PeerFrame.DiskQuery(processId));
       }
       if (witness.canSendPositions
           && witness.peer.isResponsive()
@@ -186,24 +217,12 @@ public final class RestartCheck {
     }
   }
 
-  /** Returns whether further reports can help a replica. */
-  private boolean evaluateReplicas(long nowNanos) {
-    for (ReplicaCheck replica : List.copyOf(uncheckedReplicas)) {
-      if (replica.finishIfCurrent()) {
-        finishCheck(replica);
-      } else {
-        replica.evaluateReports(
-            replica.listOtherMembers().stream().map(this::getWitness).toList(), quorum, nowNanos);
-      }
-    }
-    return areReportsRequired();
-  }
-
-  private boolean areReportsRequired() {
-    return uncheckedReplicas.stream().anyMatch(replica -> replica.suspicion != DiskSuspicion.OLD);
+  private DurablePosition getPublicPosition() {
+    return isPositionPublic ? log.getDurablePosition() : DurablePosition.START;
   }
 
   private void finishCheck(ReplicaCheck replica) {
+    replica.isLost = false;
     uncheckedReplicas.remove(replica);
     raiseIncarnationIfChecked();
     saveState();
@@ -227,25 +246,42 @@ public final class RestartCheck {
           Math.max(
               log.getIncarnation() + 1,
               host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
+      log.runAfterDurable(() -> isPositionPublic = true);
     }
   }
 
-  private void sendReport(Witness witness, long queryRoundId) {
+  /**
+   * @param queryId that of the answered {@link PeerFrame.DiskQuery}, or 0
+   */
+  public PeerFrame.DiskReport createReport(Peer receiver, long queryId) {
     List<ReplicaReport> reports =
         replicas.stream()
-            .filter(
-                replica -> replica.getShard().listMembers().contains(witness.peer.getEndpoint()))
+            .filter(replica -> replica.listOtherMembers().contains(receiver.getEndpoint()))
             .map(ReplicaCheck::createReport)
             .toList();
-    witness.peer.sendFrame(
-        new PeerFrame.DiskReport(
-            queryRoundId, processId, witness.peerPosition.getPosition(), reports));
+    return new PeerFrame.DiskReport(
+        queryId, getWitness(receiver.getEndpoint()).peerPosition.getPosition(), reports);
+  }
+
+  /** Stops a replaced process that no leader reaches. */
+  private void checkAdmissions(List<ReplicaReport> reports) {
+    for (ReplicaReport report : reports) {
+      for (ReplicaCheck replica : replicas) {
+        if (replica.shardId == report.shardId()
+            && replica.raft.isReplacedBy(report.committedMembership(), report.commitIndex())) {
+          throw new NodeReplacedException(endpoint, replica.shardId);
+        }
+      }
+    }
   }
 
   private void handleReport(Witness witness, PeerFrame.DiskReport report) {
-    if (report.roundId() < processId || report.roundId() > roundId) {
+    checkAdmissions(report.replicas());
+    if (report.queryId() != processId) {
       return;
     }
+    witness.report = report;
+    witness.reportNanos = host.getEventLoop().getMonotonicNanos();
     if (witness.uncheckedPosition != null) {
       if (report.witnessedPosition().compareTo(witness.uncheckedPosition) > 0) {
         recordOldDisk(witness.peer, witness.uncheckedPosition, report.witnessedPosition());
@@ -253,16 +289,6 @@ public final class RestartCheck {
       witness.uncheckedPosition = null;
       saveState();
       log.runAfterDurable(() -> witness.canSendPositions = true);
-    }
-    if (report.processId() != witness.processId) {
-      // A leader can commit with an acknowledgement from before this restart, and then lose the
-      // entry in a crash. Only reports that were requested after its restart show that entry.
-      witness.processId = report.processId();
-      roundId++;
-      witnesses.forEach(other -> other.report = null);
-    } else if (report.roundId() == roundId) {
-      witness.report = report;
-      witness.reportNanos = host.getEventLoop().getMonotonicNanos();
     }
   }
 
@@ -276,7 +302,10 @@ public final class RestartCheck {
         peer,
         witnessedPosition,
         uncheckedReplicas.size());
-    uncheckedReplicas.forEach(replica -> replica.suspicion = DiskSuspicion.OLD);
+    for (ReplicaCheck replica : uncheckedReplicas) {
+      replica.isLost = true;
+      replica.describeDisk();
+    }
     // The peer ignores positions below its memory. The verdict is in the same batch as this record.
     if (witnessedPosition.incarnation() >= log.getIncarnation()) {
       log.setIncarnation(witnessedPosition.incarnation() + 1);
@@ -284,10 +313,10 @@ public final class RestartCheck {
   }
 
   private void saveState() {
-    CheckState state = CheckState.createEmpty();
-    replicas.forEach(replica -> state.suspicions().put(replica.shardId, replica.suspicion));
+    CheckState state = CheckState.createEmpty(diskId);
+    replicas.forEach(replica -> state.isLostByShardId().put(replica.shardId, replica.isLost));
     // After a restart, a position that no replica awaits would mark the checked ones as old.
-    boolean arePositionsRequired = areReportsRequired();
+    boolean arePositionsRequired = uncheckedReplicas.stream().anyMatch(replica -> !replica.isLost);
     for (Witness witness : witnesses) {
       if (witness.uncheckedPosition != null && arePositionsRequired) {
         state.uncheckedPositions().put(witness.peer.getEndpoint(), witness.uncheckedPosition);

@@ -5,10 +5,15 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.ReplicaReport;
 import io.intervalkv.storage.wal.DurablePosition;
 import io.intervalkv.storage.wal.WitnessedPosition;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What one loop and one of its peers know about each other's disks. */
 final class Witness {
+  /** A peer whose latest report is older than this is unreachable. */
+  private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final Peer peer;
 
   /** What this loop remembers of the peer's log. */
@@ -24,9 +29,8 @@ final class Witness {
   boolean canSendPositions;
 
   DurablePosition lastSentPosition = DurablePosition.START;
-  long processId;
 
-  /** The peer's latest report in the current round. */
+  /** The peer's latest answer to a query of this process. */
   PeerFrame.@Nullable DiskReport report;
 
   long reportNanos;
@@ -37,12 +41,9 @@ final class Witness {
     this.peerPosition = peerPosition;
   }
 
-  @Nullable ReplicaReport findReplicaReport(int shardId) {
-    return report == null
-        ? null
-        : report.replicas().stream()
-            .filter(replica -> replica.shardId() == shardId)
-            .findFirst()
-            .orElse(null);
+  Optional<ReplicaReport> findRecentReport(int shardId, long nowNanos) {
+    return report == null || nowNanos - reportNanos > MAX_REPORT_AGE_NANOS
+        ? Optional.empty()
+        : report.replicas().stream().filter(replica -> replica.shardId() == shardId).findFirst();
   }
 }

@@ -9,7 +9,9 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.raft.Admission;
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
@@ -27,17 +29,19 @@ class PeerFrameTest {
         List.of(
             new LogEntry(301, 4, LogEntry.Type.NO_OP, new byte[0]),
             new LogEntry(302, 5, LogEntry.Type.COMMAND, new byte[] {1, 2, 3}));
+    Credential admitted = new Credential.Admitted(-9);
+    Credential recovering = new Credential.Recovering(-7, 8, true, List.of(0L, -9L));
     List<PeerFrame> frames = new ArrayList<>();
     for (RaftMessage message :
         List.of(
             new RaftMessage.AppendRequest(5, 2, 300, 3, 299, entries),
             new RaftMessage.AppendRequest(5, 2, 300, 3, 299, List.of()),
-            new RaftMessage.AppendResponse(5, -7, 1L << 40),
-            new RaftMessage.AppendRejection(5, -7, 2, 300, 200, 3, 100),
-            new RaftMessage.Heartbeat(5, 299, -7, 298),
-            new RaftMessage.HeartbeatResponse(5, -7, 300, true),
-            new RaftMessage.VoteRequest(6, 302, 5, true),
-            new RaftMessage.VoteResponse(6, false, true),
+            new RaftMessage.AppendResponse(5, admitted, 1L << 40),
+            new RaftMessage.AppendRejection(5, recovering, 2, 300, 200, 3, 100),
+            new RaftMessage.Heartbeat(5, 299, true),
+            new RaftMessage.HeartbeatResponse(5, recovering, 300, true, false),
+            new RaftMessage.VoteRequest(6, -7, 2, 302, 5, true),
+            new RaftMessage.VoteResponse(6, admitted, -7, false, true),
             new RaftMessage.TimeoutNow(5))) {
       frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), message));
     }
@@ -46,15 +50,21 @@ class PeerFrameTest {
     frames.add(
         new PeerFrame.DiskReport(
             7,
-            8,
             new DurablePosition(3, 400),
             List.of(
                 new ReplicaReport(
                     130,
-                    5,
+                    true,
                     new LogPosition(900, 4),
-                    new Membership(List.of(256, 512), List.of(), 512, 256, 7),
-                    8))));
+                    new Membership(
+                        List.of(256, 512),
+                        List.of(),
+                        512,
+                        256,
+                        7,
+                        List.of(new Admission(256, 8, -7, -9))),
+                    8,
+                    new Membership(List.of(256), List.of(512))))));
     Request decide =
         new Request.Decide(new AttemptId(1, 2, 3), new ParticipantState.Committed(4), true);
     AppliedPosition position =

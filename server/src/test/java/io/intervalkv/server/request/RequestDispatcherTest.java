@@ -313,6 +313,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public void confirmNodeDisk() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void collectNodeStatus(Consumer<NodeStatus> callback) {
       throw new UnsupportedOperationException();
     }

@@ -32,7 +32,7 @@ public final class PlacementConvergence {
       if (isFinal) {
         operator.addReplacementNodes(map);
       }
-      operator.restartMembers(map);
+
       if (isFinal
           && cluster.getNodes().stream()
               .allMatch(node -> hasConverged(node, map) || cluster.cannotFindCluster(node))) {

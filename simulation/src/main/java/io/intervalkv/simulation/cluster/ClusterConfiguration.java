@@ -13,7 +13,6 @@ import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.server.request.RequestLimits;
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
 import io.intervalkv.storage.wal.LogSettings;
@@ -37,7 +36,6 @@ public record ClusterConfiguration(
     Duration networkLatency,
     Duration diskLatency,
     long rowCacheBytes,
-    RestartQuorum restartQuorum,
     NodeTuning tuning) {
   /** For scripted tests: three nodes and three shards, with production timeouts and retention. */
   public static final ClusterConfiguration DEFAULT =
@@ -48,7 +46,6 @@ public record ClusterConfiguration(
           Duration.ofMillis(1),
           Duration.ofMillis(1),
           1 << 20,
-          RestartQuorum.MAJORITY,
           createTuning());
 
   /** The largest values of the workload take three fragments. */
@@ -63,7 +60,6 @@ public record ClusterConfiguration(
         networkLatency,
         diskLatency,
         rowCacheBytes,
-        restartQuorum,
         tuning);
   }
 
@@ -75,33 +71,13 @@ public record ClusterConfiguration(
         networkLatency,
         diskLatency,
         rowCacheBytes,
-        restartQuorum,
         tuning.withMembership(settings));
   }
 
   /** Returns this configuration with {@code latency} for both the network and the disks. */
   public ClusterConfiguration withLatency(Duration latency) {
     return new ClusterConfiguration(
-        loopCounts,
-        shardCount,
-        replicationFactor,
-        latency,
-        latency,
-        rowCacheBytes,
-        restartQuorum,
-        tuning);
-  }
-
-  public ClusterConfiguration withRestartQuorum(RestartQuorum quorum) {
-    return new ClusterConfiguration(
-        loopCounts,
-        shardCount,
-        replicationFactor,
-        networkLatency,
-        diskLatency,
-        rowCacheBytes,
-        quorum,
-        tuning);
+        loopCounts, shardCount, replicationFactor, latency, latency, rowCacheBytes, tuning);
   }
 
   /**
@@ -118,7 +94,6 @@ public record ClusterConfiguration(
         Duration.ofNanos(drawLogUniform(random, 200_000, 5_000_000)),
         Duration.ofNanos(drawLogUniform(random, 100_000, 5_000_000)),
         drawLogUniform(random, 256, 256 << 10),
-        random.nextBoolean() ? RestartQuorum.MAJORITY : RestartQuorum.ALL,
         drawTuning(random)
             .withMembership(drawMembershipSettings(random))
             .withMaxClockSkew(drawMaxClockSkew(random)));
@@ -247,7 +222,6 @@ public record ClusterConfiguration(
         loopCount,
         NodeConfig.MIN_MEMORY_BUDGET_BYTES,
         rowCacheBytes,
-        restartQuorum,
         tuning,
         false);
   }

@@ -222,6 +222,16 @@ public final class SimulatedNode {
     return isLost || (isDamaged && !isRecovered());
   }
 
+  /** Returns whether {@code status} would name the command that confirms this node's disk. */
+  public boolean isConfirmationRequired() {
+    return getLiveEventCount(CounterNames.UNCONFIRMED_REPLICAS) > 0;
+  }
+
+  public void confirmDisk() {
+    trace.recordEvent("operator.confirmed_disk", machine);
+    Objects.requireNonNull(running).node.confirmDisk();
+  }
+
   /** Returns the count in the running process. {@link Trace} has those of earlier processes. */
   long getLiveEventCount(String counterName) {
     return getStatus().counters().getOrDefault(counterName, 0L);

@@ -4,9 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
-import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.message.ReplicaStatus;
-import io.intervalkv.server.restart.RestartQuorum;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,38 +36,13 @@ public final class SimulatedOperator {
   }
 
   /**
-   * Restarts on an empty disk each machine that was removed and added again, and has then stopped
-   * because it started with its earlier node id.
+   * Confirms each disk for which {@code status} would name the command, if the confirmation is
+   * true: the disk has lost nothing, and no second process has the node's id.
    */
-  public void restartMembers(ClusterMap map) {
-    for (SimulatedNode node : cluster.getNodes()) {
-      NodeInfo member = node.findMember(map).orElse(null);
-      if (node.isRemoved()
-          && member != null
-          && member.nodeId() > cluster.getConfiguration().loopCounts().size()
-          && isMemberRequired(member, map)) {
-        node.wipeDisk();
-        node.start();
-      }
-    }
-  }
-
-  /** With {@link RestartQuorum#ALL}, a restarted replica also waits for a member that leaves. */
-  private boolean isMemberRequired(NodeInfo member, ClusterMap map) {
-    return member.state() != NodeState.REMOVING
-        || (cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL
-            && map.listHostedShards(member.nodeId()).stream().anyMatch(this::isAwaitingReports));
-  }
-
-  private boolean isAwaitingReports(ShardInfo shard) {
-    List<ReplicaStatus.Role> roles =
-        cluster.getNodes().stream()
-            .filter(SimulatedNode::isRunning)
-            .flatMap(node -> node.getReplicas().stream())
-            .filter(replica -> replica.shardId() == shard.shardId())
-            .map(ReplicaStatus::role)
-            .toList();
-    return roles.contains(ReplicaStatus.Role.RECOVERING)
-        && !roles.contains(ReplicaStatus.Role.LEADER);
+  public void confirmDisksPeriodically(Duration interval) {
+    cluster.getNodes().stream()
+        .filter(node -> node.isConfirmationRequired() && !node.isMissingData())
+        .forEach(SimulatedNode::confirmDisk);
+    cluster.getScheduler().schedule(interval.toNanos(), () -> confirmDisksPeriodically(interval));
   }
 }

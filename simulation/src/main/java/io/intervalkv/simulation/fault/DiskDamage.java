@@ -1,6 +1,5 @@
 package io.intervalkv.simulation.fault;
 
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -13,22 +12,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Rolls disks back and corrupts them, within the guarantee: a loss that leaves the original files
- * intact in form, which no reachable node may have witnessed, needs {@link RestartQuorum#ALL}.
- */
+/** Rolls disks back and corrupts them. */
 final class DiskDamage {
-  /** Damage to this many bytes at the start of any file is always detected. */
-  private static final int MIN_ENVELOPE_BYTES = 28;
 
   private final RandomGenerator random;
   private final Trace trace;
-  private final boolean isSilentLossCovered;
 
   DiskDamage(SimulatedCluster cluster) {
     random = cluster.getScheduler().createRandom();
     trace = cluster.getScheduler().getTrace();
-    isSilentLossCovered = cluster.getConfiguration().restartQuorum() == RestartQuorum.ALL;
   }
 
   /** Returns null unless the node runs in a cluster that has formed. */
@@ -36,9 +28,7 @@ final class DiskDamage {
     if (!isInFormedCluster(node)) {
       return null;
     }
-    return isSilentLossCovered && random.nextBoolean()
-        ? node.getDisk().copyBlocks()
-        : node.getDisk().copyFiles();
+    return random.nextBoolean() ? node.getDisk().copyBlocks() : node.getDisk().copyFiles();
   }
 
   /** Stops the node, and restores all of {@code backup} or a random subset of its directories. */
@@ -62,7 +52,7 @@ final class DiskDamage {
       return false;
     }
     node.replaceDisk(node.getDisk());
-    if (isSilentLossCovered && random.nextBoolean()) {
+    if (random.nextBoolean()) {
       trace.recordEvent("node.corrupted_last_write", node.getMachine());
       Draws.drawElement(random, node.getDisk().logDirectories()).corruptLastWrite();
       return true;
@@ -70,9 +60,7 @@ final class DiskDamage {
     InMemoryDirectory directory = Draws.drawElement(random, node.getDisk().listDirectories());
     for (String name : Draws.drawSubset(random, directory.listFiles(), 1)) {
       try (StorageFile file = directory.openFile(name)) {
-        long sizeBytes =
-            Math.min(
-                file.getSizeBytes(), isSilentLossCovered ? Long.MAX_VALUE : MIN_ENVELOPE_BYTES);
+        long sizeBytes = file.getSizeBytes();
         if (sizeBytes > 0) {
           trace.recordEvent("node.corrupted_byte", node.getMachine() + " " + name);
           directory.corruptByte(name, random.nextLong(sizeBytes));

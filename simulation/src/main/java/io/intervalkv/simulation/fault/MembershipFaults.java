@@ -6,7 +6,6 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.ClusterSource;
-import io.intervalkv.server.restart.RestartQuorum;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
@@ -159,13 +158,9 @@ final class MembershipFaults {
     }
   }
 
-  /**
-   * With {@link RestartQuorum#ALL}, a lost node and a restart stop a shard by design. An incomplete
-   * snapshot on another member is a second loss.
-   */
+  /** An incomplete snapshot on another member would be a second loss. */
   private boolean canLoseNode(SimulatedNode node) {
-    return cluster.getConfiguration().restartQuorum() == RestartQuorum.MAJORITY
-        && cluster.canWipeDisk(node)
+    return cluster.canWipeDisk(node)
         && cluster.getNodes().stream()
             .allMatch(
                 other ->

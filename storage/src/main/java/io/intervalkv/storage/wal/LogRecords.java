@@ -20,7 +20,9 @@ final class LogRecords {
     REMOVE_GROUP,
     INCARNATION,
     WITNESSED_POSITION,
-    CHECK_STATE
+    CHECK_STATE,
+    /** Follows the hard state that it belongs to. */
+    VOTE_FLOOR
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -71,6 +73,11 @@ final class LogRecords {
     writer.writeVarLong(groupId);
     writer.writeVarLong(state.term());
     writer.writeVarLong(state.votedFor());
+    if (state.voteFloorTerm() != 0) {
+      writer.writeEnum(RecordType.VOTE_FLOOR);
+      writer.writeVarLong(groupId);
+      writer.writeVarLong(state.voteFloorTerm());
+    }
   }
 
   static void writeReset(BinaryWriter writer, int groupId, LogPosition position) {
@@ -135,6 +142,12 @@ final class LogRecords {
         case HARD_STATE -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
           group.hardState = new HardState(reader.readVarLong(), reader.readVarInt());
+        }
+        case VOTE_FLOOR -> {
+          GroupLog group = state.getOrCreateGroup(reader.readVarInt());
+          group.hardState =
+              new HardState(
+                  group.hardState.term(), group.hardState.votedFor(), reader.readVarLong());
         }
         case RESET -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
