@@ -110,7 +110,7 @@ final class ConnectionBudget {
     if (peerRole == AccessRole.NODE && handshake.sourceEndpoint() != Endpoints.NONE) {
       return Kind.NODE_REQUESTS;
     }
-    return handshake.isAdministrative() && peerRole != AccessRole.CLIENT
+    return handshake.isAdministrative() && peerRole.includesRole(AccessRole.ADMINISTRATOR)
         ? Kind.ADMINISTRATOR
         : Kind.APPLICATION;
   }
