@@ -199,6 +199,18 @@ public interface Database extends AutoCloseable {
   ClusterMap setNodeState(int nodeId, NodeState state);
 
   /**
+   * Lets the restarted replicas of a node vote although a member of their shards is unreachable. It
+   * affects only the replicas that wait now, ends with the node's process, and needs no leader of
+   * any shard. With TLS, only administrators may call it.
+   *
+   * <p>The caller asserts that the node's disk holds everything that the node has acknowledged, and
+   * that no other process has its id. <b>A false assertion can lose commits.</b>
+   *
+   * @throws DatabaseUnavailableException after a timeout; the disk may have been confirmed
+   */
+  void confirmDisk(int nodeId);
+
+  /**
    * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link
    * #getOutcome}, it resolves none of them. With TLS it needs the administrator role.
    */

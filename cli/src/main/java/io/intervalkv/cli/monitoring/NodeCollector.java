@@ -32,6 +32,7 @@ final class NodeCollector {
   private static final Set<String> EXCLUDED_COUNTERS =
       Set.of(
           CounterNames.CPU_MICROS,
+          CounterNames.UNCONFIRMED_REPLICAS,
           CounterNames.CLIENT_CONNECTIONS,
           CounterNames.MAX_CLIENT_CONNECTIONS,
           CounterNames.DISK_FREE_BYTES,

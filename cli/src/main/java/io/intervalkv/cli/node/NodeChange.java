@@ -38,7 +38,7 @@ final class NodeChange {
     waitOptions.checkFlags();
     try (Database database = clientOptions.connect()) {
       ClusterStatus status = database.getClusterStatus();
-      NodeInfo node = findNode(status.map());
+      NodeInfo node = findNode(status.map(), nodeName);
       if (state != NodeState.ACTIVE) {
         confirmBlockingCause(database, status, node.nodeId())
             .ifPresent(
@@ -60,7 +60,7 @@ final class NodeChange {
     }
   }
 
-  private NodeInfo findNode(ClusterMap map) {
+  static NodeInfo findNode(ClusterMap map, String nodeName) {
     Optional<NodeInfo> node =
         nodeName.matches("[0-9]{1,9}")
             ? Optional.of(Integer.parseInt(nodeName)).filter(map::hasNode).map(map::getNode)

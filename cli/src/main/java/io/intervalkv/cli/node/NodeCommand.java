@@ -13,13 +13,14 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = "List, drain or remove the nodes of a cluster.",
+    description = "List, drain or remove the nodes of a cluster, or confirm a disk.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       NodeCommand.ListNodes.class,
       NodeCommand.Drain.class,
       NodeCommand.Remove.class,
-      NodeCommand.Wait.class
+      NodeCommand.Wait.class,
+      ConfirmDiskCommand.class
     })
 public final class NodeCommand {
   @Command(

@@ -36,6 +36,7 @@ final class ClusterDiagnosis {
   /** The kinds in the order of their output. A cluster is healthy if it has no problem. */
   enum Kind {
     NODE_UNREACHABLE(true),
+    DISK_UNCONFIRMED(true),
     REPLICAS_UNHEALTHY(true),
     SHARDS_LEADERLESS(true),
     SHARDS_DEGRADED(true),
@@ -121,6 +122,13 @@ final class ClusterDiagnosis {
                       + " shards "
                       + IdList.abbreviateIds(shardIds)));
       checkLoops(node, nodeStatus.loops());
+      if (nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
+        addFinding(
+            Kind.DISK_UNCONFIRMED,
+            node,
+            "has restarted, and its shards wait for an unreachable member. Start that member; or, if this node's disk was not rolled back or cloned, run 'intervalkv node confirm-disk %d'"
+                .formatted(node.nodeId()));
+      }
       checkResources(node, nodeStatus.counters());
     } else if (shardIdsByRole.isEmpty()) {
       addFinding(

@@ -207,6 +207,18 @@ final class SessionDatabase implements Database {
   }
 
   @Override
+  public void confirmDisk(int nodeId) {
+    session.checkBlockingAllowed();
+    if (!getClusterMap().hasNode(nodeId)) {
+      throw new IllegalArgumentException("the cluster has no node " + nodeId);
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    session.submitOperation(
+        result, () -> new DiskConfirmation(nodeId, result).sendRequest(session));
+    Futures.awaitResult(result);
+  }
+
+  @Override
   public UndecidedTransactions listUndecidedTransactions(Duration minAge) {
     if (minAge.isNegative()) {
       throw new IllegalArgumentException("minAge=" + minAge + " is negative");

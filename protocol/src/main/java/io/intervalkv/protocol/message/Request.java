@@ -38,6 +38,17 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Confirms the disk of the receiving node for the replicas that wait for that, and is answered
+   * like {@link GetStatus}.
+   */
+  record ConfirmDisk() implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(40);
+    }
+  }
+
+  /**
    * Reads keys of one shard; answered with {@link Reply.ReadReply}.
    *
    * @param atVersion the version to read at, or {@link #LATEST}
@@ -494,6 +505,7 @@ public sealed interface Request extends Encodable {
       case 34 -> new AddNode(NodeInfo.decode(reader));
       case 35 -> new ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
       case 36 -> new ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+      case 40 -> new ConfirmDisk();
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

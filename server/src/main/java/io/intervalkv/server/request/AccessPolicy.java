@@ -51,6 +51,7 @@ public final class AccessPolicy {
       case Request.GetChecksum _,
           Request.ListUndecided _,
           Request.ListNodes _,
+          Request.ConfirmDisk _,
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,

@@ -135,10 +135,17 @@ public final class RequestDispatcher {
           refuseRequest(request);
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
-      case Request.GetStatus _ ->
-          host.collectNodeStatus(status -> request.sendReply(connection.createStatusReply(status)));
+      case Request.GetStatus _ -> sendStatus(host, connection, request);
+      case Request.ConfirmDisk _ -> {
+        host.confirmNodeDisk();
+        sendStatus(host, connection, request);
+      }
       default -> scheduler.addRequest(request);
     }
+  }
+
+  private static void sendStatus(Host host, ClientConnection connection, InboundRequest request) {
+    host.collectNodeStatus(status -> request.sendReply(connection.createStatusReply(status)));
   }
 
   private void serveRequest(InboundRequest request) {

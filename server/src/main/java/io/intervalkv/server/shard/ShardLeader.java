@@ -123,6 +123,7 @@ final class ShardLeader implements LeaderService {
       case Request.ReportResolved report -> retention.handleReport(report, responder);
       case Request.GetClusterMap _,
           Request.GetStatus _,
+          Request.ConfirmDisk _,
           Request.GetChecksum _,
           Request.MembershipRequest _ ->
           responder.sendReply(

@@ -86,6 +86,7 @@ class AccessPolicyTest {
           List.of(CLIENT, ADMINISTRATOR, NODE);
       case Request.GetChecksum _,
           Request.ListNodes _,
+          Request.ConfirmDisk _,
           Request.ListUndecided _,
           Request.SetNodeState _ ->
           List.of(ADMINISTRATOR, NODE);
