@@ -30,6 +30,8 @@ shard adopts only a higher sequence number, and a record goes to the first shard
 - `--abandon` must not delete rows in that interval, since they belong to applications. Hence the phase `CHECKING`.
 - A follower that relays a request sent only its body, which would have dropped the run id.
 
+`RestoreUnderFaultsTest` passed 1,500 seeds (`-DrestoreSeedCount=1500`). Its 40 default seeds fail if applications are admitted, or if any run id is.
+
 The role stays `client`, as in 0.1.0. Such a certificate can already delete every row.
 
 ## Import

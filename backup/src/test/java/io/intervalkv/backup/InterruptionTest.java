@@ -63,6 +63,23 @@ class InterruptionTest {
     }
   }
 
+  @Test
+  void failsBackupWhosePinWasReleased() throws Exception {
+    try (PinnedSnapshot snapshot = database.pinSnapshot(PIN_DURATION);
+        WorkDirectory work = WorkDirectory.lockDirectory(directory.resolve("incomplete"))) {
+      List<OutputFile.State> files =
+          snapshot.createCursorsForAllNamespaces().stream()
+              .map(cursor -> new OutputFile.State(FileSummary.EMPTY, List.of(cursor.toString())))
+              .toList();
+      work.writeCheckpoint(
+          new WorkDirectory.Checkpoint(snapshot.getToken().toString(), "all rows", files));
+    }
+
+    assertThatThrownBy(() -> Backup.createBackup(database, directory, PIN_DURATION, RESUMING))
+        .hasMessageContainingAll("has expired or was ended", "--abandon");
+    assertThat(Manifest.resolveManifest(directory)).doesNotExist();
+  }
+
   /** The position of a batch from the changed file would hide its rows from the resumed run. */
   @Test
   void importsNoRowOfAFileThatChangedAfterItsVerification() throws Exception {

@@ -11,6 +11,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -99,6 +100,9 @@ class RestoreUnderFaultsTest {
       restoreClients.forEach(Scenario::killIfRunning);
       cluster.getNetwork().setFrameFaults(FrameFaults.NONE);
       cluster.waitUntilHealthy();
+      if (isBeingAbandoned()) {
+        cluster.waitForResult(runRestore(cluster.startClient(), /* isAbandoning= */ true));
+      }
       CompletableFuture<RestoreRecord> lastRestore = runRestore(cluster.startClient(), false);
       cluster.waitForResult(recordFailure(lastRestore));
       applicationCalls.forEach(cluster::waitForResult);
@@ -108,6 +112,15 @@ class RestoreUnderFaultsTest {
       }
       verifyState(isComplete);
       return isComplete;
+    }
+
+    private boolean isBeingAbandoned() {
+      // Lets the delayed frames of the killed processes arrive.
+      scheduler.advanceTime(Duration.ofSeconds(1));
+      return cluster.getNodes().stream()
+          .flatMap(node -> node.getReplicas().stream())
+          .map(ReplicaStatus::restoreLock)
+          .anyMatch(lock -> lock != null && lock.phase() == Phase.DELETING);
     }
 
     private void verifyState(boolean isComplete) {
