@@ -259,3 +259,14 @@ tests:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
               summary: "The node has over 90% of its limit of client connections, and refuses the excess."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_damaged_stores{job="intervalkv"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {alertname: IntervalKvFilesDamaged, eval_time: 4m}
+      - alertname: IntervalKvFilesDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node has found damaged files. Read its log, and check its disk."

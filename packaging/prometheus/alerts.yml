@@ -67,6 +67,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node has over 90% of its limit of client connections, and refuses the excess."
+      - alert: IntervalKvFilesDamaged
+        expr: intervalkv_damaged_stores > 0 or sum without (event) (increase(intervalkv_events_total{event="state_rewrites"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The node has found damaged files. Read its log, and check its disk."
       - alert: IntervalKvDiskSlow
         expr: max without (loop) (intervalkv_storage_delay_seconds) > 0.012
         for: 5m

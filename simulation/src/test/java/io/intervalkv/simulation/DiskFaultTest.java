@@ -398,6 +398,7 @@ class DiskFaultTest {
     for (SimulatedNode node : cluster.getNodes()) {
       node.replaceDisk(node.getDisk());
       node.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
+      node.getDisk().nodeDirectory().corruptByte(NodeRecordFile.COPY_NAME, 10);
     }
     cluster.getNodes().forEach(SimulatedNode::start);
     advanceTime(OBSERVATION_PERIOD);
@@ -425,6 +426,7 @@ class DiskFaultTest {
       case CORRUPT_NODE_RECORD -> {
         faultyNode.replaceDisk(faultyNode.getDisk());
         faultyNode.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
+        faultyNode.getDisk().nodeDirectory().corruptByte(NodeRecordFile.COPY_NAME, 10);
       }
     }
   }

@@ -76,7 +76,9 @@ class SimulationTest {
                 "client.getOutcome.error.OutcomeExpiredException",
                 "client_death.SENDING_PREPARE.silence",
                 "client_death.SENDING_DECISION.close",
+                "node.corrupted_shard_state",
                 "node.disk_error",
+                "node.emptied_log",
                 "node.power_loss_in_file_operation",
                 "fault.at_membership_change",
                 "node.lost",
@@ -98,7 +100,9 @@ class SimulationTest {
                 "server.reads_from_store",
                 "server.recoveries_finished",
                 "server.recovery_rejections",
+                "server.replicas_resumed",
                 "server.restored_votes",
+                "server.state_rewrites",
                 "server.snapshots_installed"))
         .allSatisfy(
             counterName ->

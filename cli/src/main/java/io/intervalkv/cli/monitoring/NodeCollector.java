@@ -32,6 +32,9 @@ final class NodeCollector {
   private static final Set<String> EXCLUDED_COUNTERS =
       Set.of(
           CounterNames.CPU_MICROS,
+          CounterNames.DAMAGED_STORES,
+          CounterNames.SCRUBBED_BYTES,
+          CounterNames.SCRUB_COMPLETION_MICROS,
           CounterNames.UNCONFIRMED_REPLICAS,
           CounterNames.CLIENT_CONNECTIONS,
           CounterNames.MAX_CLIENT_CONNECTIONS,
@@ -91,6 +94,7 @@ final class NodeCollector {
       addLoops(metrics, map, snapshot.status().loops());
       addTransactions(metrics, snapshot.metrics());
       addResources(metrics, snapshot.status());
+      addDamage(metrics, snapshot.status());
       addEvents(metrics, snapshot.status());
     }
     return metrics.createSnapshots();
@@ -259,6 +263,29 @@ final class NodeCollector {
         .forEach(
             (name, help) ->
                 metrics.addGauge(name, help, (double) status.counters().getOrDefault(name, 0L)));
+  }
+
+  private static void addDamage(MetricList metrics, NodeStatus status) {
+    Map<String, Long> counters = status.counters();
+    metrics.addGauge(
+        "damaged_replicas",
+        "Replicas that serve nothing because of a checksum error.",
+        (double)
+            status.replicas().stream()
+                .filter(replica -> replica.role() == ReplicaStatus.Role.DAMAGED)
+                .count());
+    metrics.addGauge(
+        "damaged_stores",
+        "Logs and state databases whose known damage is not repaired yet.",
+        (double) counters.getOrDefault(CounterNames.DAMAGED_STORES, 0L));
+    metrics.addCounters(
+        "scrubbed_bytes",
+        "File content that the scrub has verified.",
+        Map.of(Labels.EMPTY, counters.getOrDefault(CounterNames.SCRUBBED_BYTES, 0L)));
+    metrics.addGauge(
+        "scrub_completion_timestamp_seconds",
+        "When the scrub had last covered all files, or 0.",
+        counters.getOrDefault(CounterNames.SCRUB_COMPLETION_MICROS, 0L) / 1e6);
   }
 
   private static void addEvents(MetricList metrics, NodeStatus status) {

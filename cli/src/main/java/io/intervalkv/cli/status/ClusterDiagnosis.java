@@ -41,6 +41,7 @@ final class ClusterDiagnosis {
     SHARDS_LEADERLESS(true),
     SHARDS_DEGRADED(true),
     NO_FAILURE_TOLERATED(false),
+    FILES_DAMAGED(false),
     EMPTY_NODE_UNREACHABLE(false),
     NODE_STOPPING(false),
     NODE_DRAINING(false),
@@ -121,6 +122,9 @@ final class ClusterDiagnosis {
                   role.map(ClusterDiagnosis::describeRole).orElse("has not started its replicas of")
                       + " shards "
                       + IdList.abbreviateIds(shardIds)));
+      if (nodeStatus.counters().getOrDefault(CounterNames.DAMAGED_STORES, 0L) > 0) {
+        addFinding(Kind.FILES_DAMAGED, node, "has damaged files, which its log names");
+      }
       checkLoops(node, nodeStatus.loops());
       if (nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
         addFinding(
@@ -148,6 +152,7 @@ final class ClusterDiagnosis {
     return switch (role) {
       case CANDIDATE -> "knows no leader of";
       case RECOVERING -> "does not vote yet in";
+      case DAMAGED -> "is repairing its damaged state of";
       case LAGGING -> "lags behind the leaders of";
       case LEADER, FOLLOWER -> throw new IllegalArgumentException("role=" + role + " is healthy");
     };

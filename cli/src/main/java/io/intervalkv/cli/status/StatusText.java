@@ -7,13 +7,16 @@ import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,7 +53,10 @@ final class StatusText {
               .formatted(pins.size(), pins.getFirst().ageMillis() / 1000));
     }
     if (isVerbose || status.nodes().size() <= MAX_LISTED_NODE_COUNT) {
-      status.nodes().forEach(report -> lines.add(describeNode(report)));
+      status
+          .nodes()
+          .forEach(
+              report -> lines.add(describeNode(report) + (isVerbose ? describeScrub(report) : "")));
     } else {
       addZones(lines, status);
     }
@@ -108,6 +114,17 @@ final class StatusText {
             node.zone(),
             status == null ? "unreachable" : describeReplicas(List.of(status)),
             node.state() == NodeState.ACTIVE ? "" : ", " + EnumNames.formatName(node.state()));
+  }
+
+  private static String describeScrub(NodeReport report) {
+    NodeStatus status = report.status();
+    long micros =
+        status == null
+            ? 0
+            : status.counters().getOrDefault(CounterNames.SCRUB_COMPLETION_MICROS, 0L);
+    return micros == 0
+        ? ""
+        : ", scrubbed " + Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(micros));
   }
 
   private static String describeReplicas(List<NodeStatus> statuses) {

@@ -40,5 +40,16 @@ public final class CounterNames {
   /** Not a total: the free space below which the node has the pins of its shards ended. */
   public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
 
+  /** Not a total: the logs and state databases with known damage that is not repaired yet. */
+  public static final String DAMAGED_STORES = "damaged_stores";
+
+  /** Damaged state databases that were replaced. */
+  public static final String STATE_REWRITES = "state_rewrites";
+
+  public static final String SCRUBBED_BYTES = "scrubbed_bytes";
+
+  /** Not a total: the wall clock by which all loops had last completed a scrub, or 0. */
+  public static final String SCRUB_COMPLETION_MICROS = "scrub_completion_micros";
+
   private CounterNames() {}
 }

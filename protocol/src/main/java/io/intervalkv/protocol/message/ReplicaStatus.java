@@ -37,7 +37,9 @@ public record ReplicaStatus(
     /** Does not vote until it has caught up. */
     RECOVERING,
     /** Votes and knows a leader, but is seconds behind it, or has not caught up since its start. */
-    LAGGING;
+    LAGGING,
+    /** Has met a checksum error in its state, and serves nothing until that is repaired. */
+    DAMAGED;
 
     /** Returns whether the replica could take part in a commit at once. */
     public boolean isHealthy() {

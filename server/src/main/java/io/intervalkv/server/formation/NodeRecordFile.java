@@ -1,21 +1,25 @@
 package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
-import io.intervalkv.storage.file.AtomicFile;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.MirroredFile;
 import io.intervalkv.storage.file.StorageDirectory;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
 public final class NodeRecordFile implements NodeRecordStore {
   public static final String FILE_NAME = "node.meta";
+  public static final String COPY_NAME = FILE_NAME + MirroredFile.COPY_SUFFIX;
 
   /** An empty file that exists while the node id needs a {@link NodeIdConfirmation}. */
   private static final String UNCONFIRMED_NAME = "node-id.unconfirmed";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecordFile.class);
   private static final FileFormat FORMAT = new FileFormat(0x494B564E, 2); // "IKVN"
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
@@ -31,7 +35,7 @@ public final class NodeRecordFile implements NodeRecordStore {
 
   /** Returns the record in {@code directory}, if there is one. Blocks, and modifies nothing. */
   public static Optional<NodeRecord> readRecord(StorageDirectory directory) {
-    return new AtomicFile(directory, FILE_NAME, FORMAT).readContent(NodeRecord::decode);
+    return new MirroredFile(directory, FILE_NAME, FORMAT).readContent(NodeRecord::decode);
   }
 
   /** Like {@link #readRecord}, but a damaged record counts as absent. */
@@ -56,7 +60,7 @@ public final class NodeRecordFile implements NodeRecordStore {
             .filter(stored -> stored.cluster() != null)
             .map(stored -> lost.joinCluster(stored.requireCluster(), stored.nodeId()))
             .orElse(lost);
-    new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(record);
+    new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(record);
   }
 
   /**
@@ -107,7 +111,15 @@ public final class NodeRecordFile implements NodeRecordStore {
         () -> {
           // A crashed process may have renamed the file without making the rename durable.
           directory.syncDirectory();
-          return readRecord(directory);
+          Optional<NodeRecord> record = readRecord(directory);
+          MirroredFile file = new MirroredFile(directory, FILE_NAME, FORMAT);
+          if (record.isPresent() && !file.hasEqualCopies(NodeRecord::decode)) {
+            LOGGER.warn(
+                "One copy of {} is missing, old or damaged, and is written again",
+                directory.describeFile(FILE_NAME));
+            file.writeContent(record.get());
+          }
+          return record;
         },
         callback);
   }
@@ -124,7 +136,7 @@ public final class NodeRecordFile implements NodeRecordStore {
     PendingWrite write = pendingWrites.getFirst();
     executor.submit(
         () -> {
-          new AtomicFile(directory, FILE_NAME, FORMAT).writeContent(write.record());
+          new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(write.record());
           return true;
         },
         _ -> {

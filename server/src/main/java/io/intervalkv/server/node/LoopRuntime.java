@@ -1,6 +1,7 @@
 package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
@@ -8,6 +9,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.damage.DamageMonitor;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
@@ -34,7 +36,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
+  private final DamageMonitor damageMonitor;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
 
@@ -102,6 +104,14 @@ final class LoopRuntime
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
             this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);
+    this.damageMonitor =
+        new DamageMonitor(
+            loop,
+            backgroundExecutor,
+            storage.getParts(),
+            map,
+            Endpoints.getNodeId(endpoint),
+            () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates());
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -119,7 +129,7 @@ final class LoopRuntime
    */
   void start(List<Integer> lostShardIds) {
     hostedReplicas.applyMap();
-    restartCheck.start(lostShardIds, Set.of());
+    damageMonitor.reportLostLogs(shardIds -> restartCheck.start(lostShardIds, shardIds));
     peerMonitor.getTickTimer().start();
     diskSpaceMonitor.measureDisk();
   }
@@ -140,6 +150,7 @@ final class LoopRuntime
     }
     snapshotScheduler.tick(nowNanos);
     healthReporter.tick(nowNanos);
+    damageMonitor.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }
@@ -199,6 +210,7 @@ final class LoopRuntime
         .addAll(
             PinStatus.mergePins(replicas.stream().flatMap(replica -> replica.listPins().stream())));
     diskSpaceMonitor.addCounters(status.counters());
+    damageMonitor.addCounters(status.counters());
     counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));
     status.counters().merge(CounterNames.LOG_SYNCS, storage.getLog().getSyncCount(), Long::sum);
   }

@@ -2,22 +2,19 @@ package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.raft.AppliedPosition;
-import io.intervalkv.raft.LogPosition;
+import io.intervalkv.server.damage.DamageMonitor;
+import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
-import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.storage.state.StateStore;
-import io.intervalkv.storage.wal.RecoveryHost;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -47,6 +44,7 @@ final class LoopStorage {
 
   private final WriteAheadLog log;
   private final StateStore stateStore;
+  private final DamageMonitor.Storage parts;
   private final Timers timers;
   private final long maxReplayBytes;
   private final Map<Integer, RecoveredReplica> recoveredReplicas;
@@ -57,13 +55,13 @@ final class LoopStorage {
   private boolean isFlushing;
 
   private LoopStorage(
-      WriteAheadLog log,
-      StateStore stateStore,
+      DamageMonitor.Storage parts,
       Timers timers,
       long maxReplayBytes,
       Map<Integer, RecoveredReplica> recoveredReplicas) {
-    this.log = log;
-    this.stateStore = stateStore;
+    this.parts = parts;
+    this.log = parts.log();
+    this.stateStore = parts.stateStore();
     this.timers = timers;
     this.maxReplayBytes = maxReplayBytes;
     this.recoveredReplicas = recoveredReplicas;
@@ -72,6 +70,7 @@ final class LoopStorage {
   /** Blocks, so it runs on an executor, before the loop uses the result. */
   static LoopStorage openStorage(
       NodeEnvironment.LoopResources resources,
+      StorageDirectory nodeDirectory,
       NodeTuning tuning,
       ClusterMap map,
       int endpoint,
@@ -90,53 +89,36 @@ final class LoopStorage {
             new StateExecutors(
                 timers.stateWrites, timers.stateReads, executors.backgroundExecutor()),
             tuning.stateStore().limitMemory(writeBufferBytes));
-    Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
-    Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
-    Set<Integer> storedShardIds = Set.copyOf(StateStore.listStoredShardIds(resources.engine()));
-    for (ShardInfo shard : map.listAllShards()) {
-      if (!storedShardIds.contains(shard.shardId()) && !shard.listMembers().contains(endpoint)) {
-        continue;
-      }
-      RecoveredReplica replica = stateStore.openReplica(shard.shardId(), shard.range());
-      AppliedPosition applied = replica.appliedPosition();
-      replicas.put(shard.shardId(), replica);
-      appliedPositions.put(
-          shard.shardId(), applied == null ? LogPosition.START : applied.position());
-    }
+    LoopRecovery recovery =
+        new LoopRecovery(
+            nodeDirectory, resources.logDirectory(), executors.backgroundExecutor(), map, endpoint);
+    recovery.openReplicas(stateStore);
     WriteAheadLog log =
         WriteAheadLog.openLog(
             resources.logDirectory(),
             tuning.log(),
-            new RecoveryHost() {
-              @Override
-              public Set<Integer> getGroupIds() {
-                return appliedPositions.keySet();
-              }
-
-              @Override
-              public boolean isLogExpected() {
-                return false;
-              }
-
-              @Override
-              public LogPosition selectAppliedPosition(int groupId, long baseIndex) {
-                return appliedPositions.getOrDefault(groupId, LogPosition.START);
-              }
-
-              @Override
-              public void recordLoss(Set<Integer> groupIds, CorruptStorageException cause) {
-                throw cause;
-              }
-            },
+            recovery,
             saltSeed,
             resources.eventLoop(),
             timers.logWrites,
             executors.backgroundExecutor());
+    Map<Integer, RecoveredReplica> replicas;
+    try {
+      replicas = recovery.finishRecovery();
+    } catch (RuntimeException exception) {
+      log.close();
+      throw exception;
+    }
     // Loops with the same shards would otherwise flush and compact together, and slow down a
     // quorum.
     long maxReplayBytes =
         tuning.maxReplayBytes() - Math.floorMod(saltSeed, tuning.maxReplayBytes() / 4 + 1);
-    return new LoopStorage(log, stateStore, timers, maxReplayBytes, replicas);
+    return new LoopStorage(
+        new DamageMonitor.Storage(
+            recovery.getRecord(), resources.logDirectory(), log, resources.engine(), stateStore),
+        timers,
+        maxReplayBytes,
+        replicas);
   }
 
   /** Returns the delay that the disk causes for a leader, since the previous call. */
@@ -150,6 +132,14 @@ final class LoopStorage {
             timers.logWrites.sampleDelayNanos() / 2,
             readStallNanos > TOLERATED_READ_STALL_NANOS ? readStallNanos : 0),
         stateStore.isBackpressureActive() ? writeNanos : 0);
+  }
+
+  DamageMonitor.Storage getParts() {
+    return parts;
+  }
+
+  boolean hasCompleteStates() {
+    return states.values().stream().allMatch(ReplicaState::isComplete);
   }
 
   WriteAheadLog getLog() {
@@ -178,7 +168,12 @@ final class LoopStorage {
     RecoveredReplica unopened = recoveredReplicas.remove(shardId);
     ReplicaState state = unopened == null ? states.remove(shardId) : unopened.state();
     log.removeGroup(shardId);
-    log.runAfterDurable(state == null ? callback : () -> state.delete(callback));
+    Runnable completion =
+        () -> {
+          parts.record().removeShard(shardId);
+          callback.run();
+        };
+    log.runAfterDurable(state == null ? completion : () -> state.delete(completion));
   }
 
   /** Returns whether more large values would soon delay all entries of this loop. */

@@ -15,6 +15,7 @@ import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.gossip.MapReceiver;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -221,6 +222,11 @@ public final class Node {
 
   int getLoopCount() {
     return loops.size();
+  }
+
+  /** Blocks. */
+  StorageDirectory getNodeDirectory() {
+    return environment.getNodeDirectory();
   }
 
   long getRowCacheBytesPerLoop() {

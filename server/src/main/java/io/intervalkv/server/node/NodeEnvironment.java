@@ -1,8 +1,9 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.transport.Acceptor;
@@ -29,12 +30,12 @@ public interface NodeEnvironment {
       BlockingExecutor logWriteExecutor,
       StateExecutors stateExecutors,
       StorageDirectory logDirectory,
-      StorageEngine engine) {}
+      ReplaceableEngine engine) {}
 
   /** Returns the resources of each loop, by loop index. */
   List<LoopResources> getLoops();
 
-  /** Returns the directory for the node's identity. Only loop 0 uses it. */
+  /** Returns the directory for the records of the node and of its loops. */
   StorageDirectory getNodeDirectory();
 
   /**

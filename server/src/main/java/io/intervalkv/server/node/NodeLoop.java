@@ -75,6 +75,7 @@ final class NodeLoop implements Acceptor {
               LoopStorage storage =
                   LoopStorage.openStorage(
                       resources,
+                      node.getNodeDirectory(),
                       tuning,
                       cluster.map(),
                       localEndpoint,

@@ -30,6 +30,7 @@ import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
 import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.DamageListener;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.storage.state.ReplicaState;
@@ -80,6 +81,7 @@ public final class ReplicaDriver implements RequestTarget {
   private int successionOffset;
 
   private boolean isClosed;
+  private boolean isDamaged;
   private StateMachine stateMachine;
   private Membership appliedMembership;
   private boolean hasKnownLeader;
@@ -129,6 +131,8 @@ public final class ReplicaDriver implements RequestTarget {
             environment, raft, peers, gate, settings.failureDetection().leaderReturnDelay());
     mover = new ReplicaMover(environment, raft, peers);
     checksums = new ChecksumService(raft, state);
+    isDamaged = state.isAwaitingRewrite();
+    state.setDamageListener(new StateListener());
     applyMap();
   }
 
@@ -260,6 +264,8 @@ public final class ReplicaDriver implements RequestTarget {
     ReplicaStatus.Role role;
     if (gate.isServing()) {
       role = ReplicaStatus.Role.LEADER;
+    } else if (isDamaged) {
+      role = ReplicaStatus.Role.DAMAGED;
     } else if (raft.isRecovering() || !raft.isStateMachineUsable()) {
       role = ReplicaStatus.Role.RECOVERING;
     } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != Endpoints.NONE) {
@@ -303,6 +309,7 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   private void restoreSnapshot(AppliedPosition position, ShardState.MemoryImage image) {
+    isDamaged = false;
     appliedMembership = position.membership();
     stateMachine = environment.createStateMachine(shard, state, image);
     environment.countEvent("snapshots_installed");
@@ -313,6 +320,26 @@ public final class ReplicaDriver implements RequestTarget {
   private void startNextQuantum() {
     quantumBytes = 0;
     raft.resumeApplying();
+  }
+
+  private final class StateListener implements DamageListener {
+    @Override
+    public void onStateUnusable() {
+      isDamaged = true;
+      snapshotReceiver.failTransfer();
+      snapshotSender.cancelTransfers();
+      raft.suspendStateMachine();
+      isServicePending = false;
+      gate.stopService(Endpoints.NONE);
+      tickTimer.recordActivity();
+    }
+
+    @Override
+    public void onStateIntact() {
+      isDamaged = false;
+      environment.countEvent("replicas_resumed");
+      raft.resumeStateMachine();
+    }
   }
 
   private final class Host implements RaftHost {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotReceiver {
   /**
    * RECEIVING becomes FINISHING with the last chunk, and then COMPLETE. It becomes ABORTED on a
-   * timeout or a newer offer.
+   * timeout, a newer offer or damage.
    */
   private enum Phase {
     RECEIVING,
@@ -79,7 +79,7 @@ final class SnapshotReceiver {
   void handleOffer(Peer sender, SnapshotOffer offer) {
     Transfer current = transfer;
     int order = current == null ? -1 : current.compareTo(offer.term(), offer.transferId());
-    if (order > 0 || offer.term() < raft.getTerm()) {
+    if (order > 0 || state.isAwaitingRewrite() || offer.term() < raft.getTerm()) {
       sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
       return;
     }
@@ -124,6 +124,14 @@ final class SnapshotReceiver {
             || transfer.offer.term() < raft.getTerm())) {
       abortTransfer();
     }
+  }
+
+  /** Ends an install, in any phase, that has met damage. */
+  void failTransfer() {
+    if (transfer != null && transfer.phase == Phase.FINISHING) {
+      transfer.phase = Phase.RECEIVING;
+    }
+    abortTransfer();
   }
 
   /** Keeps an install that is finishing from writing to the log of a deleted replica. */

@@ -9,16 +9,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Comparator;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the files of a corrupt node to {@code damaged}, and leaves a directory whose replicas all
- * recover from their peers. The files pass through {@code damaged.tmp}, whose presence makes the
- * next start finish an interrupted move.
+ * Moves the files of a node that has lost both copies of its record to {@code damaged}, and leaves
+ * a directory whose replicas all recover from their peers. The files pass through {@code
+ * damaged.tmp}, whose presence makes the next start finish an interrupted move.
  */
 final class DamagedFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedFiles.class);
@@ -77,24 +75,14 @@ final class DamagedFiles {
             .filter(record -> !record.recoveringShardIds().isEmpty())
             .isPresent();
     if (wasRebuilding && Files.exists(finalPath)) {
-      deleteTree(stagingPath);
+      LocalDirectory.deleteTree(stagingPath);
     } else {
-      deleteTree(finalPath);
+      LocalDirectory.deleteTree(finalPath);
       root.renameFile(STAGING_NAME, FINAL_NAME);
     }
     root.syncDirectory();
     LOGGER.warn(
         "The node rebuilds its replicas from their peers. {} holds the damaged files; delete it once the rebuild has finished",
         finalPath);
-  }
-
-  static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

@@ -1,12 +1,16 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.file.PrivateFiles;
+import io.intervalkv.server.damage.LoopRecord;
+import io.intervalkv.server.damage.LoopRecovery;
+import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.formation.SettingsCheck;
 import io.intervalkv.server.node.NodeConfig;
-import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
+import io.intervalkv.storage.engine.ReplaceableEngine;
+import io.intervalkv.storage.engine.rocksdb.RocksDbDirectory;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
@@ -16,8 +20,10 @@ import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locked data directory of a node. It holds {@code lock}, {@code node.meta}, and for each loop
- * {@code loop-N/log} and {@code loop-N/state}.
+ * The locked data directory of a node. It holds {@code lock}, the records {@code node.*}, and for
+ * each loop {@code loop-N/log} and {@code loop-N/state}.
  */
 final class DataDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -42,14 +48,17 @@ final class DataDirectory implements AutoCloseable {
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   static final String LOOP_PREFIX = "loop-";
+  private static final String LOCK_NAME = "lock";
   private static final String PROBE_NAME = "probe.tmp";
   private static final int PROBE_BYTES = 4096;
 
   private final Path path;
   private final FileChannel lockChannel;
+  private final Object lockFileKey;
 
-  private DataDirectory(Path path, FileChannel lockChannel) {
+  private DataDirectory(Path path, FileChannel lockChannel) throws IOException {
     this.path = path;
+    this.lockFileKey = readLockFileKey(path);
     this.lockChannel = lockChannel;
   }
 
@@ -62,7 +71,7 @@ final class DataDirectory implements AutoCloseable {
       FileChannel lockChannel = null;
       if (LOCKED_PATHS.add(path)) {
         try {
-          lockChannel = tryLockFile(path.resolve("lock"));
+          lockChannel = tryLockFile(path.resolve(LOCK_NAME));
         } finally {
           if (lockChannel == null) {
             LOCKED_PATHS.remove(path);
@@ -112,11 +121,38 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns the device and the inode, which no other file gets while the lock file is open. */
+  private static Object readLockFileKey(Path path) throws IOException {
+    return Files.readAttributes(path.resolve(LOCK_NAME), BasicFileAttributes.class).fileKey();
+  }
+
+  /**
+   * Checks that the path still names the locked directory. Writes to the open files of a deleted
+   * one succeed, but no restart would find them.
+   *
+   * @throws NodeStartupException if it does not
+   */
+  void verifyIdentity() {
+    try {
+      if (readLockFileKey(path).equals(lockFileKey)) {
+        return;
+      }
+    } catch (NoSuchFileException _) {
+      // Reported below.
+    } catch (IOException exception) {
+      throw new StorageIoException("cannot access " + path + ": " + exception, exception);
+    }
+    throw new NodeStartupException(
+        "data directory "
+            + path
+            + " was deleted, moved, unmounted or replaced while the node was running");
+  }
+
   /**
    * Checks the directory against {@code config} without modifying it.
    *
    * @return the loop count that the node must run with
-   * @throws CorruptStorageException if a part of the directory is missing or damaged
+   * @throws CorruptStorageException if the record is lost, or a log that cannot be rebuilt
    */
   int verifyContent(NodeConfig config, int defaultLoopCount) {
     Optional<NodeRecord> storedRecord = NodeRecordFile.readRecord(openNodeDirectory());
@@ -139,13 +175,29 @@ final class DataDirectory implements AutoCloseable {
     int loopCount = isAutomatic ? storedLoopCount : config.loopCount();
     SettingsCheck.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-      for (Path requiredPath : List.of(getLogPath(loopIndex), getStatePath(loopIndex))) {
-        if (!Files.isDirectory(requiredPath)) {
-          throw createIncompleteException(requiredPath + " is missing");
-        }
+      if (!Files.isDirectory(getLogPath(loopIndex))
+          && record.requireCluster().founding().settings().replicationFactor()
+              < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
+        throw createIncompleteException(getLogPath(loopIndex) + " is missing");
       }
     }
     return loopCount;
+  }
+
+  /** Returns the cluster of the node record, unless that has none or is lost. */
+  Optional<KnownCluster> findCluster() {
+    return NodeRecordFile.readIntactRecord(openNodeDirectory()).map(NodeRecord::cluster);
+  }
+
+  /**
+   * Adds the loop records to a directory of version 0.1.0, which has no copy of its node record.
+   */
+  void upgradeContent(int loopCount) {
+    if (Files.notExists(path.resolve(NodeRecordFile.COPY_NAME)) && findCluster().isPresent()) {
+      for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+        LoopRecord.createForExistingLog(openNodeDirectory(), loopIndex);
+      }
+    }
   }
 
   private CorruptStorageException createIncompleteException(String problem) {
@@ -171,15 +223,15 @@ final class DataDirectory implements AutoCloseable {
   /** Deletes the record last, so that it tells the next start to repeat an interrupted call. */
   void deleteNodeFiles() {
     StorageDirectory root = openNodeDirectory();
-    try {
-      for (String name : root.listFiles()) {
-        if (name.startsWith(LOOP_PREFIX)) {
-          DamagedFiles.deleteTree(path.resolve(name));
-        }
-      }
-    } catch (IOException exception) {
-      throw new StorageIoException("cannot empty " + path + ": " + exception, exception);
-    }
+    root.listFiles().stream()
+        .filter(name -> name.startsWith(LOOP_PREFIX))
+        .forEach(name -> LocalDirectory.deleteTree(path.resolve(name)));
+    root.syncDirectory();
+    root.listFiles().stream()
+        .filter(
+            name ->
+                name.startsWith(LoopRecord.NAME_PREFIX) || name.equals(NodeRecordFile.COPY_NAME))
+        .forEach(root::deleteFile);
     root.syncDirectory();
     root.deleteFile(NodeRecordFile.FILE_NAME);
     root.syncDirectory();
@@ -200,13 +252,14 @@ final class DataDirectory implements AutoCloseable {
 
   /**
    * Returns why the disk cannot take {@code requiredBytes}, or null after a synced test write. On a
-   * full disk it first deletes the trash files of the engines, which must be closed.
+   * full disk it first deletes the unused files of the engines, which must be closed.
    */
   @Nullable String findWriteError(long requiredBytes) {
     try {
+      verifyIdentity();
       if (getFreeBytes() < requiredBytes) {
         for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {
-          RocksDbEngine.deleteTrashFiles(getStatePath(loopIndex));
+          RocksDbDirectory.deleteUnusedFiles(path.resolve(LOOP_PREFIX + loopIndex));
         }
       }
       long freeBytes = getFreeBytes();
@@ -234,9 +287,13 @@ final class DataDirectory implements AutoCloseable {
     return LocalDirectory.openDirectory(getLogPath(loopIndex));
   }
 
-  RocksDbEngine openEngine(int loopIndex, RocksDbResources resources) {
-    LocalDirectory.openDirectory(getStatePath(loopIndex));
-    return RocksDbEngine.openEngine(getStatePath(loopIndex), resources);
+  ReplaceableEngine openEngine(int loopIndex, RocksDbResources resources) {
+    boolean isRebuildable =
+        findCluster()
+            .filter(cluster -> cluster.founding().settings().replicationFactor() == 1)
+            .isEmpty();
+    return new ReplaceableEngine(
+        new RocksDbDirectory(path.resolve(LOOP_PREFIX + loopIndex), resources, isRebuildable));
   }
 
   private Path getLogPath(int loopIndex) {

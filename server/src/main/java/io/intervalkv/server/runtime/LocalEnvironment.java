@@ -6,7 +6,7 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
-import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.transport.Acceptor;
@@ -56,7 +56,7 @@ final class LocalEnvironment implements NodeEnvironment {
   }
 
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
-  void addLoop(StorageEngine engine) {
+  void addLoop(ReplaceableEngine engine) {
     String name = "loop-" + loops.size();
     NettyEventLoop nettyLoop = new NettyEventLoop(name, false, tls, stopSignal::reportFailure);
     nettyLoops.add(nettyLoop);

@@ -1,12 +1,15 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
-import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.transport.tls.TlsDirectory;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One {@link Node} with its threads, sockets and databases, from its start to its first error. */
 final class NodeRun {
   private static final long MAX_DRAIN_MILLIS = 1000;
+  private static final Duration IDENTITY_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final StopSignal stopSignal = new StopSignal();
 
@@ -69,11 +73,16 @@ final class NodeRun {
     stopSignal.requestStop();
   }
 
-  /** Waits for an error or a stop request, closes everything, and returns the first error. */
-  Optional<Throwable> awaitTermination() {
+  /**
+   * Waits for an error, the loss of {@code directory} or a stop request, closes everything, and
+   * returns the first error.
+   */
+  Optional<Throwable> awaitTermination(DataDirectory directory) {
     try {
-      stopSignal.awaitStop();
-    } catch (InterruptedException exception) {
+      while (!stopSignal.awaitStop(IDENTITY_CHECK_INTERVAL)) {
+        directory.verifyIdentity();
+      }
+    } catch (InterruptedException | NodeStartupException | StorageIoException exception) {
       stopSignal.reportFailure(exception);
     }
     releaseResources();
@@ -86,11 +95,12 @@ final class NodeRun {
       @Nullable TlsDirectory tls,
       DataDirectory directory) {
     int loopCount = directory.verifyContent(config, NodeServer.getDefaultLoopCount());
+    directory.upgradeContent(loopCount);
     DescriptorBudget descriptors = DescriptorBudget.createForProcess(loopCount, tls != null);
     RocksDbResources engineResources =
         new RocksDbResources(config.getEngineCacheBytes(), descriptors.fileCountPerEngine());
     resources.push(engineResources);
-    List<StorageEngine> engines = new ArrayList<>();
+    List<ReplaceableEngine> engines = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       engines.add(directory.openEngine(loopIndex, engineResources));
       resources.push(engines.getLast());

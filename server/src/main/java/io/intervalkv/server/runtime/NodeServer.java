@@ -1,12 +1,13 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.formation.ClusterSettings;
-import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
+import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
@@ -28,15 +29,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A disk error closes the node and all of its files, so that no failed write or sync is repeated
  * on its descriptor. The server then refuses connections with the reason until the disk accepts
- * writes, and starts the node again, after corruption on empty directories.
+ * writes, and starts the node again. A node repairs damaged files itself, unless it has lost its
+ * record.
  */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int CORES_PER_LOOP = 4;
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
-
-  /** A recovering replica does not count, so the others must form a majority without it. */
-  private static final int MIN_REBUILD_REPLICATION_FACTOR = 3;
 
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
@@ -169,6 +168,7 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void startRun() {
+    directory.verifyIdentity();
     if (NodeRecordFile.hasObsoleteId(directory.openNodeDirectory())) {
       directory.deleteNodeFiles();
     }
@@ -205,7 +205,7 @@ public final class NodeServer implements AutoCloseable {
 
   private void awaitRun(NodeRun currentRun) {
     long startNanos = System.nanoTime();
-    Optional<Throwable> failure = currentRun.awaitTermination();
+    Optional<Throwable> failure = currentRun.awaitTermination(directory);
     run = null;
     if (System.nanoTime() - startNanos > STABLE_RUN_DURATION.toNanos()) {
       restartDelay = PROBE_INTERVAL;
@@ -232,13 +232,13 @@ public final class NodeServer implements AutoCloseable {
     }
     if (failure instanceof CorruptStorageException) {
       int replicationFactor = findReplicationFactor();
-      if (replicationFactor < MIN_REBUILD_REPLICATION_FACTOR) {
+      if (replicationFactor < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
         throw new NodeStartupException(
             "%s. With replication factor %d, the node cannot be rebuilt from other replicas. Its files were left as they are"
                 .formatted(failure.getMessage(), replicationFactor),
             failure);
       }
-      isRebuildRequired = true;
+      isRebuildRequired = directory.findCluster().isEmpty();
     } else if (!(failure instanceof StorageIoException)) {
       closeSignal.reportFailure(failure);
       return;
@@ -247,15 +247,15 @@ public final class NodeServer implements AutoCloseable {
     LOGGER.error("The node has stopped after a {}", diskError);
   }
 
-  /** A joined node whose record is damaged too assumes the default. */
+  /** A node that has lost its record assumes the configured value. */
   private int findReplicationFactor() {
-    if (config.cluster() instanceof ClusterSettings settings) {
-      return settings.replicationFactor();
-    }
-    return NodeRecordFile.readIntactRecord(directory.openNodeDirectory())
-        .map(NodeRecord::cluster)
+    return directory
+        .findCluster()
         .map(cluster -> cluster.founding().settings().replicationFactor())
-        .orElse(ClusterSettings.DEFAULT_REPLICATION_FACTOR);
+        .orElse(
+            config.cluster() instanceof ClusterSettings settings
+                ? settings.replicationFactor()
+                : ClusterSettings.DEFAULT_REPLICATION_FACTOR);
   }
 
   /** Returns false if the server was closed first. */

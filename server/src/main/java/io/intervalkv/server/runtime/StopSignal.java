@@ -25,10 +25,6 @@ final class StopSignal {
     return latch.getCount() == 0;
   }
 
-  void awaitStop() throws InterruptedException {
-    latch.await();
-  }
-
   /** Returns whether a stop was requested within {@code timeout}. */
   boolean awaitStop(Duration timeout) throws InterruptedException {
     return latch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);

@@ -7,6 +7,8 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.server.node.NodeEnvironment;
 import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.engine.MemoryEngineDirectory;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
@@ -47,7 +49,7 @@ class LocalEnvironmentTest {
       LocalEnvironment environment =
           new LocalEnvironment(address, ConnectionLimits.DEFAULT, null, directory, stopSignal);
       try {
-        environment.addLoop(new MemoryEngine());
+        environment.addLoop(new ReplaceableEngine(new MemoryEngineDirectory(new MemoryEngine())));
         environment.listen(List.of((_, _) -> failingListener));
         NodeEnvironment.LoopResources resources = environment.getLoops().getFirst();
         resources.eventLoop().execute(() -> sendTwoFrames(resources, address));
@@ -72,7 +74,7 @@ class LocalEnvironmentTest {
               null,
               directory,
               stopSignal);
-      environment.addLoop(new MemoryEngine());
+      environment.addLoop(new ReplaceableEngine(new MemoryEngineDirectory(new MemoryEngine())));
       environment
           .getLoops()
           .getFirst()

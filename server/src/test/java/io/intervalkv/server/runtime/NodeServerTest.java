@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.storage.file.CorruptStorageException;
@@ -19,7 +20,10 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeServerTest {
   private static final Key KEY = Key.of("key");
@@ -72,6 +76,7 @@ class NodeServerTest {
     NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
     Path dataDirectory = cluster.getDirectory(1);
     Path recordFile = dataDirectory.resolve("node.meta");
+    Files.delete(dataDirectory.resolve(NodeRecordFile.COPY_NAME));
     Path savedRecordFile = Files.move(recordFile, directory.resolve("saved-record"));
     verifyStartFails(config, dataDirectory, "no record of its cluster");
 
@@ -107,6 +112,25 @@ class NodeServerTest {
           .hasMessageContaining("replication factor 1");
     }
     assertThat(segment).hasBinaryContent(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsWhenItsDirectoryIsMovedOrReplaced(boolean isReplaced) throws IOException {
+    cluster.stopNodes(1);
+    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
+    Path dataDirectory = cluster.getDirectory(1);
+    try (NodeServer server = NodeServer.start(config, cluster.getAddress(1), dataDirectory)) {
+      verifyValue();
+      Files.move(dataDirectory, directory.resolve("moved"));
+      if (isReplaced) {
+        Files.createFile(Files.createDirectory(dataDirectory).resolve("lock"));
+      }
+      assertThat(server.awaitTermination().orElseThrow())
+          .hasMessageContaining("was deleted, moved, unmounted or replaced");
+    }
+    assertThat(dataDirectory.resolve("loop-0")).doesNotExist();
   }
 
   private void verifyStartFails(NodeConfig config, Path dataDirectory, String expectedMessage) {

@@ -27,12 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreeNodeClusterTest {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
@@ -160,7 +162,8 @@ class ThreeNodeClusterTest {
   }
 
   @Test
-  void rebuildsRunningNodeThatReadsCorruptLogEntry() throws IOException, InterruptedException {
+  void leaderThatReadsCorruptLogEntrySendsSnapshotInstead()
+      throws IOException, InterruptedException {
     // With one retained segment, node 1 may truncate the entry, and send a snapshot instead.
     stopCluster();
     startCluster(
@@ -176,13 +179,16 @@ class ThreeNodeClusterTest {
     client.commitValues(values);
     committedValues.putAll(values);
     verifyValues();
-    cluster.stopNodes(2);
-    assertThat(corruptLogFiles(cluster.getDirectory(1), "#".repeat(1000))).isPositive();
-
-    // Only node 1 can win the election, and it must then send the entry to node 3.
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(corruptLogFiles(cluster.getDirectory(nodeId), "#".repeat(1000))).isPositive();
+    }
     cluster.startNodes(3);
-    waitUntil(() -> Files.isDirectory(cluster.getDirectory(1).resolve("damaged")));
-    cluster.startNodes(2);
+
+    waitUntil(() -> getCounter(3, "snapshots_installed") > 0);
+    waitUntil(
+        () ->
+            getCounter(1, CounterNames.DAMAGED_STORES) + getCounter(2, CounterNames.DAMAGED_STORES)
+                == 0);
     verifyValues();
     waitUntil(this::hasPreferredLeaders);
     cluster.stopNodes(2);
@@ -192,7 +198,7 @@ class ThreeNodeClusterTest {
   /** Values of 100 bytes are in table files, and those of 16 KiB in blob files. */
   @ParameterizedTest
   @CsvSource({"sst, 100", "blob, 16384"})
-  void rebuildsRunningNodeThatReadsDamagedStateFile(String extension, int valueBytes)
+  void replacesDatabaseOfRunningNodeThatReadsDamagedStateFile(String extension, int valueBytes)
       throws Exception {
     commitTransactions(5, valueBytes);
     // The restart empties the caches, and the large values cause a flush of each store before it.
@@ -202,16 +208,44 @@ class ThreeNodeClusterTest {
     cluster.stopNodes(1);
     cluster.startNodes(1);
     waitUntil(this::hasPreferredLeaders);
-    assertThat(cluster.getDirectory(1).resolve("damaged")).doesNotExist();
+    assertThat(getCounter(1, CounterNames.STATE_REWRITES)).isZero();
     for (Path file : listStateFiles(extension)) {
       Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
     }
 
     verifyValues();
-    waitUntil(() -> Files.isDirectory(cluster.getDirectory(1).resolve("damaged")));
+    // The damaged databases are deleted once all replicas are complete.
+    waitUntil(
+        () ->
+            IntStream.range(0, TestCluster.LOOP_COUNT)
+                .allMatch(
+                    index ->
+                        Files.notExists(
+                            cluster.getDirectory(1).resolve("loop-" + index, "state"))));
+    assertThat(getCounter(1, CounterNames.STATE_REWRITES)).isEqualTo(TestCluster.LOOP_COUNT);
     waitUntil(this::hasPreferredLeaders);
     cluster.stopNodes(2);
     verifyValues();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loop-0/log", "loop-0/state", "loop-1", "node.meta", "node.loop-0.meta"})
+  void recoversFromMissingFilesWithoutDiscardingTheOthers(String name) throws Exception {
+    commitTransactions(30, 16 << 10);
+    cluster.stopNodes(1);
+    LocalDirectory.deleteTree(cluster.getDirectory(1).resolve(name));
+    cluster.startNodes(1);
+
+    waitUntil(this::hasPreferredLeaders);
+    waitUntil(() -> getRoles(1).stream().allMatch(ReplicaStatus.Role::isHealthy));
+    assertThat(cluster.getDirectory(1).resolve(name)).exists();
+    assertThat(cluster.getDirectory(1).resolve("damaged")).doesNotExist();
+    cluster.stopNodes(2);
+    verifyValues();
+  }
+
+  private long getCounter(int nodeId, String name) {
+    return client.getStatus(nodeId).counters().getOrDefault(name, 0L);
   }
 
   private List<Path> listStateFiles(String extension) throws IOException {

@@ -18,6 +18,9 @@ import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.simulation.runtime.SimulatedExecutor;
 import io.intervalkv.simulation.runtime.SimulatedProcess;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.engine.MemoryEngineDirectory;
+import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.file.StorageDirectory;
@@ -30,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -47,6 +52,11 @@ public final class SimulatedNode {
   private boolean isPowerLossPending;
   private boolean isDiskFailing;
   private boolean isDamaged;
+
+  /** Whether only the next start may find some damage. */
+  private boolean isDamageLatent;
+
+  private final Set<Integer> damagedShardIds = new TreeSet<>();
   private boolean isLost;
   private boolean isRemoved;
 
@@ -131,6 +141,7 @@ public final class SimulatedNode {
       return;
     }
     isRemoved = false;
+    isDamageLatent = false;
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
     SimulatedProcess process = new SimulatedProcess(machine, config.loopCount());
@@ -191,6 +202,22 @@ public final class SimulatedNode {
     isDamaged = true;
   }
 
+  /** Records damage, which may affect any replica, to the files of a process that keeps running. */
+  public void markDamaged(boolean isLatent) {
+    isDamaged = true;
+    isDamageLatent |= isLatent;
+  }
+
+  /** Records damage to the state of one replica. */
+  public void markShardDamaged(int shardId) {
+    damagedShardIds.add(shardId);
+  }
+
+  /** Is like {@link #isMissingData()}, but ignores the damaged states of other shards. */
+  public boolean isMissingShard(int shardId) {
+    return isMissingData() && (isLost || isDamaged || damagedShardIds.contains(shardId));
+  }
+
   /** Fails file operations until {@link #start}. The first failure ends the process. */
   public void failDisk(InMemoryDirectory.Fault fault, int successCount) {
     isDiskFailing = true;
@@ -209,9 +236,17 @@ public final class SimulatedNode {
         addLoopStatuses(status)
             && listMaps().stream().allMatch(map -> map.getEpoch() >= lastEpoch)
             && status.counters().getOrDefault(CounterNames.UNCHECKED_REPLICAS, 0L) == 0
+            && status.counters().getOrDefault(CounterNames.DAMAGED_STORES, 0L) == 0
+            && disk.engines().stream().noneMatch(MemoryEngine::isDamaged)
             && status.replicas().stream()
-                .noneMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
-    isDamaged &= !isRecovered;
+                .noneMatch(
+                    replica ->
+                        replica.role() == ReplicaStatus.Role.RECOVERING
+                            || replica.role() == ReplicaStatus.Role.DAMAGED);
+    isDamaged &= !isRecovered || isDamageLatent;
+    if (isRecovered) {
+      damagedShardIds.clear();
+    }
     return isRecovered;
   }
 
@@ -219,7 +254,8 @@ public final class SimulatedNode {
    * Returns whether the disk is lost, or was damaged and has not been seen with current data since.
    */
   boolean isMissingData() {
-    return isLost || (isDamaged && !isRecovered());
+    return isLost
+        || ((isDamaged || !damagedShardIds.isEmpty()) && (!isRecovered() || isDamageLatent));
   }
 
   /** Returns whether {@code status} would name the command that confirms this node's disk. */
@@ -285,7 +321,9 @@ public final class SimulatedNode {
       kill();
       return true;
     }
-    if (isDamaged && exception instanceof CorruptStorageException) {
+    if (isDamaged
+        && exception instanceof CorruptStorageException
+        && NodeRecordFile.readIntactRecord(disk.nodeDirectory()).isEmpty()) {
       trace.recordEvent("node.rebuild", exception);
       rebuildDisk();
       return true;
@@ -306,7 +344,7 @@ public final class SimulatedNode {
     }
   }
 
-  /** Does what the production server does after corruption. */
+  /** Does what the production server does after the loss of its record. */
   private void rebuildDisk() {
     SimulatedDisk empty = SimulatedDisk.createEmpty(config.loopCount(), random);
     replaceDisk(
@@ -345,7 +383,8 @@ public final class SimulatedNode {
                     executor,
                     executor),
                 disk.logDirectories().get(loops.size()),
-                disk.engines().get(loops.size())));
+                new ReplaceableEngine(
+                    new MemoryEngineDirectory(disk.engines().get(loops.size())))));
       }
     }
 

@@ -70,7 +70,7 @@ final class DiskDamage {
     return true;
   }
 
-  private static boolean isInFormedCluster(SimulatedNode node) {
+  static boolean isInFormedCluster(SimulatedNode node) {
     return node.getReplicas().stream().anyMatch(replica -> replica.term() > 0);
   }
 

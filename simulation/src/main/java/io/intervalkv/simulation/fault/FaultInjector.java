@@ -44,6 +44,7 @@ public final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final ClockFaults clockFaults;
   private final DiskDamage diskDamage;
+  private final PartialDamage partialDamage;
   private final @Nullable MembershipFaults membershipFaults;
   private long nextMembershipEntryFaultNanos;
   private boolean isStopped;
@@ -64,6 +65,7 @@ public final class FaultInjector {
     this.networkFaults = new NetworkFaults(cluster, random, repairs);
     this.clockFaults = new ClockFaults(scheduler.getTrace(), random, repairs);
     this.diskDamage = new DiskDamage(cluster);
+    this.partialDamage = new PartialDamage(cluster);
     this.membershipFaults = random.nextBoolean() ? new MembershipFaults(cluster) : null;
   }
 
@@ -168,6 +170,13 @@ public final class FaultInjector {
       }
       case CORRUPTED_FILE -> {
         if (cluster.canWipeDisk(node) && diskDamage.corruptFile(node)) {
+          restartWithCrashes(node, duration);
+        }
+      }
+      case CORRUPTED_STATES -> drawSeveral(nodes).forEach(partialDamage::corruptState);
+      case CORRUPTED_OPEN_LOG -> partialDamage.corruptOpenLog(node);
+      case LOST_FILES -> {
+        if (partialDamage.loseFiles(node)) {
           restartWithCrashes(node, duration);
         }
       }

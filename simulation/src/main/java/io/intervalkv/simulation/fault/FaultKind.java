@@ -17,6 +17,12 @@ enum FaultKind {
   OLD_DISK,
   /** One byte of a log or of the node record changes. */
   CORRUPTED_FILE,
+  /** Several nodes, which keep running, get damage in the states of different shards. */
+  CORRUPTED_STATES,
+  /** One byte of the log of a running node changes. */
+  CORRUPTED_OPEN_LOG,
+  /** A node restarts without the log or the state of one loop, or without its record. */
+  LOST_FILES,
   /** A sync fails, or the disk is full. The machine and its page cache survive. */
   FAILING_DISK,
   PAUSE,

@@ -5,11 +5,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Carries the result of a blocking read, or its checksum error, to the event loop. */
-final class CheckedReads {
+public final class CheckedReads {
   private CheckedReads() {}
 
   /** Runs {@code read}, and returns the action that passes its result to one of the callbacks. */
-  static <T> Runnable runRead(
+  public static <T> Runnable runRead(
       Supplier<T> read, Consumer<T> callback, Consumer<CorruptStorageException> onDamage) {
     try {
       T result = read.get();

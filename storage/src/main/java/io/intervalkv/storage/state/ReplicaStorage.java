@@ -2,10 +2,7 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.raft.AppliedPosition;
-import io.intervalkv.raft.LogPosition;
-import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineWriter;
@@ -53,7 +50,8 @@ final class ReplicaStorage {
     garbageCollector = new GarbageCollector(keys);
 
     byte[] positionBytes = getMetadata(ReplicaKeys.POSITION);
-    AppliedPosition position = positionBytes == null ? null : decodePosition(positionBytes);
+    AppliedPosition position =
+        positionBytes == null ? null : PositionFormat.decodePosition(positionBytes);
     if (getMetadata(ReplicaKeys.INSTALL_MARKER) != null) {
       return LoadedState.createIncomplete(position);
     }
@@ -122,7 +120,8 @@ final class ReplicaStorage {
       storedBounds = replicaBatch.bounds();
       putMetadata(ReplicaKeys.BOUNDS, storedBounds.encodeToBytes(), batch);
     }
-    putMetadata(ReplicaKeys.POSITION, encodePosition(replicaBatch.position()), batch);
+    putMetadata(
+        ReplicaKeys.POSITION, PositionFormat.encodePosition(replicaBatch.position()), batch);
   }
 
   /** Writes in key order, in which the engine inserts fastest, and mostly one entry per key. */
@@ -177,7 +176,7 @@ final class ReplicaStorage {
     EngineBatch batch = new EngineBatch();
     putMetadata(ReplicaKeys.INSTALL_MARKER, new byte[0], batch);
     if (position != null) {
-      putMetadata(ReplicaKeys.POSITION, encodePosition(position), batch);
+      putMetadata(ReplicaKeys.POSITION, PositionFormat.encodePosition(position), batch);
     }
     engine.write(batch);
   }
@@ -188,7 +187,7 @@ final class ReplicaStorage {
           engine.toString(), "the old rows of " + keys + " cannot be found");
     }
     EngineBatch batch = new EngineBatch();
-    putMetadata(ReplicaKeys.POSITION, encodePosition(position), batch);
+    putMetadata(ReplicaKeys.POSITION, PositionFormat.encodePosition(position), batch);
     batch.delete(KeySpace.METADATA, keys.createKey(ReplicaKeys.INSTALL_MARKER));
     engine.write(batch);
     return loadState();
@@ -205,19 +204,5 @@ final class ReplicaStorage {
     EngineBatch batch = new EngineBatch();
     keys.findAllRanges(engine).forEach(range -> range.addDeletion(batch));
     return batch;
-  }
-
-  private static byte[] encodePosition(AppliedPosition appliedPosition) {
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeLong(appliedPosition.position().index());
-    writer.writeLong(appliedPosition.position().term());
-    writer.writeBytes(appliedPosition.membership().encodeToBytes());
-    return writer.toByteArray();
-  }
-
-  private static AppliedPosition decodePosition(byte[] bytes) {
-    BinaryReader reader = new BinaryReader(bytes);
-    LogPosition position = new LogPosition(reader.readLong(), reader.readLong());
-    return new AppliedPosition(position, Membership.decode(reader.readBytes()));
   }
 }

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -130,6 +131,16 @@ public final class StateStore {
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(position);
     replica.restoreState(loaded);
     return new RecoveredReplica(replica, position, loaded.memoryImage(), true);
+  }
+
+  /** Is like {@link #listStoredShardIds}, but empty if the store is too damaged to tell. */
+  public Optional<List<Integer>> findStoredShardIds() {
+    try {
+      return Optional.of(listStoredShardIds(engine));
+    } catch (CorruptStorageException exception) {
+      damage.reportDamage(exception);
+      return Optional.empty();
+    }
   }
 
   /** Returns the ids of the shards that have stored data, in ascending order. Blocks. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +29,11 @@ final class StoreDamage {
       Collections.synchronizedMap(new LinkedHashMap<>());
 
   private final List<Runnable> deferredActions = new ArrayList<>();
-  private boolean isDamaged;
+  private @Nullable CorruptStorageException firstError;
   private int rewriteCount;
 
-  boolean isDamaged() {
-    return isDamaged;
+  @Nullable CorruptStorageException getFirstError() {
+    return firstError;
   }
 
   /** Identifies the engine that a read which starts now will use, or an earlier one. */
@@ -45,9 +46,8 @@ final class StoreDamage {
   }
 
   void reportDamage(CorruptStorageException cause) {
-    if (!isDamaged) {
-      isDamaged = true;
-      LOGGER.error("{}. Its intact replicas are copied to a new database", cause.getMessage());
+    if (firstError == null) {
+      firstError = cause;
     }
   }
 
@@ -61,7 +61,7 @@ final class StoreDamage {
     }
     if (replica.isComplete() && suspendedReplicas.add(replica)) {
       replica.notifyListener(DamageListener::onStateUnusable);
-      if (!isDamaged) {
+      if (firstError == null) {
         resumeReplicas();
       }
     }
@@ -86,7 +86,7 @@ final class StoreDamage {
 
   /** Runs {@code action} now, or after the rewrite if the store is damaged. */
   void runWhenIntact(Runnable action) {
-    if (isDamaged) {
+    if (firstError != null) {
       deferredActions.add(action);
     } else {
       action.run();
@@ -97,7 +97,7 @@ final class StoreDamage {
     LOGGER.info(
         "The damaged database is replaced. {} of its replicas need a snapshot",
         removalsByLostReplica.size());
-    isDamaged = false;
+    firstError = null;
     rewriteCount++;
     removalsByLostReplica.keySet().forEach(ReplicaState::markPositionFlushed);
     removalsByLostReplica.clear();

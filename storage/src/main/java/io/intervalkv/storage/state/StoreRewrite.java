@@ -8,6 +8,7 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +48,9 @@ public final class StoreRewrite {
     damage.reportDamage(cause);
   }
 
-  /** Returns true from the first checksum error to the end of the rewrite. */
-  public boolean isStoreDamaged() {
-    return damage.isDamaged();
+  /** Returns the first checksum error since the last rewrite. */
+  public @Nullable CorruptStorageException findDamage() {
+    return damage.getFirstError();
   }
 
   public int getRewriteCount() {
@@ -57,7 +58,9 @@ public final class StoreRewrite {
   }
 
   public void startIfRequired() {
-    if (damage.isDamaged() && !isRunning) {
+    CorruptStorageException cause = findDamage();
+    if (cause != null && !isRunning) {
+      LOGGER.error("{}. The intact replicas are copied to a new database", cause.getMessage());
       isRunning = true;
       createReplacement();
     }

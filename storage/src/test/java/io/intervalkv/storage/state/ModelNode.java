@@ -208,7 +208,7 @@ final class ModelNode {
     runtime.runUntil(
         () -> {
           startRewriteIfDamaged();
-          return !rewrite.isStoreDamaged();
+          return rewrite.findDamage() == null;
         });
   }
 

@@ -30,12 +30,18 @@ public final class RocksDbDirectory implements EngineDirectory {
   private final Path path;
   private final RocksDbResources resources;
   private final StorageDirectory directory;
+  private final boolean isRebuildable;
   private int generation;
   private @Nullable RocksDbEngine engine;
   private @Nullable RocksDbEngine replacement;
 
-  /** Creates the loop directory {@code path} if necessary. */
-  public RocksDbDirectory(Path path, RocksDbResources resources) {
+  /**
+   * Creates the loop directory {@code path} if necessary.
+   *
+   * @param isRebuildable if false, {@link #openEngine} throws instead of starting an empty database
+   */
+  public RocksDbDirectory(Path path, RocksDbResources resources, boolean isRebuildable) {
+    this.isRebuildable = isRebuildable;
     this.path = path;
     this.resources = resources;
     this.directory = LocalDirectory.openDirectory(path);
@@ -58,6 +64,9 @@ public final class RocksDbDirectory implements EngineDirectory {
     try {
       engine = openDatabase(generation);
     } catch (CorruptStorageException exception) {
+      if (!isRebuildable) {
+        throw exception;
+      }
       LOGGER.error(
           "{}. The loop keeps its log, and starts with an empty state", exception.getMessage());
       advanceGeneration();

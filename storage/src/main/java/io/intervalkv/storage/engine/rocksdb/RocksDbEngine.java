@@ -134,7 +134,7 @@ public final class RocksDbEngine implements StorageEngine {
    * Deletes the compacted files that the closed database in {@code directory} had not deleted yet.
    * RocksDB resumes their deletion only after a successful open, which needs free space.
    */
-  public static void deleteTrashFiles(Path directory) {
+  static void deleteTrashFiles(Path directory) {
     if (!Files.isDirectory(directory)) {
       return;
     }

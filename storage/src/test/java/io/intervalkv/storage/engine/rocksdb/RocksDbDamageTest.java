@@ -195,7 +195,8 @@ class RocksDbDamageTest {
   }
 
   private ReplaceableEngine openEngine() {
-    return new ReplaceableEngine(new RocksDbDirectory(directory, resources));
+    return new ReplaceableEngine(
+        new RocksDbDirectory(directory, resources, /* isRebuildable= */ true));
   }
 
   private static void writeTables(StorageEngine engine) {

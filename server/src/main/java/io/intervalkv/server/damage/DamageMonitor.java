@@ -1,0 +1,211 @@
+package io.intervalkv.server.damage;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.storage.engine.ReplaceableEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.state.CheckedReads;
+import io.intervalkv.storage.state.StateStore;
+import io.intervalkv.storage.state.StoreRewrite;
+import io.intervalkv.storage.wal.WriteAheadLog;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks for damage in the files of one running loop, and drives their repair. Confined to the loop.
+ */
+public final class DamageMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamageMonitor.class);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long NODE_SCRUB_BYTES_PER_SECOND = 4 << 20;
+
+  /** The open storage of the loop. */
+  public record Storage(
+      LoopRecord record,
+      StorageDirectory logDirectory,
+      WriteAheadLog log,
+      ReplaceableEngine engine,
+      StateStore stateStore) {}
+
+  private final Storage storage;
+  private final LoopRecord record;
+  private final BlockingExecutor executor;
+  private final boolean hasOtherReplicas;
+  private final BooleanSupplier areReplicasComplete;
+  private final StoreRewrite rewrite;
+  private final Scrubber scrubber;
+  private long nextCheckNanos;
+  private boolean isCheckRunning;
+  private boolean hasLostLog;
+  private boolean hasUnrepairableFile;
+
+  /**
+   * The rewrite count when the replaced files were last deleted. An earlier process may have left
+   * some.
+   */
+  private int cleanedRewriteCount = -1;
+
+  /** The rewrite count of the database to which the scrub position refers. */
+  private int scrubbedRewriteCount;
+
+  /**
+   * @param areReplicasComplete tells whether all replicas have their state and have caught up
+   */
+  public DamageMonitor(
+      EventLoop loop,
+      BlockingExecutor executor,
+      Storage storage,
+      ClusterMap map,
+      int nodeId,
+      BooleanSupplier areReplicasComplete) {
+    this.storage = storage;
+    this.record = storage.record;
+    this.executor = executor;
+    this.hasOtherReplicas = map.getMetadataShard().replicas().size() > 1;
+    this.areReplicasComplete = areReplicasComplete;
+    this.rewrite = new StoreRewrite(storage.stateStore, storage.engine);
+    this.scrubber =
+        new Scrubber(
+            loop,
+            record,
+            this::scrubState,
+            storage.log.getScrubber()::scrubFile,
+            NODE_SCRUB_BYTES_PER_SECOND / map.getNode(nodeId).loopCount());
+    nextCheckNanos = loop.getMonotonicNanos() + CHECK_INTERVAL_NANOS;
+    if (record.isStateDamaged) {
+      rewrite.reportDamage(
+          new CorruptStorageException(storage.engine.toString(), "its repair was interrupted"));
+    }
+  }
+
+  /**
+   * Passes the shards that have lost log entries to {@code restartCheck}, which must write that to
+   * the log before it returns.
+   */
+  public void reportLostLogs(Consumer<Set<Integer>> restartCheck) {
+    restartCheck.accept(new TreeSet<>(record.lostLogShardIds));
+    hasLostLog = !record.lostLogShardIds.isEmpty();
+    if (hasLostLog) {
+      storage.log.runAfterDurable(
+          () -> {
+            record.lostLogShardIds.clear();
+            record.saveFile(() -> hasLostLog = false);
+          });
+    }
+  }
+
+  public void tick(long nowNanos) {
+    CorruptStorageException damage = rewrite.findDamage();
+    if (damage != null && !hasOtherReplicas) {
+      // A rewrite would drop the readable rows of a damaged replica, which have no other copy.
+      throw damage;
+    }
+    if (record.isStateDamaged != (damage != null)) {
+      record.isStateDamaged = damage != null;
+      record.saveFile(() -> {});
+    }
+    scrubber.tick(nowNanos);
+    // A running check may delete the replaced databases.
+    if (!isCheckRunning) {
+      rewrite.startIfRequired();
+      if (nowNanos >= nextCheckNanos) {
+        nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        checkFiles();
+      }
+    }
+  }
+
+  public void addCounters(Map<String, Long> counters) {
+    boolean hasDamagedState = rewrite.findDamage() != null || hasUnrepairableFile;
+    boolean hasDamagedLog = hasLostLog || storage.log.getScrubber().hasDamagedSegment();
+    counters.merge(
+        CounterNames.DAMAGED_STORES,
+        (hasDamagedState ? 1L : 0L) + (hasDamagedLog ? 1 : 0),
+        Long::sum);
+    counters.merge(CounterNames.STATE_REWRITES, (long) rewrite.getRewriteCount(), Long::sum);
+    counters.merge(CounterNames.SCRUBBED_BYTES, scrubber.getVerifiedBytes(), Long::sum);
+    counters.merge(
+        CounterNames.SCRUB_COMPLETION_MICROS,
+        Math.max(0, record.scrubProgress.completionMicros()),
+        Math::min);
+  }
+
+  private void checkFiles() {
+    isCheckRunning = true;
+    int rewriteCount = rewrite.getRewriteCount();
+    boolean isCleanupDue =
+        cleanedRewriteCount < rewriteCount
+            && rewrite.findDamage() == null
+            && areReplicasComplete.getAsBoolean();
+    submitCheck(
+        () -> {
+          storage.engine.checkFiles();
+          boolean isCleaned = storage.engine.closePredecessors() && isCleanupDue;
+          if (isCleaned) {
+            storage.engine.deletePredecessors();
+            LogCopy.deleteFiles(storage.logDirectory);
+          }
+          return isCleaned;
+        },
+        false,
+        rewrite::reportDamage,
+        isCleaned -> {
+          cleanedRewriteCount = isCleaned ? rewriteCount : cleanedRewriteCount;
+          storage.log.getScrubber().checkFileNames(() -> isCheckRunning = false);
+        });
+  }
+
+  private void scrubState(ScrubPosition position, Consumer<ScrubStep> callback) {
+    // A rewrite reads all entries itself, and its files have other numbers.
+    if (rewrite.findDamage() != null || scrubbedRewriteCount < rewrite.getRewriteCount()) {
+      scrubbedRewriteCount = rewrite.getRewriteCount();
+      callback.accept(ScrubStep.END);
+    } else {
+      submitCheck(
+          () -> storage.engine.scrubFile(position),
+          ScrubStep.END,
+          this::handleScrubError,
+          callback);
+    }
+  }
+
+  private void handleScrubError(CorruptStorageException error) {
+    if (hasOtherReplicas) {
+      rewrite.reportDamage(error);
+    } else {
+      hasUnrepairableFile = true;
+      LOGGER.error(
+          "{}. It has no other replica, and the node stops when it needs that data",
+          error.getMessage());
+    }
+  }
+
+  /** Runs {@code check} in the background. After damage, {@code callback} gets {@code fallback}. */
+  private <T> void submitCheck(
+      Supplier<T> check,
+      T fallback,
+      Consumer<CorruptStorageException> onDamage,
+      Consumer<T> callback) {
+    int rewriteCount = rewrite.getRewriteCount();
+    Consumer<CorruptStorageException> damageHandler =
+        error -> {
+          if (rewriteCount == rewrite.getRewriteCount()) {
+            onDamage.accept(error);
+          }
+          callback.accept(fallback);
+        };
+    executor.submit(() -> CheckedReads.runRead(check, callback, damageHandler), Runnable::run);
+  }
+}

@@ -1,0 +1,130 @@
+package io.intervalkv.server.damage;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.state.RecoveredReplica;
+import io.intervalkv.storage.state.StateStore;
+import io.intervalkv.storage.wal.RecoveryHost;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Matches the state of each replica of one loop with its log at startup. A replica whose state
+ * cannot continue its log keeps the log, and waits for a snapshot at its recorded position. Blocks.
+ */
+public final class LoopRecovery implements RecoveryHost {
+  /** A replica that has lost log entries does not count, so the others must form a majority. */
+  public static final int MIN_LOG_REBUILD_REPLICA_COUNT = 3;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoopRecovery.class);
+
+  private final LoopRecord record;
+  private final boolean hasStoredRecord;
+  private final StorageDirectory logDirectory;
+  private final ClusterMap map;
+  private final int endpoint;
+  private final Map<Integer, RecoveredReplica> replicas = new TreeMap<>();
+
+  public LoopRecovery(
+      StorageDirectory nodeDirectory,
+      StorageDirectory logDirectory,
+      BlockingExecutor executor,
+      ClusterMap map,
+      int endpoint) {
+    this.record = new LoopRecord(nodeDirectory, Endpoints.getLoopIndex(endpoint), executor);
+    this.hasStoredRecord = record.loadFile();
+    this.logDirectory = logDirectory;
+    this.map = map;
+    this.endpoint = endpoint;
+  }
+
+  /** Opens each replica that the map lists or that has stored data. Precedes opening the log. */
+  public void openReplicas(StateStore store) {
+    store.setPositionRecorder(record);
+    Collection<Integer> storedShardIds =
+        store.findStoredShardIds().orElseGet(() -> List.copyOf(record.flushedPositions.keySet()));
+    for (ShardInfo shard : map.listAllShards()) {
+      if (storedShardIds.contains(shard.shardId()) || shard.listMembers().contains(endpoint)) {
+        replicas.put(shard.shardId(), store.openReplica(shard.shardId(), shard.range()));
+      }
+    }
+  }
+
+  /** Follows opening the log, and returns the replicas by shard id. */
+  public Map<Integer, RecoveredReplica> finishRecovery() {
+    record.flushedPositions.keySet().retainAll(replicas.keySet());
+    replicas.forEach(
+        (shardId, replica) -> {
+          if (replica.appliedPosition() != null) {
+            record.advancePosition(shardId, replica.appliedPosition());
+          }
+        });
+    record.writeFile();
+    return replicas;
+  }
+
+  public LoopRecord getRecord() {
+    return record;
+  }
+
+  @Override
+  public Set<Integer> getGroupIds() {
+    return replicas.keySet();
+  }
+
+  @Override
+  public boolean isLogExpected() {
+    return hasStoredRecord
+        || replicas.values().stream().anyMatch(replica -> replica.appliedPosition() != null);
+  }
+
+  @Override
+  public LogPosition selectAppliedPosition(int groupId, long baseIndex) {
+    RecoveredReplica replica = replicas.get(groupId);
+    AppliedPosition stored = replica == null ? null : replica.appliedPosition();
+    LogPosition position = stored == null ? LogPosition.START : stored.position();
+    AppliedPosition recorded = record.flushedPositions.get(groupId);
+    if (replica == null
+        || recorded == null
+        || getReplicaCount() == 1
+        || recorded.position().index() < Math.max(baseIndex, position.index() + 1)
+        || (position.index() >= baseIndex && !replica.isInstallInterrupted())) {
+      return position;
+    }
+    LOGGER.error(
+        "Shard {} has lost its state at index {}. It keeps its log, and is rebuilt from another replica",
+        groupId,
+        recorded.position().index());
+    replicas.put(groupId, StateStore.requireSnapshot(replica.state(), recorded));
+    return recorded.position();
+  }
+
+  @Override
+  public void recordLoss(Set<Integer> groupIds, CorruptStorageException cause) {
+    if (getReplicaCount() < MIN_LOG_REBUILD_REPLICA_COUNT) {
+      throw cause;
+    }
+    LOGGER.error(
+        "{}. The shards {} have lost log entries, and do not vote until they have caught up",
+        cause.getMessage(),
+        groupIds);
+    LogCopy.copyFiles(logDirectory);
+    record.lostLogShardIds.addAll(groupIds);
+    record.writeFile();
+  }
+
+  private int getReplicaCount() {
+    return map.getMetadataShard().replicas().size();
+  }
+}

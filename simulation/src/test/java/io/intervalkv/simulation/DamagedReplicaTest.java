@@ -1,0 +1,218 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.simulation.check.ReplicaComparator;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the states and logs of single replicas, on three nodes with one loop each. */
+class DamagedReplicaTest {
+  private static final List<Integer> SHARD_IDS = List.of(1, 2, 3);
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private final Database database =
+      cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+  private final List<SimulatedNode> nodes = cluster.getNodes();
+  private int commitCount;
+
+  @BeforeEach
+  void storeValues() {
+    commitValues();
+    readAllStates();
+  }
+
+  @Test
+  void rebuildsOnlyTheDamagedReplicaOfEachNodeWithoutARestart() {
+    long startCount = getStartCount();
+    SHARD_IDS.forEach(shardId -> corruptState(nodes.get(shardId - 1), shardId));
+    readAllStates();
+
+    verifyRecovery();
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isEqualTo(SHARD_IDS.size());
+    assertThat(getStartCount()).isEqualTo(startCount);
+  }
+
+  @Test
+  void scrubFindsDamageThatNothingReads() {
+    corruptState(nodes.getFirst(), 2);
+    nodes.getLast().getDisk().engines().getFirst().corruptFilter();
+
+    verifyRecovery();
+    assertThat(cluster.getServerEventCount(CounterNames.STATE_REWRITES)).isEqualTo(2);
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isOne();
+  }
+
+  @Test
+  void scrubProgressSurvivesARestart() {
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
+    long completionSum = cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS);
+    assertThat(completionSum).isPositive();
+    nodes.forEach(SimulatedNode::cutPower);
+    nodes.forEach(SimulatedNode::start);
+    cluster.waitUntilHealthy();
+    // The count includes the stopped processes.
+    assertThat(cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS))
+        .isEqualTo(2 * completionSum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromOneIntactStateWhoseLogIsBehind(boolean isRestarted) {
+    Machine intactMachine = nodes.getLast().getMachine();
+    FrameRule frames =
+        cluster.getNetwork().holdFrames(frame -> frame.target().equals(intactMachine));
+    commitValues();
+    nodes.subList(0, 2).forEach(node -> corruptState(node, 1));
+    readAllStates();
+    (isRestarted ? nodes : List.of(nodes.getLast())).forEach(SimulatedNode::kill);
+    frames.remove();
+    nodes.forEach(SimulatedNode::start);
+
+    verifyRecovery();
+  }
+
+  @Test
+  void recoversWhileAnotherNodeIsReplaced() {
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    SimulatedNode replacedNode = nodes.get((nodes.indexOf(leader) + 1) % nodes.size());
+    replacedNode.wipeDisk();
+    corruptState(leader, 1);
+    readAllStates();
+    commitValues();
+    replacedNode.start();
+
+    verifyRecovery();
+  }
+
+  @Test
+  void recoversFromDamagedLogEntriesOfDifferentShardsOnAllNodes() {
+    nodes.forEach(SimulatedNode::kill);
+    SHARD_IDS.forEach(shardId -> corruptLogEntry(nodes.get(shardId - 1), shardId));
+    nodes.forEach(SimulatedNode::start);
+
+    verifyRecovery();
+  }
+
+  @Test
+  void runningNodesLoseNothingWithOneEntryDamagedInAllLogs() {
+    nodes.forEach(node -> corruptLogEntry(node, 1));
+    cluster.getScheduler().advanceTime(SimulatedCluster.PROGRESS_TIMEOUT);
+    nodes.forEach(SimulatedNode::cutPower);
+    nodes.forEach(SimulatedNode::start);
+
+    verifyRecovery();
+  }
+
+  @Test
+  void servesNothingAfterAllLogsWereEmptied() {
+    nodes.forEach(SimulatedNode::kill);
+    for (SimulatedNode node : nodes) {
+      InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+      log.listFiles().forEach(log::deleteFile);
+      node.replaceDisk(
+          new SimulatedDisk(
+              node.getDisk().nodeDirectory(), List.of(log), List.of(new MemoryEngine())));
+    }
+    for (int startCount = 0; startCount < 2; startCount++) {
+      nodes.forEach(SimulatedNode::start);
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+      assertThat(nodes)
+          .flatMap(SimulatedNode::getReplicas)
+          .isNotEmpty()
+          .allMatch(replica -> replica.role() == ReplicaStatus.Role.RECOVERING);
+      nodes.forEach(SimulatedNode::cutPower);
+    }
+  }
+
+  private long getStartCount() {
+    return cluster.getScheduler().getTrace().getCount("node.start");
+  }
+
+  private static void corruptState(SimulatedNode node, int shardId) {
+    MemoryEngine engine = node.getDisk().engines().getFirst();
+    engine.corruptEntry(
+        KeySpace.METADATA,
+        engine.listKeys(KeySpace.METADATA).stream()
+            .filter(key -> key.length > Integer.BYTES && ByteBuffer.wrap(key).getInt() == shardId)
+            .toList()
+            .getLast());
+  }
+
+  private void corruptLogEntry(SimulatedNode node, int shardId) {
+    InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+    int damagedCount = 0;
+    for (String name : log.listFiles()) {
+      try (StorageFile file = log.openFile(name)) {
+        byte[] content = new byte[(int) file.getSizeBytes()];
+        file.readBytes(0, content, 0, content.length);
+        int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(formatValue(shardId));
+        if (offset >= 0) {
+          log.corruptByte(name, offset);
+          damagedCount++;
+        }
+      }
+    }
+    assertThat(damagedCount).isPositive();
+  }
+
+  /** Does what {@code status --verify-replicas} does. */
+  private void readAllStates() {
+    nodes.forEach(node -> node.computeChecksums((_, _) -> {}));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(200));
+  }
+
+  private String formatValue(int shardId) {
+    return "value " + commitCount + " of shard " + shardId;
+  }
+
+  private void commitValues() {
+    commitCount++;
+    cluster.waitForResult(
+        database.runTransactionAsync(
+            transaction -> {
+              SHARD_IDS.forEach(
+                  shardId ->
+                      transaction.put(
+                          ScriptedClusterFixture.findKey(database, shardId),
+                          formatValue(shardId).getBytes(StandardCharsets.UTF_8)));
+              return CompletableFuture.completedFuture(true);
+            }));
+  }
+
+  private void verifyRecovery() {
+    cluster.waitUntilHealthy();
+    Database reader = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    for (int shardId : SHARD_IDS) {
+      assertThat(
+              cluster.waitForResult(
+                  reader
+                      .beginTransaction()
+                      .getAsync(ScriptedClusterFixture.findKey(reader, shardId))))
+          .contains(formatValue(shardId).getBytes(StandardCharsets.UTF_8));
+    }
+    new ReplicaComparator(cluster).waitForConvergence();
+  }
+}
