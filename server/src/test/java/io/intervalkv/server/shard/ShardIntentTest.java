@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
@@ -198,6 +199,16 @@ class ShardIntentTest {
     assertThat(readerUpper).isGreaterThan(promise);
     shard.changeLeader();
     assertThat(prepareUpdate(owner).lower()).isEqualTo(readerUpper + 1);
+  }
+
+  @Test
+  void keepsWriterAfterBoundedReaderWithinMaxVersionLead() {
+    shard.roundTripNanos = 200_000_000;
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    shard.sendPrepare(shard.createHomeId(), ShardHarness.createRead(key, 0));
+    assertThat(prepareUpdate(owner).lower() - shard.getClusterMicros())
+        .isBetween(Limits.MAX_VERSION_LEAD_MICROS / 2, Limits.MAX_VERSION_LEAD_MICROS);
   }
 
   @Test

@@ -134,6 +134,24 @@ class ShardScanTest {
   }
 
   @Test
+  void reportsFreshVersionThatCoversUndecidedAndDecidedCommit() {
+    AttemptId id = shard.createHomeId();
+    long lower =
+        shard
+            .sendPrepare(id, shard.getClusterMicros() + 900_000, createWrite(createKey(1), VALUE))
+            .getVote()
+            .lower();
+    shard.isCommitting = false;
+    Call query = shard.sendRequest(new Request.GetFreshVersion());
+    assertThat(query.reply).isNull();
+    shard.resumeCommitting();
+    assertThat(query.reply).isEqualTo(new Reply.VersionReply(lower));
+    shard.sendDecision(id, new Committed(lower + 5));
+    assertThat(shard.sendRequest(new Request.GetFreshVersion()).reply)
+        .isEqualTo(new Reply.VersionReply(lower + 5));
+  }
+
+  @Test
   void pinCoversAcknowledgedCommitAndLastsUntilItExpires() {
     AttemptId id = shard.createHomeId();
     long lower =
