@@ -2,6 +2,7 @@ package io.intervalkv.server.shard;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayDeque;

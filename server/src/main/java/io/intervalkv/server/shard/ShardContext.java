@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.statemachine.LoopContext;
 
 /** What an event loop provides to its data shards, in addition to a {@link LoopContext}. */

@@ -28,6 +28,7 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
+import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.statemachine.LeaderService;

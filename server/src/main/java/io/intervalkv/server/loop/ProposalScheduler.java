@@ -1,4 +1,4 @@
-package io.intervalkv.server.shard;
+package io.intervalkv.server.loop;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -38,7 +38,8 @@ public final class ProposalScheduler {
    * @param lazyDelayNanos how long commands that no request waits for, such as decisions, may wait
    *     for others
    */
-  ProposalScheduler(EventLoop eventLoop, IntToLongFunction intervalNanos, long lazyDelayNanos) {
+  public ProposalScheduler(
+      EventLoop eventLoop, IntToLongFunction intervalNanos, long lazyDelayNanos) {
     this.eventLoop = eventLoop;
     this.intervalNanos = intervalNanos;
     this.lazyDelayNanos = lazyDelayNanos;
@@ -60,7 +61,7 @@ public final class ProposalScheduler {
   }
 
   /** Runs {@code proposal} in the next round, which starts within the lazy delay. */
-  void addProposal(Runnable proposal) {
+  public void addProposal(Runnable proposal) {
     pendingProposals.add(proposal);
     if (!isLazyTimerScheduled) {
       isLazyTimerScheduled = true;
@@ -76,7 +77,7 @@ public final class ProposalScheduler {
   }
 
   /** Starts a round after this loop iteration, or one interval after the previous round. */
-  void requestRound() {
+  public void requestRound() {
     requestCount++;
     if (isRoundScheduled) {
       return;

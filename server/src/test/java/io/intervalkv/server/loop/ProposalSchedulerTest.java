@@ -1,4 +1,4 @@
-package io.intervalkv.server.shard;
+package io.intervalkv.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
