@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.Endpoints;
 import static io.intervalkv.transport.netty.FrameDecoder.LARGE_FRAME_BYTES;
 import static io.intervalkv.transport.netty.Sockets.describeError;
 
@@ -267,6 +268,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } catch (ChannelException exception) {
       failWithReason("cannot create a socket: " + describeError(exception));
       return;
+    }
+    if (handshake.sourceEndpoint() == Endpoints.NONE) {
+      opened.config().setAllocator(Sockets.CLIENT_ALLOCATOR);
     }
     if (loop.tlsHandshaker != null) {
       loop.tlsHandshaker.connectChannel(

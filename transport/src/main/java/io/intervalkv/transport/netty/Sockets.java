@@ -1,5 +1,7 @@
 package io.intervalkv.transport.netty;
 
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,6 +21,21 @@ public final class Sockets {
   /** The epoll transport writes "finishConnect(..) failed with error(-111): " before the cause. */
   private static final Pattern SYSTEM_CALL_PREFIX =
       Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
+
+  /**
+   * Has no cache for each thread. Each session has threads of its own, in which Netty's default
+   * allocator keeps megabytes while the session is idle.
+   */
+  static final ByteBufAllocator CLIENT_ALLOCATOR =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ true,
+          PooledByteBufAllocator.defaultNumHeapArena(),
+          PooledByteBufAllocator.defaultNumDirectArena(),
+          /* pageSize= */ 8192,
+          /* maxOrder= */ 7,
+          /* smallCacheSize= */ 0,
+          /* normalCacheSize= */ 0,
+          /* useCacheForAllThreads= */ false);
 
   private Sockets() {}
 
