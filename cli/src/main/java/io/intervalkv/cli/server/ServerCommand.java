@@ -5,8 +5,10 @@ import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.server.formation.ShardMemory;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.storage.file.local.LocalDirectory;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,7 @@ public final class ServerCommand implements Callable<Integer> {
     Path dataDirectory = options.getDataDirectory();
     TlsDirectory tls = options.openTlsDirectory();
     checkReplicationFactor(options, config);
+    checkShardMemory(config, dataDirectory);
     if (isCheckOnly) {
       printSettings(options, config);
       return ExitCode.SUCCESS;
@@ -94,6 +97,29 @@ public final class ServerCommand implements Callable<Integer> {
     if (error != null && (isCheckOnly || isNewInitialNode)) {
       throw new IllegalArgumentException(error);
     }
+  }
+
+  /** A member of an existing cluster starts in any case: its cluster may have grown. */
+  private static void checkShardMemory(NodeConfig config, Path dataDirectory) {
+    if (!(config.cluster() instanceof ClusterSettings settings)) {
+      return;
+    }
+    String error =
+        ShardMemory.findError(
+            settings.shardCount(),
+            settings.replicationFactor(),
+            settings.initialNodes().size(),
+            Runtime.getRuntime().maxMemory());
+    if (error != null && !hasCluster(dataDirectory)) {
+      throw new IllegalArgumentException(error);
+    }
+  }
+
+  private static boolean hasCluster(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(NodeRecordFile.FILE_NAME))
+        && NodeRecordFile.readIntactRecord(LocalDirectory.openDirectory(dataDirectory))
+            .map(record -> record.cluster() != null)
+            .orElse(true);
   }
 
   private static void printSettings(ServerOptions options, NodeConfig config) {

@@ -182,7 +182,8 @@ final class ServerOptions {
     if (initialNodes != null) {
       throw new IllegalArgumentException("--join and --initial-nodes exclude each other");
     }
-    return new ClusterSource.Join(NodeAddress.parseList(joinAddresses));
+    return new ClusterSource.Join(
+        NodeAddress.parseList(joinAddresses), Runtime.getRuntime().maxMemory());
   }
 
   NodeConfig createNodeConfig() {

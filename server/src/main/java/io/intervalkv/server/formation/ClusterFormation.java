@@ -303,6 +303,9 @@ public final class ClusterFormation {
       return;
     }
     SettingsCheck.verifySettings("the node at " + sender.address, cluster, source);
+    if (member.isEmpty() && source instanceof ClusterSource.Join join) {
+      ShardMemory.verifyNewMember(cluster.map(), join.heapBytes());
+    }
     sender.waitReason = "its metadata shard has not answered yet";
     pendingClusterId = cluster.map().getClusterId();
     isJoinRequestPending = true;

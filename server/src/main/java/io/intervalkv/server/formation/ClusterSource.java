@@ -11,8 +11,16 @@ public sealed interface ClusterSource permits ClusterSettings, ClusterSource.Joi
   /** Returns the configured addresses of other nodes, and perhaps that of this one. */
   List<NodeAddress> contacts();
 
-  /** The node never helps to create a cluster. It joins that of any of {@code contacts}. */
-  record Join(List<NodeAddress> contacts) implements ClusterSource {
+  /**
+   * The node never helps to create a cluster. It joins that of any of {@code contacts}.
+   *
+   * @param heapBytes a new member is refused if this cannot hold its share of the shards
+   */
+  record Join(List<NodeAddress> contacts, long heapBytes) implements ClusterSource {
+    public Join(List<NodeAddress> contacts) {
+      this(contacts, Long.MAX_VALUE);
+    }
+
     public Join {
       contacts = List.copyOf(contacts);
     }

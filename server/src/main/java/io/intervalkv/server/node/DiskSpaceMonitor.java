@@ -46,7 +46,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   private long sampleNanos;
   private long reserveBytes;
   private @Nullable DiskSpace lastSpace;
-  private boolean isSpaceLow;
+  private long urgentUntilNanos = Long.MIN_VALUE;
   private boolean isReclamationUrgent;
 
   /**
@@ -81,8 +81,8 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
 
   /** Measures the disk now, and then periodically. */
   void measureDisk() {
-    boolean hasUrgencyChanged = isReclamationUrgent != isSpaceLow;
-    boolean isUrgent = isSpaceLow;
+    boolean isUrgent = sampleNanos < urgentUntilNanos;
+    boolean hasUrgencyChanged = isReclamationUrgent != isUrgent;
     isReclamationUrgent = isUrgent;
     resources
         .stateExecutors()
@@ -128,12 +128,12 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   private void checkSpace(DiskSpace space, long bytesPerSecond) {
     lastSpace = space;
     reserveBytes = computeReserveBytes(space.sizeBytes(), loopCount, bytesPerSecond);
-    boolean wasSpaceLow = isSpaceLow;
-    isSpaceLow = space.freeBytes() < reserveBytes;
-    if (!isSpaceLow) {
+    if (space.freeBytes() >= reserveBytes) {
       return;
     }
-    if (!wasSpaceLow && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
+    // Urgent reclamation can slow the writes, which lowers the reserve.
+    urgentUntilNanos = sampleNanos + TimeUnit.SECONDS.toNanos(RECLAMATION_SECONDS);
+    if (!isReclamationUrgent && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
       LOGGER.warn(
           "The disk has {} MiB free, below the reserve of {} MiB for writes of {} KiB/s; the pins of this node's shards end",
           space.freeBytes() >> 20,
