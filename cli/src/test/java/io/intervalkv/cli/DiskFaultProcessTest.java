@@ -20,7 +20,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +76,7 @@ class DiskFaultProcessTest {
   }
 
   @Test
-  void rebuildsNodeWithCorruptLogAndWithCorruptStateStore() throws Exception {
+  void repairsNodeWithCorruptLogAndWithCorruptStateStore() throws Exception {
     try (LocalCluster cluster = startCluster();
         Database database = Database.connect(cluster.getConnectString())) {
       NodeProcess faultyNode = cluster.getNodes().get(0);
@@ -98,14 +97,9 @@ class DiskFaultProcessTest {
         Files.write(file, bytes);
 
         faultyNode.start();
-        Path keptFile =
-            faultyNode
-                .getDataDirectory()
-                .resolve("damaged")
-                .resolve(faultyNode.getDataDirectory().relativize(file));
-        waitUntil(
-            WAIT_TIMEOUT,
-            () -> Files.exists(keptFile) && Arrays.equals(Files.readAllBytes(keptFile), bytes));
+        waitForLogText(
+            faultyNode,
+            (prefix.equals("segment-") ? file : file.getParent()).getFileName() + " is corrupt");
         waitUntilChecked(database);
       }
       verifyRecoveredData(database, cluster.getNodes().get(1));

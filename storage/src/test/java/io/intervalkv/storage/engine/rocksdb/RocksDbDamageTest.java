@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 /** Checks what the repair of a store assumes about RocksDB. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -192,6 +194,20 @@ class RocksDbDamageTest {
     assertThat(stepBytes)
         .hasSizeBetween(7, 8)
         .allMatch(bytes -> bytes < 2L * ScrubStep.TARGET_BYTES);
+  }
+
+  @Test
+  void scrubVerifiesATableWithoutFileChecksum() throws Exception {
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB database = RocksDB.open(options, directory.resolve("state").toString())) {
+      database.put(createKey(1), createValue(1));
+      database.compactRange();
+    }
+    try (StorageEngine engine = openEngine()) {
+      scrubEngine(engine);
+      flipBit(listFiles("*.sst").getFirst(), 100, 0);
+      assertThatThrownBy(() -> scrubEngine(engine)).hasMessageContaining("block checksum mismatch");
+    }
   }
 
   private ReplaceableEngine openEngine() {
