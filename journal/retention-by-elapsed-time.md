@@ -19,3 +19,14 @@ watermark is undecided. The price is that a pin or an unavailable shard delays t
 32 samples per period keep records 3% longer and add 1.6 KB to the header (calculated). They are logged only when they change, about twice in 45 minutes.
 
 The cluster time must agree as well. That protects against a monotonic clock that runs fast.
+
+## What the simulator found
+
+With forward jumps on several nodes, and the new rule removed, `RetentionChecker` failed 15 of 250 seeds. The fault also exposed two other defects:
+
+| Defect | Seeds | Fix |
+|---|---|---|
+| A jump ended every pin | 22 of 600 | A pin expires by elapsed time. The sign of its stored expiry tells it from a pin of 0.1.0, so the format is unchanged |
+| A jump of 35 ms gave a pin a version 92 years ahead that no entry recorded. All shards then refused its session | 1 of 250 | The pin logs a barrier, from which the cluster time follows. A version from an undecided vote gets one too, if it is beyond the permitted lead |
+
+Afterwards 1,500 seeds passed, and 2,000 more in which a third of all faults were such jumps.

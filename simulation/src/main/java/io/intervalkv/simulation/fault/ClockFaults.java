@@ -6,6 +6,7 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockFaults {
   private static final long SMALL_JUMP_MICROS = TimeUnit.SECONDS.toMicros(1);
   private static final long LARGE_JUMP_MICROS = TimeUnit.HOURS.toMicros(8);
+  private static final long MAX_FORWARD_JUMP_MICROS = TimeUnit.DAYS.toMicros(36_500);
 
   private final Trace trace;
   private final RandomGenerator random;
@@ -33,7 +35,18 @@ final class ClockFaults {
     }
   }
 
-  /** The cluster time is a median, so only a minority of the clocks may be far off. */
+  /** If the clocks are a majority, the cluster time jumps too, and stays ahead after the repair. */
+  void injectForwardJump(List<SimulatedNode> nodes, Duration duration) {
+    long offsetMicros = drawLogUniform(random, SMALL_JUMP_MICROS, MAX_FORWARD_JUMP_MICROS);
+    trace.printLine(() -> "clock offset " + offsetMicros + " microseconds");
+    for (SimulatedNode node : nodes) {
+      Machine machine = node.getMachine();
+      machine.setClockOffsetMicros(offsetMicros);
+      repairs.scheduleRepair(duration, () -> machine.setClockOffsetMicros(0));
+    }
+  }
+
+  /** Moves one clock at a time, which the median of the cluster time must ignore. */
   void injectLargeJump(Machine machine, Duration duration) {
     if (machineWithWrongClock == null) {
       machineWithWrongClock = machine;

@@ -217,6 +217,9 @@ public final class FaultInjector {
       }
       case LARGE_CLOCK_JUMP ->
           clockFaults.injectLargeJump(drawElement(random, cluster.listMachines()), duration);
+      case FORWARD_CLOCK_JUMP_OF_SEVERAL ->
+          clockFaults.injectForwardJump(
+              random.nextBoolean() ? nodes : drawSeveral(nodes), duration);
       case CLIENT_DEATH ->
           drawSubset(random, cluster.getRunningClients(), 2)
               .forEach(

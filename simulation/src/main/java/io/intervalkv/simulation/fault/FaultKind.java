@@ -48,6 +48,8 @@ enum FaultKind {
   SMALL_CLOCK_JUMPS_OF_ALL,
   /** One node's clock, or a client's, moves by up to eight hours. */
   LARGE_CLOCK_JUMP,
+  /** The clocks of several or all nodes move forward by up to a century. */
+  FORWARD_CLOCK_JUMP_OF_SEVERAL,
   /** A client is killed or goes silent at a step of a commit. */
   CLIENT_DEATH
 }
