@@ -176,11 +176,12 @@ public final class RocksDbResources implements AutoCloseable {
     return options.setTableFormatConfig(tableConfig);
   }
 
-  /** If {@code isUrgent}, few superseded rows wait in the upper levels for a compaction. */
+  /** If {@code isUrgent}, writes wait for the compactions that remove superseded rows. */
   static MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent) {
     return MutableColumnFamilyOptions.builder()
-        .setLevel0FileNumCompactionTrigger(isUrgent ? 2 : ROW_COMPACTION_TABLE_COUNT)
-        .setMaxBytesForLevelBase(isUrgent ? BASE_LEVEL_BYTES / 16 : BASE_LEVEL_BYTES)
+        .setLevel0FileNumCompactionTrigger(isUrgent ? 1 : ROW_COMPACTION_TABLE_COUNT)
+        .setLevel0StopWritesTrigger(isUrgent ? 3 : STOP_TABLE_COUNT)
+        .setMaxBytesForLevelBase(isUrgent ? BASE_LEVEL_BYTES / 2 : BASE_LEVEL_BYTES)
         .build();
   }
 
