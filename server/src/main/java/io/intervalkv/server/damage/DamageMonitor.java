@@ -49,6 +49,7 @@ public final class DamageMonitor {
   private long nextCheckNanos;
   private boolean isCheckRunning;
   private boolean hasLostLog;
+  private boolean isLossRecordPending;
   private boolean hasUnrepairableFile;
 
   /**
@@ -73,6 +74,7 @@ public final class DamageMonitor {
     this.storage = storage;
     this.record = storage.record;
     this.executor = executor;
+    this.hasLostLog = record.hasLogCopy;
     this.hasOtherReplicas = map.getMetadataShard().replicas().size() > 1;
     this.areReplicasComplete = areReplicasComplete;
     this.rewrite = new StoreRewrite(storage.stateStore, storage.engine);
@@ -96,12 +98,12 @@ public final class DamageMonitor {
    */
   public void reportLostLogs(Consumer<Set<Integer>> restartCheck) {
     restartCheck.accept(new TreeSet<>(record.lostLogShardIds));
-    hasLostLog = !record.lostLogShardIds.isEmpty();
-    if (hasLostLog) {
+    isLossRecordPending = !record.lostLogShardIds.isEmpty();
+    if (isLossRecordPending) {
       storage.log.runAfterDurable(
           () -> {
             record.lostLogShardIds.clear();
-            record.saveFile(() -> hasLostLog = false);
+            record.saveFile(() -> isLossRecordPending = false);
           });
     }
   }
@@ -116,6 +118,7 @@ public final class DamageMonitor {
       record.isStateDamaged = damage != null;
       record.saveFile(() -> {});
     }
+    hasLostLog = hasLostLog && !areReplicasComplete.getAsBoolean();
     scrubber.tick(nowNanos);
     // A running check may delete the replaced databases.
     if (!isCheckRunning) {
@@ -127,9 +130,17 @@ public final class DamageMonitor {
     }
   }
 
+  /**
+   * Returns true from a loss of log entries until all replicas are complete, also across restarts.
+   */
+  public boolean hasLostLog() {
+    return hasLostLog;
+  }
+
   public void addCounters(Map<String, Long> counters) {
     boolean hasDamagedState = rewrite.findDamage() != null || hasUnrepairableFile;
-    boolean hasDamagedLog = hasLostLog || storage.log.getScrubber().hasDamagedSegment();
+    boolean hasDamagedLog =
+        isLossRecordPending || hasLostLog || storage.log.getScrubber().hasDamagedSegment();
     counters.merge(
         CounterNames.DAMAGED_STORES,
         (hasDamagedState ? 1L : 0L) + (hasDamagedLog ? 1 : 0),

@@ -37,6 +37,11 @@ final class LogCopy {
   }
 
   /** Blocks. */
+  static boolean hasFiles(StorageDirectory directory) {
+    return directory.listFiles().stream().anyMatch(name -> name.startsWith(PREFIX));
+  }
+
+  /** Blocks. */
   static void deleteFiles(StorageDirectory directory) {
     directory.listFiles().stream()
         .filter(name -> name.startsWith(PREFIX))

@@ -35,6 +35,9 @@ public final class LoopRecord implements StateStore.PositionRecorder {
   /** The shards that have lost log entries, until the log itself has recorded that. */
   final Set<Integer> lostLogShardIds = new TreeSet<>();
 
+  /** Whether a {@link LogCopy} existed at startup. Its files record that. */
+  boolean hasLogCopy;
+
   boolean isStateDamaged;
   ScrubProgress scrubProgress = ScrubProgress.INITIAL;
 

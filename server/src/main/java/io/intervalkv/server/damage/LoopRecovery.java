@@ -63,6 +63,7 @@ public final class LoopRecovery implements RecoveryHost {
 
   /** Follows opening the log, and returns the replicas by shard id. */
   public Map<Integer, RecoveredReplica> finishRecovery() {
+    record.hasLogCopy = LogCopy.hasFiles(logDirectory);
     record.flushedPositions.keySet().retainAll(replicas.keySet());
     replicas.forEach(
         (shardId, replica) -> {

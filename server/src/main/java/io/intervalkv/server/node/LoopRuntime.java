@@ -322,6 +322,7 @@ final class LoopRuntime
   public boolean isForming() {
     // A term needs a pre-vote from a majority, whose members have all stored the cluster.
     return map.getEpoch() == 1
+        && !damageMonitor.hasLostLog()
         && !replicas.isEmpty()
         && replicas.stream().allMatch(replica -> replica.getStatus().term() == 0);
   }

@@ -194,7 +194,9 @@ final class LoopStorage {
    * @param retainedIndexes gives {@link ReplicaDriver#findRetainedIndex} by shard id
    */
   void flushIfRequired(long nowNanos, IntToLongFunction retainedIndexes) {
-    if (isFlushing || nowNanos < nextCheckNanos || unflushedBytes == 0) {
+    if (isFlushing
+        || nowNanos < nextCheckNanos
+        || (unflushedBytes == 0 && !log.getScrubber().hasDamagedSegment())) {
       return;
     }
     boolean isLoadLow = unflushedBytes - lastCheckBytes < LOW_LOAD_BYTES;

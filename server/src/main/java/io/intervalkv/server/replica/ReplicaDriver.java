@@ -131,7 +131,7 @@ public final class ReplicaDriver implements RequestTarget {
             environment, raft, peers, gate, settings.failureDetection().leaderReturnDelay());
     mover = new ReplicaMover(environment, raft, peers);
     checksums = new ChecksumService(raft, state);
-    isDamaged = state.isAwaitingRewrite();
+    isDamaged = recovered.isDamaged();
     state.setDamageListener(new StateListener());
     applyMap();
   }

@@ -254,7 +254,7 @@ public final class NodeServer implements AutoCloseable {
         .map(cluster -> cluster.founding().settings().replicationFactor())
         .orElse(
             config.cluster() instanceof ClusterSettings settings
-                ? settings.replicationFactor()
+                ? Math.min(settings.replicationFactor(), settings.initialNodes().size())
                 : ClusterSettings.DEFAULT_REPLICATION_FACTOR);
   }
 

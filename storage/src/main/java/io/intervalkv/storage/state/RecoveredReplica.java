@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param isInstallInterrupted if true, the data is incomplete, {@code memoryImage} is empty, {@code
  *     appliedPosition} is the one stored before the install, and {@code state} is unusable until a
  *     snapshot is installed
+ * @param isDamaged whether damage, and not an install, has left the data incomplete
  */
 public record RecoveredReplica(
     ReplicaState state,
     @Nullable AppliedPosition appliedPosition,
     ShardState.MemoryImage memoryImage,
-    boolean isInstallInterrupted) {}
+    boolean isInstallInterrupted,
+    boolean isDamaged) {}

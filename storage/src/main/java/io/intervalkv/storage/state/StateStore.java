@@ -120,7 +120,11 @@ public final class StateStore {
       damage.reportLostReplica(replica, error);
     }
     return new RecoveredReplica(
-        replica, loaded.position(), loaded.memoryImage(), loaded.isInstallInterrupted());
+        replica,
+        loaded.position(),
+        loaded.memoryImage(),
+        loaded.isInstallInterrupted(),
+        error != null);
   }
 
   /**
@@ -130,7 +134,7 @@ public final class StateStore {
   public static RecoveredReplica requireSnapshot(ReplicaState replica, AppliedPosition position) {
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(position);
     replica.restoreState(loaded);
-    return new RecoveredReplica(replica, position, loaded.memoryImage(), true);
+    return new RecoveredReplica(replica, position, loaded.memoryImage(), true, true);
   }
 
   /** Is like {@link #listStoredShardIds}, but empty if the store is too damaged to tell. */

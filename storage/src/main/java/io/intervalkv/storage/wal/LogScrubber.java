@@ -19,8 +19,11 @@ public final class LogScrubber {
   private final SegmentChain chain;
   private final SegmentFiles files;
   private final BlockingExecutor executor;
+  private final Runnable batchWriter;
 
-  LogScrubber(SegmentChain chain, SegmentFiles files, BlockingExecutor executor) {
+  LogScrubber(
+      SegmentChain chain, SegmentFiles files, BlockingExecutor executor, Runnable batchWriter) {
+    this.batchWriter = batchWriter;
     this.chain = chain;
     this.files = files;
     this.executor = executor;
@@ -28,10 +31,12 @@ public final class LogScrubber {
 
   /** Returns whether a damaged segment has yet to be released. */
   public boolean hasDamagedSegment() {
-    return chain.listSegments().stream().anyMatch(segment -> segment.isDamaged);
+    return chain.hasDamagedSegment();
   }
 
-  /** Checks that the manifest is intact, and that no segment file was deleted. */
+  /**
+   * Checks that the manifest is intact, and that no segment file was deleted. Call it periodically.
+   */
   public void checkFileNames(Runnable callback) {
     List<Segment> segments = chain.listSegments();
     executor.<List<Long>>submit(
@@ -45,6 +50,11 @@ public final class LogScrubber {
                   new CorruptStorageException(
                       segment.path, "it is missing, or its manifest is not intact"));
             }
+          }
+          if (chain.listSegments().getLast().isDamaged
+              || (hasDamagedSegment() && chain.listSegments().getLast().batchBytes == 0)) {
+            // An idle log would never write the checkpoint that the release needs.
+            batchWriter.run();
           }
           callback.run();
         });

@@ -82,6 +82,15 @@ final class SegmentChain {
     return List.copyOf(segments);
   }
 
+  boolean hasDamagedSegment() {
+    for (int index = 0; index < segments.size(); index++) {
+      if (segments.get(index).isDamaged) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Loses nothing, because all entries that the state lacks are also in memory. */
   void markDamaged(Segment segment, RuntimeException cause) {
     if (!segment.isDamaged && segments.contains(segment)) {

@@ -105,7 +105,9 @@ public final class WriteAheadLog implements AutoCloseable {
             state,
             segments,
             recovery.getLastSequence());
-    scrubber = new LogScrubber(segments, files, this.backgroundExecutor);
+    scrubber =
+        new LogScrubber(
+            segments, files, this.backgroundExecutor, () -> saveCheckState(state.checkState));
     appliedPositions.forEach(
         (groupId, applied) -> recoverGroup(groupId, state.getOrCreateGroup(groupId), applied));
   }

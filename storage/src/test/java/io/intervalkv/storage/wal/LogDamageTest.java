@@ -119,7 +119,8 @@ class LogDamageTest {
   }
 
   private void assertRepairedByFlush() {
-    appendUnrelatedBatch();
+    log.getScrubber().checkFileNames(() -> {});
+    scheduler.runUntilIdle();
     assertThat(log.getScrubber().hasDamagedSegment()).isTrue();
     assertThat(log.isTruncationBlocked()).isTrue();
     GROUP_IDS.forEach(groupId -> log.reportFlushedIndex(groupId, ENTRY_COUNT));
