@@ -3,7 +3,6 @@ package io.intervalkv.verification;
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.LocalClusterException;
 import io.intervalkv.bench.cluster.NodeProcess;
-import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -12,10 +11,6 @@ import io.intervalkv.verification.history.ViolationKind;
 import io.intervalkv.verification.load.Load;
 import io.intervalkv.verification.load.Recorder;
 import io.intervalkv.verification.load.Threads;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Injects one fault after another into a local cluster, and repairs each before the next. */
 final class FaultInjector {
@@ -35,23 +29,31 @@ final class FaultInjector {
 
   private static final int FAULTS_PER_REPLACEMENT = 5;
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(300);
-  private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+  private static final Duration ASYMMETRIC_DELAY = Duration.ofMillis(8);
 
   private enum FaultKind {
     KILL,
     TERMINATE,
     PAUSE,
     KILL_ALL,
+    KILL_ALL_WITH_LOST_MACHINE,
     KILL_MAJORITY,
     PAUSE_MAJORITY,
     ISOLATE_FROM_PEERS,
     ISOLATE_MAJORITY,
     BLOCK_INBOUND,
     BLOCK_OUTBOUND,
+    DELAY_FROM_PEERS,
     SLOW_DISK,
     EMPTY_DISK,
     OLD_DISK,
-    EMPTY_DISK_BESIDE_LAGGING_REPLICA
+    EMPTY_DISK_BESIDE_LAGGING_REPLICA,
+    ROLLBACK_BESIDE_LAGGING_REPLICA,
+    ABSENT_VOLUME,
+    ABSENT_VOLUMES_OF_MAJORITY,
+    REPLACED_NODE_RESUMES,
+    CLONED_NODE_RESUMES,
+    DAMAGED_STATES_OF_MAJORITY
   }
 
   private final LocalCluster cluster;
@@ -59,6 +61,8 @@ final class FaultInjector {
   private final Recorder recorder;
   private final SplittableRandom random;
   private final Consumer<String> progress;
+  private final ClusterOperator operator;
+  private final DiskFaults diskFaults;
   private final NodeReplacer replacer;
   private final List<FaultKind> remainingKinds = new ArrayList<>();
   private int faultCount;
@@ -74,7 +78,9 @@ final class FaultInjector {
     this.recorder = recorder;
     this.random = random;
     this.progress = progress;
-    this.replacer = new NodeReplacer(cluster, load, random, this::recordFault);
+    this.operator = new ClusterOperator(cluster, load);
+    this.diskFaults = new DiskFaults(cluster, operator, random);
+    this.replacer = new NodeReplacer(cluster, operator, random, this::recordFault);
   }
 
   /**
@@ -114,7 +120,7 @@ final class FaultInjector {
   }
 
   private void injectFault(FaultKind kind) {
-    waitUntilRepaired();
+    operator.waitUntilRepaired();
     ClusterMap map = load.getClusterStatus().map();
     ShardInfo shard = map.getDataShards().get(random.nextInt(map.getDataShards().size()));
     List<NodeProcess> replicas = new ArrayList<>(listReplicas(map, shard));
@@ -129,6 +135,7 @@ final class FaultInjector {
       case PAUSE -> interruptNodes(map, List.of(node), NodeProcess::pause, NodeProcess::resume);
       case KILL_ALL ->
           interruptNodes(map, replacer.listMembers(), NodeProcess::kill, NodeProcess::start);
+      case KILL_ALL_WITH_LOST_MACHINE -> diskFaults.restartAllExcept(replacer.listMembers(), node);
       case KILL_MAJORITY -> interruptNodes(map, majority, NodeProcess::kill, NodeProcess::start);
       case PAUSE_MAJORITY -> interruptNodes(map, majority, NodeProcess::pause, NodeProcess::resume);
       case ISOLATE_FROM_PEERS ->
@@ -136,6 +143,11 @@ final class FaultInjector {
       case ISOLATE_MAJORITY -> blockLinks(map, majority, cluster.getNetwork()::isolateFromPeers);
       case BLOCK_INBOUND -> blockLinks(map, List.of(node), cluster.getNetwork()::blockInbound);
       case BLOCK_OUTBOUND -> blockLinks(map, List.of(node), cluster.getNetwork()::blockOutbound);
+      case DELAY_FROM_PEERS -> {
+        cluster.getNetwork().setDelayFromPeers(node.getNumber(), ASYMMETRIC_DELAY);
+        sleepMillis(5000, 10_000);
+        cluster.getNetwork().healLinks();
+      }
       case SLOW_DISK ->
           interruptNodes(
               map,
@@ -146,11 +158,20 @@ final class FaultInjector {
         node.wipeDisk();
         node.start();
       }
-      case OLD_DISK -> restoreOldDisk(node);
+      case OLD_DISK -> diskFaults.restoreOldDisk(node);
       case EMPTY_DISK_BESIDE_LAGGING_REPLICA ->
-          eraseDiskBesideLaggingReplica(node, replicas.get(1), replicas.get(2));
+          diskFaults.eraseDiskBesideLaggingReplica(node, replicas.get(1), replicas.get(2));
+      case ROLLBACK_BESIDE_LAGGING_REPLICA ->
+          diskFaults.rollBackDiskBesideLaggingReplica(node, replicas.get(1), replicas.get(2));
+      case ABSENT_VOLUME -> diskFaults.startWithoutVolumes(List.of(node));
+      case ABSENT_VOLUMES_OF_MAJORITY -> diskFaults.startWithoutVolumes(majority);
+      case REPLACED_NODE_RESUMES, CLONED_NODE_RESUMES ->
+          diskFaults.resumeReplacedNode(
+              node, replicas.get(1), replicas.get(2), kind == FaultKind.CLONED_NODE_RESUMES);
+      case DAMAGED_STATES_OF_MAJORITY ->
+          progress.accept("flipped " + diskFaults.damageStates(majority) + " bits");
     }
-    waitUntilRepaired();
+    operator.waitUntilRepaired();
   }
 
   private void recordFault(String description) {
@@ -191,56 +212,6 @@ final class FaultInjector {
         nodes,
         node -> blocker.accept(node.getNumber()),
         _ -> cluster.getNetwork().healLinks());
-  }
-
-  private void restoreOldDisk(NodeProcess node) {
-    Path directory = node.getDataDirectory();
-    Path backup = directory.resolveSibling("backup");
-    try {
-      node.kill();
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, backup.resolve(directory.relativize(path)));
-        }
-      }
-      node.start();
-      waitUntilRepaired();
-      sleepMillis(500, 1500);
-      node.wipeDisk();
-      Files.move(backup, directory);
-      node.start();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  /**
-   * If the empty node voted, it and the lagging one would form a majority without recent commits.
-   */
-  private void eraseDiskBesideLaggingReplica(
-      NodeProcess erased, NodeProcess lagging, NodeProcess complete) {
-    lagging.kill();
-    sleepMillis(1500, 2500);
-    complete.kill();
-    erased.wipeDisk();
-    erased.start();
-    lagging.start();
-    sleepMillis(4000, 6000);
-    complete.start();
-  }
-
-  /** Erasing a disk while another replica is still incomplete would lose data legitimately. */
-  private void waitUntilRepaired() {
-    cluster.waitUntilServing();
-    long deadlineNanos = recorder.getNanos() + REPAIR_TIMEOUT_NANOS;
-    for (ClusterStatus status = load.getClusterStatus();
-        status.getToleratedFailureCount() == 0;
-        status = load.getClusterStatus()) {
-      if (recorder.getNanos() > deadlineNanos) {
-        throw new NodeFailureException("replicas did not recover: " + status.getShardHealth());
-      }
-      Threads.sleep(Duration.ofMillis(100));
-    }
   }
 
   private List<NodeProcess> listReplicas(ClusterMap map, ShardInfo shard) {

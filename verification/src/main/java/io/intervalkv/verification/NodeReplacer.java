@@ -2,12 +2,8 @@ package io.intervalkv.verification;
 
 import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.cluster.NodeProcess;
-import io.intervalkv.bench.cluster.Polling;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.verification.load.ChildProcesses;
-import io.intervalkv.verification.load.ChildProcesses.CommandResult;
-import io.intervalkv.verification.load.Load;
 import io.intervalkv.verification.load.Threads;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,15 +11,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Replaces members of a local cluster by spare nodes, as docs/operations.md describes it. */
 final class NodeReplacer {
-  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
-
   private final LocalCluster cluster;
-  private final Load load;
+  private final ClusterOperator operator;
   private final SplittableRandom random;
   private final Consumer<String> faultListener;
   private final List<NodeProcess> members = new ArrayList<>();
@@ -31,9 +24,12 @@ final class NodeReplacer {
 
   /** The nodes of {@code cluster} that do not run are the spare ones. */
   NodeReplacer(
-      LocalCluster cluster, Load load, SplittableRandom random, Consumer<String> faultListener) {
+      LocalCluster cluster,
+      ClusterOperator operator,
+      SplittableRandom random,
+      Consumer<String> faultListener) {
     this.cluster = cluster;
-    this.load = load;
+    this.operator = operator;
     this.random = random;
     this.faultListener = faultListener;
     for (NodeProcess node : cluster.getNodes()) {
@@ -60,7 +56,8 @@ final class NodeReplacer {
     }
     faultListener.accept("JOIN of node " + spare.getNumber());
     spare.start();
-    waitUntil(spare + " did not join", () -> getMap().findNode(spare.getAddress()).isPresent());
+    operator.waitUntil(
+        spare + " did not join", () -> getMap().findNode(spare.getAddress()).isPresent());
     ClusterMap map = getMap();
     String zone = map.findNode(spare.getAddress()).orElseThrow().zone();
     NodeInfo replaced =
@@ -73,21 +70,21 @@ final class NodeReplacer {
     members.add(spare);
     if (spares.size() % 2 == 1) {
       faultListener.accept("DRAIN of node " + process.getNumber());
-      runNodeCommand("drain", nodeId, "--no-wait");
+      operator.runRequiredCommand("node", "drain", nodeId, "--no-wait");
       killMemberDuringMoves();
-      runNodeCommand("wait");
+      operator.runRequiredCommand("node", "wait");
     } else {
       faultListener.accept("PERMANENT_LOSS of node " + process.getNumber());
       process.retire();
     }
-    waitUntil(
+    operator.waitUntil(
         process + " still has replicas",
         () -> getMap().listHostedShards(replaced.nodeId()).isEmpty());
     faultListener.accept("REMOVE of node " + process.getNumber());
-    runNodeCommand("remove", nodeId);
-    waitUntil(process + " did not exit after its removal", () -> !process.isRunning());
+    operator.runRequiredCommand("node", "remove", nodeId);
+    operator.waitUntil(process + " did not exit after its removal", () -> !process.isRunning());
     members.remove(process);
-    runNodeCommand("wait");
+    operator.runRequiredCommand("node", "wait");
   }
 
   private void killMemberDuringMoves() {
@@ -99,22 +96,6 @@ final class NodeReplacer {
   }
 
   private ClusterMap getMap() {
-    return load.getClusterStatus().map();
-  }
-
-  private void runNodeCommand(String... commandArguments) {
-    List<String> arguments = new ArrayList<>(List.of("node"));
-    arguments.addAll(List.of(commandArguments));
-    arguments.addAll(List.of("--connect", cluster.getConnectString()));
-    CommandResult result = ChildProcesses.runCommand(arguments, STEP_TIMEOUT);
-    if (result.exitCode() != 0) {
-      throw new NodeFailureException(arguments + " gave " + result);
-    }
-  }
-
-  private static void waitUntil(String failureMessage, BooleanSupplier condition) {
-    if (!Polling.waitUntil(condition, STEP_TIMEOUT)) {
-      throw new NodeFailureException(failureMessage + " within " + STEP_TIMEOUT.toSeconds() + " s");
-    }
+    return operator.getStatus().map();
   }
 }

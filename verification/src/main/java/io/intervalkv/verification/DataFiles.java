@@ -1,0 +1,79 @@
+package io.intervalkv.verification;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Copies and damages the files of a node that is paused or does not run. */
+final class DataFiles {
+  private DataFiles() {}
+
+  /** Makes {@code target} equal to {@code source}. A file that both have keeps its inode. */
+  static void copyInPlace(Path source, Path target) {
+    try {
+      Files.createDirectories(target);
+      for (Path path : listPaths(target)) {
+        if (Files.notExists(source.resolve(target.relativize(path)))) {
+          LocalCluster.deleteDirectory(path);
+        }
+      }
+      for (Path path : listPaths(source)) {
+        Path targetPath = target.resolve(source.relativize(path));
+        if (Files.isDirectory(path)) {
+          Files.createDirectories(targetPath);
+        } else if (Files.notExists(targetPath) || Files.mismatch(path, targetPath) >= 0) {
+          try (OutputStream output = Files.newOutputStream(targetPath)) {
+            Files.copy(path, output);
+          }
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Deletes {@code target}, and renames {@code source} to it. */
+  static void moveDirectory(Path source, Path target) {
+    LocalCluster.deleteDirectory(target);
+    try {
+      Files.move(source, target);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the nonempty files under {@code directory} whose names match {@code namePattern}. */
+  static List<Path> listFiles(Path directory, String namePattern) {
+    return listPaths(directory).stream()
+        .filter(path -> path.getFileName().toString().matches(namePattern))
+        .filter(path -> path.toFile().length() > 0)
+        .toList();
+  }
+
+  static void flipRandomBit(Path path, RandomGenerator random) {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      long offset = random.nextLong(file.length());
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(value ^ (1 << random.nextInt(Byte.SIZE)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static List<Path> listPaths(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

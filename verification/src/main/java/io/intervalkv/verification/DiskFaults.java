@@ -1,0 +1,171 @@
+package io.intervalkv.verification;
+
+import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.verification.load.Threads;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Loses, rolls back, duplicates and damages the disks of a local cluster. Every restart has
+ * unchanged flags. All members run when a method returns, but may not have recovered yet.
+ */
+final class DiskFaults {
+  private static final String STATE_FILE_PATTERN = ".*\\.(sst|blob)";
+
+  private final LocalCluster cluster;
+  private final ClusterOperator operator;
+  private final SplittableRandom random;
+
+  DiskFaults(LocalCluster cluster, ClusterOperator operator, SplittableRandom random) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.random = random;
+  }
+
+  void restoreOldDisk(NodeProcess node) {
+    node.kill();
+    DataFiles.copyInPlace(node.getDataDirectory(), getSavedDirectory(node));
+    node.start();
+    operator.waitUntilRepaired();
+    sleepMillis(500, 1500);
+    restartWithSavedDirectory(node);
+  }
+
+  /**
+   * If the empty node voted, it and the lagging one would form a majority without recent commits.
+   */
+  void eraseDiskBesideLaggingReplica(
+      NodeProcess erased, NodeProcess lagging, NodeProcess complete) {
+    lagging.kill();
+    sleepMillis(1500, 2500);
+    complete.kill();
+    erased.wipeDisk();
+    startCompleteNodeLast(erased, lagging, complete);
+  }
+
+  /** No node that is up has seen the lost writes, and the files keep their inodes. */
+  void rollBackDiskBesideLaggingReplica(
+      NodeProcess rolledBack, NodeProcess lagging, NodeProcess complete) {
+    lagging.kill();
+    pauseAndCopyFiles(rolledBack, getSavedDirectory(rolledBack));
+    rolledBack.resume();
+    sleepMillis(2500, 4000);
+    complete.kill();
+    rolledBack.kill();
+    DataFiles.copyInPlace(getSavedDirectory(rolledBack), rolledBack.getDataDirectory());
+    LocalCluster.deleteDirectory(getSavedDirectory(rolledBack));
+    startCompleteNodeLast(rolledBack, lagging, complete);
+  }
+
+  private void startCompleteNodeLast(
+      NodeProcess damaged, NodeProcess lagging, NodeProcess complete) {
+    damaged.start();
+    lagging.start();
+    sleepMillis(4000, 6000);
+    complete.start();
+  }
+
+  /** Kills {@code members}. All shards must serve again before {@code absentNode} returns. */
+  void restartAllExcept(List<NodeProcess> members, NodeProcess absentNode) {
+    members.parallelStream().forEach(NodeProcess::kill);
+    members.stream().filter(node -> !node.equals(absentNode)).forEach(NodeProcess::start);
+    operator.confirmDisksUntilServing();
+    sleepMillis(1000, 3000);
+    absentNode.start();
+  }
+
+  /** Runs {@code nodes} on empty directories, and then on their intact ones again. */
+  void startWithoutVolumes(List<NodeProcess> nodes) {
+    nodes.forEach(NodeProcess::kill);
+    for (NodeProcess node : nodes) {
+      DataFiles.moveDirectory(node.getDataDirectory(), getSavedDirectory(node));
+      node.start();
+    }
+    sleepMillis(3000, 10_000);
+    nodes.forEach(this::restartWithSavedDirectory);
+  }
+
+  /**
+   * Replaces {@code original} while it is only paused, and resumes it. Each of the two processes
+   * then runs with only one other replica, so a shared vote would give two majorities.
+   *
+   * @param isCloned whether the replacement gets a copy of the volume instead of an empty one
+   */
+  void resumeReplacedNode(
+      NodeProcess original, NodeProcess firstPeer, NodeProcess secondPeer, boolean isCloned) {
+    NodeProcess replacement = original.createDuplicate();
+    try {
+      if (isCloned) {
+        pauseAndCopyFiles(original, replacement.getDataDirectory());
+      } else {
+        original.pause();
+      }
+      cluster.routeConnectionsTo(replacement);
+      replacement.start();
+      operator.waitUntilRepaired();
+      switchRunningNodes(List.of(replacement, secondPeer), List.of(original, firstPeer));
+      switchRunningNodes(List.of(original, firstPeer), List.of(replacement, secondPeer));
+      switchRunningNodes(List.of(), List.of(replacement, original, firstPeer));
+      operator.waitUntil(
+          original + " did not exit after its replacement", () -> !original.isRunning());
+    } finally {
+      replacement.kill();
+    }
+    DataFiles.moveDirectory(replacement.getDataDirectory(), original.getDataDirectory());
+    cluster.routeConnectionsTo(original);
+    original.start();
+  }
+
+  /** The first of {@code resumedNodes} gets the new connections to its address. */
+  private void switchRunningNodes(List<NodeProcess> pausedNodes, List<NodeProcess> resumedNodes) {
+    pausedNodes.forEach(NodeProcess::tryPause);
+    cluster.routeConnectionsTo(resumedNodes.getFirst());
+    resumedNodes.forEach(NodeProcess::tryResume);
+    sleepMillis(2000, 4000);
+  }
+
+  /**
+   * Flips one bit of the applied state of each of {@code nodes}, and makes all of them read it.
+   *
+   * @return the count of flipped bits; a node that has not flushed yet has no file to damage
+   */
+  int damageStates(List<NodeProcess> nodes) {
+    int bitCount = 0;
+    for (NodeProcess node : nodes) {
+      node.kill();
+      List<Path> files = DataFiles.listFiles(node.getDataDirectory(), STATE_FILE_PATTERN);
+      if (!files.isEmpty()) {
+        DataFiles.flipRandomBit(files.get(random.nextInt(files.size())), random);
+        bitCount++;
+      }
+    }
+    nodes.forEach(NodeProcess::start);
+    operator.waitUntilRepaired();
+    operator.runCommand("status", "--verify-replicas");
+    return bitCount;
+  }
+
+  private void restartWithSavedDirectory(NodeProcess node) {
+    node.kill();
+    DataFiles.moveDirectory(getSavedDirectory(node), node.getDataDirectory());
+    node.start();
+  }
+
+  private void pauseAndCopyFiles(NodeProcess node, Path target) {
+    node.pause();
+    // A thread stops only after its current system call.
+    sleepMillis(300, 500);
+    DataFiles.copyInPlace(node.getDataDirectory(), target);
+  }
+
+  private static Path getSavedDirectory(NodeProcess node) {
+    return node.getDataDirectory().resolveSibling("saved");
+  }
+
+  private void sleepMillis(long minMillis, long maxMillis) {
+    Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
+  }
+}
