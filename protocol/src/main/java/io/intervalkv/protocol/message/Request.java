@@ -3,7 +3,6 @@ package io.intervalkv.protocol.message;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
-import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
@@ -12,7 +11,6 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
-import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -437,76 +435,6 @@ public sealed interface Request extends Encodable {
   }
 
   static Request decode(BinaryReader reader) {
-    int type = reader.readByte();
-    return switch (type) {
-      case 0 -> new GetClusterMap();
-      case 1 -> new GetStatus();
-      case 2 ->
-          new Read(
-              reader.readNonNegativeLong(),
-              reader.readVarLong(),
-              reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readNullable(IntentClaim::decode),
-              reader.readVarInt(),
-              TransactionTag.decode(reader));
-      case 3 ->
-          new Prepare(
-              AttemptId.decode(reader),
-              reader.readVarInt(),
-              reader.readIntArray(),
-              reader.readNonNegativeLong(),
-              reader.readNonNegativeLong(),
-              reader.readVarInt(),
-              reader.readVarInt(),
-              reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readLong(),
-              TransactionTag.decode(reader));
-      case 4 ->
-          new Decide(
-              AttemptId.decode(reader),
-              ParticipantState.decode(reader, Decision.class),
-              reader.readBoolean());
-      case 5 -> new Resolve(AttemptId.decode(reader));
-      case 6 -> new GetOutcome(AttemptId.decode(reader));
-      case 7 ->
-          new ReportResolved(
-              reader.readVarInt(), reader.readNonNegativeLong(), reader.readNonNegativeLong());
-      case 8 -> new UpdateIntents(reader.readLong(), reader.readBoolean());
-      case 9 ->
-          new Scan(
-              reader.readNonNegativeLong(),
-              reader.readVarLong(),
-              ScanRange.decode(reader),
-              reader.readVarInt(),
-              reader.readBoolean(),
-              reader.readNullable(IntentClaim::decode),
-              TransactionTag.decode(reader));
-      case 10 ->
-          new Enumerate(
-              reader.readNonNegativeLong(),
-              Key.decode(reader),
-              reader.readBoolean(),
-              reader.readVarInt(),
-              reader.readBoolean());
-      case 11 ->
-          new Pin(
-              reader.readLong(),
-              reader.readNonNegativeLong(),
-              reader.readNonNegativeLong(),
-              reader.readNonNegativeLong());
-      case 12 -> new GetChecksum();
-      case 13 -> new UpdateRestore(RestoreRecord.decode(reader));
-      case 20 -> new ListUndecided(reader.readVarLong());
-      case 29 -> new GetFreshVersion();
-      case 25 -> new ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());
-      case 32 -> new ListNodes();
-      case 33 -> new SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
-      case 34 -> new AddNode(NodeInfo.decode(reader));
-      case 35 -> new ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
-      case 36 -> new ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
-      case 40 -> new ConfirmDisk();
-      default -> throw new MalformedDataException("unknown request type " + type);
-    };
+    return RequestDecoder.decodeRequest(reader);
   }
 }

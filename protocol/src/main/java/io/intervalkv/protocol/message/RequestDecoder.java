@@ -1,0 +1,93 @@
+package io.intervalkv.protocol.message;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+
+/** The inverse of the {@code encode} methods of {@link Request}. */
+final class RequestDecoder {
+  private RequestDecoder() {}
+
+  static Request decodeRequest(BinaryReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 -> new Request.GetClusterMap();
+      case 1 -> new Request.GetStatus();
+      case 2 ->
+          new Request.Read(
+              reader.readNonNegativeLong(),
+              reader.readVarLong(),
+              reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readNullable(IntentClaim::decode),
+              reader.readVarInt(),
+              TransactionTag.decode(reader));
+      case 3 ->
+          new Request.Prepare(
+              AttemptId.decode(reader),
+              reader.readVarInt(),
+              reader.readIntArray(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+              reader.readLong(),
+              TransactionTag.decode(reader));
+      case 4 ->
+          new Request.Decide(
+              AttemptId.decode(reader),
+              ParticipantState.decode(reader, Decision.class),
+              reader.readBoolean());
+      case 5 -> new Request.Resolve(AttemptId.decode(reader));
+      case 6 -> new Request.GetOutcome(AttemptId.decode(reader));
+      case 7 ->
+          new Request.ReportResolved(
+              reader.readVarInt(), reader.readNonNegativeLong(), reader.readNonNegativeLong());
+      case 8 -> new Request.UpdateIntents(reader.readLong(), reader.readBoolean());
+      case 9 ->
+          new Request.Scan(
+              reader.readNonNegativeLong(),
+              reader.readVarLong(),
+              ScanRange.decode(reader),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readNullable(IntentClaim::decode),
+              TransactionTag.decode(reader));
+      case 10 ->
+          new Request.Enumerate(
+              reader.readNonNegativeLong(),
+              Key.decode(reader),
+              reader.readBoolean(),
+              reader.readVarInt(),
+              reader.readBoolean());
+      case 11 ->
+          new Request.Pin(
+              reader.readLong(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong());
+      case 12 -> new Request.GetChecksum();
+      case 13 -> new Request.UpdateRestore(RestoreRecord.decode(reader));
+      case 20 -> new Request.ListUndecided(reader.readVarLong());
+      case 29 -> new Request.GetFreshVersion();
+      case 25 -> new Request.ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());
+      case 32 -> new Request.ListNodes();
+      case 33 -> new Request.SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()));
+      case 34 -> new Request.AddNode(NodeInfo.decode(reader));
+      case 35 -> new Request.ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
+      case 36 ->
+          new Request.ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+      case 40 -> new Request.ConfirmDisk();
+      default -> throw new MalformedDataException("unknown request type " + type);
+    };
+  }
+}
