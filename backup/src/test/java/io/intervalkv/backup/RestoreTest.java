@@ -3,8 +3,12 @@ package io.intervalkv.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.RestoreInProgressException;
+import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.testkit.EmbeddedCluster;
@@ -25,6 +29,8 @@ class RestoreTest extends ClusterFixture {
       LongStream.range(0, 3000)
           .boxed()
           .collect(Collectors.toMap(index -> Key.of("row" + index), index -> index));
+  private static final TransactionOptions ORDER =
+      TransactionOptions.DEFAULT.withIdempotencyKey("booking", "order 1", new byte[0]);
 
   @TempDir static Path backup;
 
@@ -68,6 +74,37 @@ class RestoreTest extends ClusterFixture {
         .hasMessageContaining("no incomplete restore");
 
     assertThat(readVersions(database)).isEqualTo(versions);
+  }
+
+  @Test
+  void replaysARequestThatWasRepeatedBeforeAndDuringTheRestore() throws Exception {
+    try (EmbeddedCluster source = EmbeddedCluster.start(1, 1);
+        Database session = source.connect()) {
+      writeCounters(session, Map.of(Key.of("slots"), 1L));
+      bookSlot(session);
+      Backup.createBackup(session, directory, TIMEOUT, STARTING);
+    }
+    // The empty cluster has no counter, so this call leaves a fence row.
+    assertThatThrownBy(() -> bookSlot(database)).isInstanceOf(CounterException.class);
+    try (Database session = cluster.connect()) {
+      String backupId = Manifest.readManifest(directory).computeBackupId();
+      session.createRestoreRun().beginWriting(backupId, "/backup", false).join();
+    }
+    assertThatThrownBy(() -> bookSlot(database))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasCauseInstanceOf(RestoreInProgressException.class);
+
+    restoreBackup(directory, RESUMING);
+
+    assertThat(bookSlot(database)).isEqualTo("booked");
+    assertThat(database.beginTransaction().getCounter(Key.of("slots"))).hasValue(0);
+  }
+
+  @Test
+  void refusesClusterWithOnlyTheResultOfARequest() {
+    database.runTransaction(ORDER, ResultCodec.STRING, _ -> "");
+
+    assertThatThrownBy(() -> restoreBackup(backup, STARTING)).hasMessageContaining("not empty");
   }
 
   @Test
@@ -129,6 +166,16 @@ class RestoreTest extends ClusterFixture {
                   assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                       .endsWith("------"));
     }
+  }
+
+  private static String bookSlot(Database session) {
+    return session.runTransaction(
+        ORDER,
+        ResultCodec.STRING,
+        transaction -> {
+          transaction.add(Key.of("slots"), -1, 0, 1);
+          return "booked";
+        });
   }
 
   private TransferResult restoreBackup(Path input, TransferSettings settings) throws Exception {

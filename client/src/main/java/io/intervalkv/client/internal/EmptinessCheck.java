@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a fresh snapshot for any row, one page at a time. The snapshot includes each attempt
- * that had all its votes before the search, also if no shard knew its decision.
+ * that had all its votes before the search, also if no shard knew its decision. A fence does not
+ * count: it only records that a request has failed, as many do on an empty cluster.
  */
 final class EmptinessCheck {
   private static final Duration PIN_DURATION = Duration.ofMinutes(10);
@@ -64,6 +65,7 @@ final class EmptinessCheck {
   private void handlePage(EnumerationPage page) {
     String namespace =
         page.rows().stream()
+            .filter(row -> !IdempotencyRows.isFence(row))
             .map(row -> row.key().getNamespace())
             .filter(name -> !name.equals(RestoreRun.PROGRESS_NAMESPACE))
             .findFirst()

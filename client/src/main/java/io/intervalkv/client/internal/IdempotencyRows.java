@@ -42,9 +42,14 @@ final class IdempotencyRows {
     return keys;
   }
 
+  static boolean isFence(VersionedValue row) {
+    return row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
+        && Arrays.equals(row.value().orElse(null), new byte[] {FENCE});
+  }
+
   /** Returns the one of the rows of {@link #getKeys} that records a commit, or null. */
   @Nullable VersionedValue findResultRow(List<VersionedValue> rows) {
-    if (rows.get(0).value().filter(row -> !Arrays.equals(row, new byte[] {FENCE})).isPresent()) {
+    if (rows.get(0).typedValue() != null && !isFence(rows.get(0))) {
       return rows.get(0);
     }
     // An unscoped row with another fingerprint may belong to any scope, so it is no mismatch.
