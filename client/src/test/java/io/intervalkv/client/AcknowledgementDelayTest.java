@@ -61,6 +61,20 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
     assertThat(answerCall(kind, HOUR_MICROS - (MAX_LEAD_MILLIS + 2) * 1000)).isCompleted();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void acknowledgesNothingIfTheSessionClosesDuringTheDelay(CallKind kind) {
+    cluster.maxClockSkewMicros = 50_000;
+    CompletableFuture<?> result = answerCall(kind, 0);
+    database.close();
+    loop.advanceMillis(1);
+    if (kind == CallKind.COMMIT) {
+      assertThat(result).isCompletedWithValueMatching(CommitResult.Unknown.class::isInstance);
+    } else {
+      assertThat(result).isCompletedExceptionally();
+    }
+  }
+
   @Test
   void waitsAgainAfterWrongClockIsCorrected() {
     cluster.clockOffsetMicrosByNodeId.put(1, HOUR_MICROS);

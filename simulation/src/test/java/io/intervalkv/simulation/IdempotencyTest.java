@@ -104,6 +104,31 @@ class IdempotencyTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void reportsNoFailureOfACommittedRequestIfItsDecoderThrows() {
+    commitResult(OPTIONS, "bin 1");
+    ResultCodec<String> codec =
+        new ResultCodec<>(
+            ResultCodec.STRING.encoder(),
+            _ -> {
+              throw refusal;
+            });
+
+    assertThat(waitForError(database.runTransactionAsync(OPTIONS, codec, this::bookSlot)))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasCause(refusal);
+  }
+
+  @Test
+  void reportsNoFailureOfACommittedRequestOnAClosedSession() {
+    commitResult(OPTIONS, "bin 1");
+    database.close();
+
+    assertThat(waitForError(runRequest(OPTIONS, this::bookSlot)))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasRootCauseMessage("the database session is closed");
+  }
+
+  @Test
   void keepsOneResultPerScope() {
     TransactionOptions billing = createOptions("billing", REQUEST);
     assertThat(commitResult(OPTIONS, "bin 1")).isEqualTo("bin 1");

@@ -178,9 +178,12 @@ final class CommitCoordinator {
           decision ->
               distributeDecision(
                   decision, getHomeShardId(), OutcomeQuery.convertDecision(decision)),
-          error ->
-              completeCommit(new CommitResult.Unknown(id, String.valueOf(error.getMessage()))));
+          this::reportUnknownOutcome);
     }
+  }
+
+  private void reportUnknownOutcome(RuntimeException error) {
+    completeCommit(new CommitResult.Unknown(id, String.valueOf(error.getMessage())));
   }
 
   /** Sends the decision before the result, so that closing the session then cannot lose it. */
@@ -200,7 +203,8 @@ final class CommitCoordinator {
       session.raiseVersion(committed.version());
       long delayNanos = session.computeAcknowledgementDelayNanos(committed.version());
       if (delayNanos > 0) {
-        session.schedule(delayNanos, () -> completeCommit(result));
+        session.scheduleAcknowledgement(
+            delayNanos, () -> completeCommit(result), this::reportUnknownOutcome);
         return;
       }
     }

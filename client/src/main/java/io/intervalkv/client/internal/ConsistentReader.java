@@ -187,7 +187,7 @@ final class ConsistentReader {
     long delayNanos =
         version == awaitedVersion ? 0 : session.computeAcknowledgementDelayNanos(version);
     if (delayNanos > 0) {
-      session.schedule(delayNanos, () -> resumeCalls(version));
+      session.scheduleAcknowledgement(delayNanos, () -> resumeCalls(version), this::failReader);
     }
     return delayNanos == 0;
   }

@@ -91,18 +91,28 @@ public final class DatabaseFactory {
           routerListener.accept(router);
           database.complete(new SessionDatabase(new Session(loop, access, router, options)));
         },
-        (reason, details) ->
-            database.completeExceptionally(
-                switch (reason) {
-                  case TIMEOUT ->
-                      new DatabaseUnavailableException(
-                          "no node answered within %d ms: %s"
-                              .formatted(options.connectTimeout().toMillis(), details));
-                  case AUTHENTICATION ->
-                      new AuthenticationException("authentication failed: " + details);
-                  case CLUSTER_MISMATCH ->
-                      new ClusterMismatchException("cluster id mismatch: " + details);
-                }));
+        (reason, details) -> {
+          switch (reason) {
+            case TIMEOUT ->
+                database.completeExceptionally(
+                    new DatabaseUnavailableException(
+                        "no node answered within %d ms: %s"
+                            .formatted(options.connectTimeout().toMillis(), details)));
+            case AUTHENTICATION ->
+                database.completeExceptionally(
+                    new AuthenticationException("authentication failed: " + details));
+            case CLUSTER_MISMATCH -> handleMismatch(database, "cluster id mismatch: " + details);
+          }
+        });
+  }
+
+  /** If the session is open already, throws on its loop, so that the loop's owner stops too. */
+  private static void handleMismatch(CompletableFuture<Database> database, String message) {
+    ClusterMismatchException mismatch = new ClusterMismatchException(message);
+    if (!database.completeExceptionally(mismatch) && !database.isCompletedExceptionally()) {
+      ((SessionDatabase) database.join()).closeAfterMismatch(message);
+      throw mismatch;
+    }
   }
 
   private static FutureRuntime createFutureRuntime(BooleanSupplier isLoopThread) {
@@ -121,7 +131,7 @@ public final class DatabaseFactory {
   }
 
   private static void handleFatalError(CompletableFuture<Database> database, Throwable error) {
-    LOGGER.error("Closing the IntervalKV session after an internal error", error);
+    LOGGER.error("Closing the IntervalKV session after a fatal error", error);
     if (!database.completeExceptionally(error) && !database.isCompletedExceptionally()) {
       ((SessionDatabase) database.join()).closeAfterError(error);
     }

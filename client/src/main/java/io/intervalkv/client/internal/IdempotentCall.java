@@ -53,9 +53,6 @@ final class IdempotentCall<T extends @Nullable Object> {
   }
 
   CompletableFuture<TransactionResult<T>> runAsync(Function<Transaction, CompletionStage<T>> body) {
-    if (session.isClosed()) {
-      return CompletableFuture.failedFuture(Session.createClosedException());
-    }
     return runner
         .runAsync(attempt -> runAttemptAsync(attempt, body))
         .exceptionallyCompose(this::fenceEarlierAttempts)
@@ -93,10 +90,19 @@ final class IdempotentCall<T extends @Nullable Object> {
   private ResultBuilder<T> replayRow(VersionedValue row) {
     return commitVersion ->
         new TransactionResult<>(
-            codec.decoder().apply(rows.extractResult(row)),
+            decodeResult(rows.extractResult(row)),
             OptionalLong.of(row.writeVersion()),
             runner.getAttemptCount(),
             /* isReplayed= */ true);
+  }
+
+  /** The decoder's own exception would mean that the request has not committed. */
+  private T decodeResult(byte[] encodedResult) {
+    try {
+      return codec.decoder().apply(encodedResult);
+    } catch (Throwable error) {
+      throw new UnsettledRequestException(session.getClusterId(), error);
+    }
   }
 
   private TransactionResult<T> convertResult(TransactionResult<ResultBuilder<T>> result) {

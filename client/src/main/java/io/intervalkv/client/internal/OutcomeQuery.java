@@ -31,7 +31,7 @@ final class OutcomeQuery {
             if (state instanceof Decision decision) {
               if (decision instanceof ParticipantState.Committed committed) {
                 session.acknowledgeVersion(
-                    committed.version(), () -> decisionHandler.accept(decision));
+                    committed.version(), () -> decisionHandler.accept(decision), errorHandler);
               } else {
                 decisionHandler.accept(decision);
               }

@@ -82,7 +82,8 @@ final class PinCall {
           maxVersion,
           () ->
               result.complete(
-                  new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion)));
+                  new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion)),
+          result::completeExceptionally);
       return;
     }
     // The removal continues after the call's deadline. At worst the pins expire.
@@ -99,7 +100,7 @@ final class PinCall {
 
   private void sendRequests(List<Integer> shardIds) {
     if (shardIds.isEmpty() || session.isClosed()) {
-      failure = Session.createClosedException();
+      failure = session.createClosedException();
       completionHandler.accept(this);
       return;
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one session share, and the access to their event loop. */
@@ -45,6 +47,7 @@ final class Session {
 
   private volatile ClusterMap publishedMap;
   private volatile boolean isClosed;
+  private volatile @Nullable String mismatchMessage;
 
   Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
     this.loop = loop;
@@ -159,16 +162,31 @@ final class Session {
 
   /**
    * Raises the session version, and runs {@code acknowledgement} after the delay for {@code
-   * resultVersion}.
+   * resultVersion}. Calls {@code errorHandler} instead if the session closes during that delay.
    */
-  void acknowledgeVersion(long resultVersion, Runnable acknowledgement) {
+  void acknowledgeVersion(
+      long resultVersion, Runnable acknowledgement, Consumer<RuntimeException> errorHandler) {
     raiseVersion(resultVersion);
     long delayNanos = computeAcknowledgementDelayNanos(resultVersion);
     if (delayNanos == 0) {
       acknowledgement.run();
     } else {
-      schedule(delayNanos, acknowledgement);
+      scheduleAcknowledgement(delayNanos, acknowledgement, errorHandler);
     }
+  }
+
+  /** Like {@link #schedule}, but a close must not report a version early, and so fails the call. */
+  void scheduleAcknowledgement(
+      long delayNanos, Runnable acknowledgement, Consumer<RuntimeException> errorHandler) {
+    schedule(
+        delayNanos,
+        () -> {
+          if (isClosed) {
+            errorHandler.accept(createClosedException());
+          } else {
+            acknowledgement.run();
+          }
+        });
   }
 
   int findShardId(int hashPosition) {
@@ -223,7 +241,7 @@ final class Session {
     return access.isLoopThread().getAsBoolean();
   }
 
-  /** Throws an {@link IllegalStateException} if the session is closed. */
+  /** Throws {@link #createClosedException} if the session is closed. */
   void checkOpen() {
     if (isClosed) {
       throw createClosedException();
@@ -273,8 +291,17 @@ final class Session {
             action + " timed out on shard " + shardId + ": " + lastError);
   }
 
-  static IllegalStateException createClosedException() {
-    return new IllegalStateException("the database session is closed");
+  RuntimeException createClosedException() {
+    String message = mismatchMessage;
+    return message == null
+        ? new IllegalStateException("the database session is closed")
+        : new ClusterMismatchException(message);
+  }
+
+  /** Closes the session, whose calls then fail with a {@link ClusterMismatchException}. */
+  void closeAfterMismatch(String message) {
+    mismatchMessage = message;
+    close();
   }
 
   /** Closes the session, and then fails the calls whose handlers {@code error} has interrupted. */

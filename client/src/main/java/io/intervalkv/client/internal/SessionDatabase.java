@@ -246,6 +246,10 @@ final class SessionDatabase implements Database {
     return session.getNetworkCounters();
   }
 
+  void closeAfterMismatch(String message) {
+    session.closeAfterMismatch(message);
+  }
+
   void closeAfterError(Throwable error) {
     session.closeAfterError(error);
   }

@@ -194,7 +194,9 @@ final class SnapshotReader implements SnapshotTransaction {
                     deadlineNanos,
                     options,
                     error -> failCall(result, error)),
-                value -> session.acknowledgeVersion(version, () -> result.complete(value)));
+                value ->
+                    session.acknowledgeVersion(
+                        version, () -> result.complete(value), result::completeExceptionally));
     session.submitOperation(
         result,
         () -> {

@@ -68,7 +68,9 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   /** Runs {@code body} on the calling thread. The returned future is complete. */
   CompletableFuture<TransactionResult<T>> runBlocking(Function<? super Attempt, T> body) {
-    session.checkOpen();
+    if (session.isClosed()) {
+      result.completeExceptionally(session.createClosedException());
+    }
     while (!result.isDone()) {
       Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
       CompletableFuture<Boolean> retrySignal = new CompletableFuture<>();
@@ -138,7 +140,7 @@ final class TransactionRunner<T extends @Nullable Object> {
   private void handleBodyTimeout(Attempt attempt) {
     result.completeExceptionally(
         session.isClosed()
-            ? Session.createClosedException()
+            ? session.createClosedException()
             : new DatabaseUnavailableException(
                 "the timeout expired before the transaction body completed"));
     attempt.endAttempt();
@@ -263,7 +265,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   private void failWithAbort(CommitResult.Aborted aborted) {
     if (session.isClosed()) {
-      result.completeExceptionally(Session.createClosedException());
+      result.completeExceptionally(session.createClosedException());
     } else if (aborted.reason() == AbortReason.SHARD_UNAVAILABLE) {
       result.completeExceptionally(
           new DatabaseUnavailableException("the transaction timed out: " + aborted.detail()));

@@ -7,7 +7,10 @@ public interface ConnectFailureHandler {
     TIMEOUT,
     /** All seeds have failed, one or more in the authentication. */
     AUTHENTICATION,
-    /** The seeds belong to different clusters, or all to another than the expected one. */
+    /**
+     * The seeds belong to different clusters, or all to another than the expected one. After a slow
+     * seed's reply, it can follow the success; the router is then closed.
+     */
     CLUSTER_MISMATCH
   }
 

@@ -62,7 +62,8 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
             map,
             () -> routerHandler.accept(router),
             message -> {
-              router.close();
+              // A task, so that a session knows the reason before its requests fail.
+              loop.execute(router::close);
               failureHandler.handleFailure(Reason.CLUSTER_MISMATCH, message);
             });
     router.startSession(serverMicros, comparison);

@@ -15,16 +15,12 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Checks that the other seeds belong to the cluster of the first one that has answered. A silent
- * seed delays the result only briefly; if it reports another cluster later, that is logged.
+ * seed delays the result only briefly; if it reports another cluster later, the session fails.
  */
 final class SeedComparison implements RequestChannel.Listener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SeedComparison.class);
-
   /** Bounds the connections for a long connect string. Seeds outside the map are always asked. */
   private static final int MAX_MEMBER_COUNT = 8;
 
@@ -45,7 +41,7 @@ final class SeedComparison implements RequestChannel.Listener {
   private boolean isMinorityTimedOut;
   private boolean hasResult;
 
-  /** Exactly one of the two callbacks runs, after {@link #start}. */
+  /** Each callback runs at most once, after {@link #start}. {@code onMismatch} can run second. */
   SeedComparison(
       EventLoop loop,
       NodeAddress firstSeed,
@@ -136,12 +132,8 @@ final class SeedComparison implements RequestChannel.Listener {
     String message =
         "%s belongs to cluster %016x, but %s to cluster %016x. Stop the wrong cluster, or add ?cluster-id=ID to the connect string"
             .formatted(firstSeed, map.getClusterId(), seed, clusterId);
-    if (hasResult) {
-      LOGGER.error("This session uses the first of two clusters: {}", message);
-    } else {
-      hasResult = true;
-      onMismatch.accept(message);
-    }
+    hasResult = true;
+    onMismatch.accept(message);
   }
 
   void close() {

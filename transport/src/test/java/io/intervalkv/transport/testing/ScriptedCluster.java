@@ -50,6 +50,7 @@ public final class ScriptedCluster implements Connector {
 
   public final Map<Integer, String> refusalsByNodeId = new HashMap<>();
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
+  public final Map<Integer, Long> replyDelayNanosByNodeId = new HashMap<>();
   public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
@@ -181,7 +182,7 @@ public final class ScriptedCluster implements Connector {
                   reply)
               .encodeToBytes();
       loop.schedule(
-          ONE_WAY_NANOS,
+          ONE_WAY_NANOS + replyDelayNanosByNodeId.getOrDefault(nodeId, 0L),
           () -> {
             if (!isClosed) {
               listener.handleFrame(new BinaryReader(bytes));
