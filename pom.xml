@@ -23,11 +23,17 @@
     <module>server</module>
     <module>testkit</module>
     <module>gateway</module>
+    <module>backup</module>
+    <module>admin</module>
+    <module>local-cluster</module>
+    <module>cli</module>
+    <!-- The tools. -->
+    <module>history</module>
+    <module>memory-storage</module>
     <module>bench</module>
     <module>simulation</module>
     <module>verification</module>
-    <module>backup</module>
-    <module>cli</module>
+    <module>tools</module>
     <module>peers</module>
   </modules>
 
@@ -36,6 +42,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test JVM per 5 cores, and at least one: tests of real clusters need idle cores. -->
     <forkCount>0.2C</forkCount>
+    <!-- Only a module that overrides this may depend on a tool. -->
+    <intervalkv.isTool>false</intervalkv.isTool>
     <!-- The modules whose types applications use override this. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <!-- Arrays in records are deliberate: values are byte strings that are never copied. -->
@@ -77,6 +85,11 @@
         <groupId>com.google.code.gson</groupId>
         <artifactId>gson</artifactId>
         <version>2.15.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.4.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -174,7 +187,7 @@
 
   <profiles>
     <profile>
-      <!-- Error Prone and NullAway run unless -Ddev is given, as bin/intervalkv does. -->
+      <!-- The dependency rule, Error Prone and NullAway run unless -Ddev is given, as bin/intervalkv does. -->
       <id>static-analysis</id>
       <activation>
         <property>
@@ -183,6 +196,38 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.6.3</version>
+            <executions>
+              <execution>
+                <id>ban-tool-dependencies</id>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <skip>${intervalkv.isTool}</skip>
+                  <rules>
+                    <bannedDependencies>
+                      <message>A module of the product must not depend on a tool.</message>
+                      <excludes>
+                        <exclude>io.intervalkv:intervalkv-history</exclude>
+                        <exclude>io.intervalkv:intervalkv-memory-storage</exclude>
+                        <exclude>io.intervalkv:intervalkv-bench</exclude>
+                        <exclude>io.intervalkv:intervalkv-simulation</exclude>
+                        <exclude>io.intervalkv:intervalkv-verification</exclude>
+                        <exclude>io.intervalkv:intervalkv-tools</exclude>
+                        <exclude>io.intervalkv:intervalkv-peers</exclude>
+                      </excludes>
+                      <includes>
+                        <include>io.intervalkv:intervalkv-memory-storage:*:jar:test</include>
+                      </includes>
+                    </bannedDependencies>
+                  </rules>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>

@@ -7,12 +7,26 @@
     <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>intervalkv-bench</artifactId>
-  <description>Workloads, the load generator and the history checker.</description>
+  <description>Workloads, the load generator and fault injection.</description>
+
+  <properties>
+    <intervalkv.isTool>true</intervalkv.isTool>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
-      <artifactId>intervalkv-certificates</artifactId>
+      <artifactId>intervalkv-local-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-history</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,18 +12,42 @@
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
-      <artifactId>intervalkv-simulation</artifactId>
+      <artifactId>intervalkv-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.intervalkv</groupId>
-      <artifactId>intervalkv-verification</artifactId>
+      <artifactId>intervalkv-certificates</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-local-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-backup</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -49,9 +73,15 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- ArchitectureTest checks its determinism. -->
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-memory-storage</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
-      <version>1.4.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -70,35 +100,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <id>release</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.7.1</version>
-            <configuration>
-              <descriptors>
-                <descriptor>../packaging/archive.xml</descriptor>
-              </descriptors>
-              <finalName>intervalkv-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-            </configuration>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

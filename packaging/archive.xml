@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The release archive. Paths are relative to the cli module. -->
+<!-- The release archive. Paths are relative to the tools module. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>archive</id>
   <formats>
@@ -7,14 +7,18 @@
   </formats>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
+      <outputDirectory>lib/tools</outputDirectory>
+      <useTransitiveFiltering>true</useTransitiveFiltering>
+      <excludes>
+        <exclude>io.intervalkv:intervalkv-cli</exclude>
+        <exclude>org.jspecify:jspecify</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>
   <files>
     <file>
-      <source>${project.build.directory}/intervalkv-cli.jar</source>
+      <source>../cli/target/release/intervalkv-cli.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
@@ -29,6 +33,11 @@
     </file>
   </files>
   <fileSets>
+    <fileSet>
+      <directory>../cli/target/release/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
+    </fileSet>
     <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
@@ -55,7 +64,7 @@
       <outputDirectory>config</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../bench/src/main/resources/io/intervalkv/bench/cluster</directory>
+      <directory>../local-cluster/src/main/resources/io/intervalkv/localcluster</directory>
       <outputDirectory>config</outputDirectory>
       <includes>
         <include>*.options</include>

@@ -9,10 +9,19 @@
   <artifactId>intervalkv-peers</artifactId>
   <description>Runs the reservation workload on other databases. No module depends on this one.</description>
 
+  <properties>
+    <intervalkv.isTool>true</intervalkv.isTool>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -20,6 +20,12 @@
       <artifactId>intervalkv-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-memory-storage</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -9,6 +9,10 @@
   <artifactId>intervalkv-simulation</artifactId>
   <description>Runs the production classes on a seeded clock, network and disk.</description>
 
+  <properties>
+    <intervalkv.isTool>true</intervalkv.isTool>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
@@ -17,7 +21,17 @@
     </dependency>
     <dependency>
       <groupId>io.intervalkv</groupId>
-      <artifactId>intervalkv-bench</artifactId>
+      <artifactId>intervalkv-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-history</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-memory-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

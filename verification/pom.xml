@@ -9,6 +9,10 @@
   <artifactId>intervalkv-verification</artifactId>
   <description>A black-box check of the documented guarantees under faults.</description>
 
+  <properties>
+    <intervalkv.isTool>true</intervalkv.isTool>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
@@ -16,7 +20,7 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <!-- Only for the local cluster. The checks share no code with the benchmark's. -->
+      <!-- Only for fault injection. The checks share no code with the benchmark's. -->
       <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-bench</artifactId>
       <version>${project.version}</version>

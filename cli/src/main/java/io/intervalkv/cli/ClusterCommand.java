@@ -1,7 +1,8 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.ServerDefaults;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +85,8 @@ final class ClusterCommand {
       LocalClusterSettings settings =
           LocalClusterSettings.createSettings(
                   Objects.requireNonNullElse(nodeCount, LocalClusterSettings.DEFAULT_NODE_COUNT),
-                  Objects.requireNonNullElse(shardCount, LocalClusterSettings.DEFAULT_SHARD_COUNT),
-                  Objects.requireNonNullElse(basePort, LocalClusterSettings.DEFAULT_BASE_PORT))
+                  Objects.requireNonNullElse(shardCount, ServerDefaults.SHARD_COUNT),
+                  Objects.requireNonNullElse(basePort, ServerDefaults.PORT))
               .withTls(hasTls);
       return loopCount == null ? settings : settings.withLoopCount(loopCount);
     }

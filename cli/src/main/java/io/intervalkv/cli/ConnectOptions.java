@@ -1,14 +1,13 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.ServerDefaults;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that select a running cluster. */
 public final class ConnectOptions {
   /** The default address of a node, and so also the default cluster of a client. */
-  public static final String DEFAULT_ADDRESS =
-      "127.0.0.1:" + LocalClusterSettings.DEFAULT_BASE_PORT;
+  public static final String DEFAULT_ADDRESS = "127.0.0.1:" + ServerDefaults.PORT;
 
   @Option(
       names = "--connect",

@@ -1,6 +1,6 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.localcluster.NodeProcess;
 
 /** The exit codes of all commands. Scripts depend on their values. */
 public final class ExitCode {

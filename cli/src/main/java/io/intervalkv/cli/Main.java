@@ -1,7 +1,5 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.cli.bench.BenchCommand;
-import io.intervalkv.cli.bench.DemoCommand;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
@@ -35,12 +33,11 @@ import picocli.CommandLine.ScopeType;
     versionProvider = VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
-  private static final List<Class<?>> SUBCOMMANDS =
+  /** The commands of the product, in the order of the help. */
+  public static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
-          SimulateCommand.class,
           CertificatesCommand.class,
           ServerCommand.class,
           InitCommand.class,
@@ -59,8 +56,6 @@ public final class Main {
           RestoreCommand.class,
           ExportCommand.class,
           ImportCommand.class,
-          BenchCommand.class,
-          VerifyCommand.class,
           ClassPathCommand.class);
 
   @Option(
@@ -76,11 +71,16 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    runAndExit(SUBCOMMANDS, arguments);
+  }
+
+  /** Runs the member of {@code subcommands} that {@code arguments} name, and ends the process. */
+  public static void runAndExit(List<Class<?>> subcommands, String[] arguments) {
     limitNameCache();
     if (arguments.length > 0 && List.of("server", "gateway").contains(arguments[0])) {
       ServiceOutput.replaceStandardStreams();
     }
-    int exitCode = runCommand(arguments);
+    int exitCode = runCommand(subcommands, arguments);
     ServiceOutput.awaitWrites();
     // bin/intervalkv sets this property, because a JVM that fails also exits with 1.
     System.exit(
@@ -97,9 +97,13 @@ public final class Main {
 
   /** Returns the exit code of {@code intervalkv} with {@code arguments}. */
   public static int runCommand(String[] arguments) {
+    return runCommand(SUBCOMMANDS, arguments);
+  }
+
+  private static int runCommand(List<Class<?>> subcommands, String[] arguments) {
     try {
       CommandLine commandLine = new CommandLine(new Main());
-      selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+      selectSubcommands(subcommands, arguments).forEach(commandLine::addSubcommand);
       return runCommand(commandLine, arguments);
     } catch (RuntimeException | Error failure) {
       return ErrorReporter.reportFailure(failure);
@@ -126,13 +130,13 @@ public final class Main {
   }
 
   /** Building the models of all subcommands would take a third of the time of a {@code get}. */
-  private static List<Class<?>> selectSubcommands(String[] arguments) {
-    for (Class<?> subcommand : SUBCOMMANDS) {
+  private static List<Class<?>> selectSubcommands(List<Class<?>> subcommands, String[] arguments) {
+    for (Class<?> subcommand : subcommands) {
       if (arguments.length > 0
           && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(subcommand);
       }
     }
-    return SUBCOMMANDS;
+    return subcommands;
   }
 }

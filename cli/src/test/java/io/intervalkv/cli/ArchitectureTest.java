@@ -91,15 +91,11 @@ class ArchitectureTest {
             Map.entry("certificates", List.of("protocol", "transport")),
             Map.entry("gateway", List.of("protocol", "transport", "client")),
             Map.entry("testkit", List.of("protocol", "transport", "client", "server")),
-            Map.entry(
-                "bench", List.of("protocol", "transport", "client", "certificates", "gateway")),
-            Map.entry("verification", List.of("protocol", "client", "bench", "gateway")),
+            Map.entry("localcluster", List.of("protocol", "transport", "client", "certificates")),
+            Map.entry("admin", List.of("protocol", "transport", "client")),
             Map.entry("backup", List.of("protocol", "client")),
             Map.entry("storage", List.of("protocol", "raft")),
-            Map.entry("server", List.of("protocol", "raft", "transport", "storage")),
-            Map.entry(
-                "simulation",
-                List.of("protocol", "raft", "transport", "storage", "server", "client", "bench")));
+            Map.entry("server", List.of("protocol", "raft", "transport", "storage")));
     for (JavaClass origin : PRODUCTION_CLASSES) {
       String module = getModule(origin);
       if (!module.equals("cli")) {

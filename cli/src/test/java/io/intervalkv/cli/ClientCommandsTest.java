@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;

@@ -3,14 +3,14 @@ package io.intervalkv.cli;
 import static io.intervalkv.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
-import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.net.InetAddress;

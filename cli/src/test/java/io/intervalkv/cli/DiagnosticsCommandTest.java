@@ -3,14 +3,14 @@ package io.intervalkv.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
-import io.intervalkv.bench.cluster.Polling;
-import io.intervalkv.bench.cluster.Signals;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.localcluster.LoopbackPorts;
+import io.intervalkv.localcluster.Polling;
+import io.intervalkv.localcluster.Signals;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
-import io.intervalkv.bench.cluster.NodeProcess;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.CounterNames;
 import java.io.IOException;

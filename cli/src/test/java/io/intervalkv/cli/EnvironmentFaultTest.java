@@ -5,12 +5,12 @@ import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;

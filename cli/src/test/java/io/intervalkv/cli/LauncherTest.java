@@ -43,8 +43,9 @@ class LauncherTest {
         echo build >> builds.txt
         echo "[INFO] progress"
         if grep invalid cli/src/main/Main.java; then exit 1; fi
-        mkdir -p cli/target/launcher/lib
-        touch cli/target/launcher/lib/library.jar
+        mkdir -p cli/target/launcher/lib tools/target/launcher/lib
+        touch cli/target/launcher/lib/library.jar tools/target/launcher/intervalkv-tools.jar
+        for name in library intervalkv-cli-1 bench; do touch tools/target/launcher/lib/$name.jar; done
         cp cli/src/main/Main.java cli/target/launcher/intervalkv-cli.jar
         """);
     jdk = createJdk("25.0.3");
@@ -88,6 +89,24 @@ class LauncherTest {
         Files.createSymbolicLink(directory.resolve("link"), project.resolve("bin/intervalkv"));
     assertThat(runLauncher(link, "put", "a b", "*", "").getStdout())
         .endsWith("[io.intervalkv.cli.Main][put][a b][*][]");
+  }
+
+  @Test
+  void addsTheToolsOnlyToTheClassPathOfToolCommands() throws IOException {
+    Path launcher = project.resolve("bin/intervalkv");
+    assertThat(runLauncher(launcher, "server").getStdout())
+        .startsWith("version 1[")
+        .endsWith("[io.intervalkv.cli.Main][server]");
+    for (String command : List.of("demo", "bench", "simulate", "verify", "--help")) {
+      assertThat(runLauncher(launcher, command).assertSuccess())
+          .startsWith("version 1 with tools[")
+          .contains("[-Dintervalkv.productClassPath=", "[io.intervalkv.tools.ToolsMain]");
+    }
+    try (Stream<Path> files = Files.walk(project.resolve("cli/target/dist"))) {
+      assertThat(files.filter(file -> file.getParent().endsWith("tools")))
+          .map(file -> file.getFileName().toString())
+          .containsExactlyInAnyOrder("bench.jar", "intervalkv-tools.jar");
+    }
   }
 
   @Test
@@ -187,7 +206,8 @@ class LauncherTest {
         home.resolve("bin/java"),
         """
         #!/bin/sh
-        cat "${CLASSPATH%/*}/intervalkv-cli.jar"
+        cat "${CLASSPATH%%/[*]*}/intervalkv-cli.jar"
+        case "$CLASSPATH" in */tools/*) printf ' with tools' ;; esac
         printf '[%s]' "$@"
         """);
     return home;

@@ -2,11 +2,11 @@ package io.intervalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
-import io.intervalkv.bench.cluster.NodeProcess;
-import io.intervalkv.bench.cluster.Polling;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.localcluster.NodeProcess;
+import io.intervalkv.localcluster.Polling;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;

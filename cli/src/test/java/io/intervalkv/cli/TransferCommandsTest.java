@@ -12,11 +12,11 @@ import static io.intervalkv.cli.TransferFixture.startCluster;
 import static io.intervalkv.cli.TransferFixture.startCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
+import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.RestoreRecord;

@@ -2,12 +2,12 @@ package io.intervalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.Value;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,53 +22,53 @@ import java.util.stream.Stream;
 /**
  * Shared steps of the tests of {@code backup}, {@code restore}, {@code export} and {@code import}.
  */
-final class TransferFixture {
-  static final Duration TIMEOUT = Duration.ofMinutes(2);
+public final class TransferFixture {
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private TransferFixture() {}
 
-  static LocalCluster startCluster(int nodeCount, int shardCount) {
+  public static LocalCluster startCluster(int nodeCount, int shardCount) {
     return LocalCluster.startTemporary(
         LocalClusterSettings.createWithFreePorts(nodeCount, shardCount).withLoopCount(1));
   }
 
-  static Database connect(LocalCluster cluster) {
+  public static Database connect(LocalCluster cluster) {
     return Database.connect(
         cluster.getConnectString(), DatabaseOptions.DEFAULT.withTimeout(TIMEOUT));
   }
 
-  static CommandResult runCommand(LocalCluster cluster, Object... arguments) {
+  public static CommandResult runCommand(LocalCluster cluster, Object... arguments) {
     return Commands.runProcess(createCommand(cluster, arguments));
   }
 
   /** Returns stdout. Progress may appear on stderr. */
-  static String runSuccessfully(LocalCluster cluster, Object... arguments) {
+  public static String runSuccessfully(LocalCluster cluster, Object... arguments) {
     CommandResult result = runCommand(cluster, arguments);
     assertThat(result.exitCode()).as(result.stderr()).isZero();
     return result.getStdout();
   }
 
-  static Process startCommand(LocalCluster cluster, Object... arguments) throws IOException {
+  public static Process startCommand(LocalCluster cluster, Object... arguments) throws IOException {
     ProcessBuilder builder = createCommand(cluster, arguments);
     Path logFile = Files.createTempFile(cluster.getDirectory(), "command", ".log");
     return builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
   }
 
-  static void killProcess(Process process) throws InterruptedException {
+  public static void killProcess(Process process) throws InterruptedException {
     List<ProcessHandle> descendants = process.descendants().toList();
     process.destroyForcibly().waitFor();
     descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Returns whether the checkpoint of a running backup or export covers a row. */
-  static boolean hasCheckpointedRows(Path workDirectory) throws IOException {
+  public static boolean hasCheckpointedRows(Path workDirectory) throws IOException {
     Path file = workDirectory.resolve("checkpoint.json");
     return Files.exists(file)
         && Pattern.compile("\"row_count\": [1-9]").matcher(Files.readString(file)).find();
   }
 
   /** Reads the namespaces by name, which is not the path that a backup takes. */
-  static Map<Key, Value> readRows(Database database, String... namespaces) {
+  public static Map<Key, Value> readRows(Database database, String... namespaces) {
     Map<Key, Value> rows = new HashMap<>();
     try (PinnedSnapshot snapshot = database.pinSnapshot(TIMEOUT)) {
       for (String namespace : namespaces) {

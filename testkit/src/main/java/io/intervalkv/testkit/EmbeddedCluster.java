@@ -5,6 +5,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
@@ -18,14 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,20 +198,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     try {
       List.copyOf(serversByIndex.keySet()).forEach(this::stopNode);
     } finally {
-      deleteDirectory();
-    }
-  }
-
-  private void deleteDirectory() {
-    if (Files.notExists(directory)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      FileTrees.deleteTree(directory);
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.intervalkv.verification;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.Polling;
 import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.Polling;
 import io.intervalkv.verification.load.ChildProcesses;
 import io.intervalkv.verification.load.ChildProcesses.CommandResult;
 import io.intervalkv.verification.load.Load;

@@ -1,6 +1,6 @@
 package io.intervalkv.verification;
 
-import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.protocol.file.FileTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -21,7 +21,7 @@ final class DataFiles {
       Files.createDirectories(target);
       for (Path path : listPaths(target)) {
         if (Files.notExists(source.resolve(target.relativize(path)))) {
-          LocalCluster.deleteDirectory(path);
+          FileTrees.deleteTree(path);
         }
       }
       for (Path path : listPaths(source)) {
@@ -41,7 +41,7 @@ final class DataFiles {
 
   /** Deletes {@code target}, and renames {@code source} to it. */
   static void moveDirectory(Path source, Path target) {
-    LocalCluster.deleteDirectory(target);
+    FileTrees.deleteTree(target);
     try {
       Files.move(source, target);
     } catch (IOException exception) {

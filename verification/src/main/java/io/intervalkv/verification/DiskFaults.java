@@ -1,7 +1,8 @@
 package io.intervalkv.verification;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
+import io.intervalkv.localcluster.NodeProcess;
+import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.verification.load.Threads;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,11 +16,11 @@ import java.util.SplittableRandom;
 final class DiskFaults {
   private static final String STATE_FILE_PATTERN = ".*\\.(sst|blob)";
 
-  private final LocalCluster cluster;
+  private final InstrumentedCluster cluster;
   private final ClusterOperator operator;
   private final SplittableRandom random;
 
-  DiskFaults(LocalCluster cluster, ClusterOperator operator, SplittableRandom random) {
+  DiskFaults(InstrumentedCluster cluster, ClusterOperator operator, SplittableRandom random) {
     this.cluster = cluster;
     this.operator = operator;
     this.random = random;
@@ -56,7 +57,7 @@ final class DiskFaults {
     complete.kill();
     rolledBack.kill();
     DataFiles.copyInPlace(getSavedDirectory(rolledBack), rolledBack.getDataDirectory());
-    LocalCluster.deleteDirectory(getSavedDirectory(rolledBack));
+    FileTrees.deleteTree(getSavedDirectory(rolledBack));
     startCompleteNodeLast(rolledBack, lagging, complete);
   }
 

@@ -1,8 +1,8 @@
 package io.intervalkv.verification;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
+import io.intervalkv.localcluster.LocalClusterException;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -56,7 +56,7 @@ final class FaultInjector {
     DAMAGED_STATES_OF_MAJORITY
   }
 
-  private final LocalCluster cluster;
+  private final InstrumentedCluster cluster;
   private final Load load;
   private final Recorder recorder;
   private final SplittableRandom random;
@@ -68,7 +68,7 @@ final class FaultInjector {
   private int faultCount;
 
   FaultInjector(
-      LocalCluster cluster,
+      InstrumentedCluster cluster,
       Load load,
       Recorder recorder,
       SplittableRandom random,
@@ -152,8 +152,8 @@ final class FaultInjector {
           interruptNodes(
               map,
               List.of(node),
-              each -> each.setSyncDelay(SLOW_SYNC_DELAY),
-              each -> each.setSyncDelay(Duration.ZERO));
+              each -> cluster.setSyncDelay(each, SLOW_SYNC_DELAY),
+              each -> cluster.setSyncDelay(each, Duration.ZERO));
       case EMPTY_DISK -> {
         node.wipeDisk();
         node.start();

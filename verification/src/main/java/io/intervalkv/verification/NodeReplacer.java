@@ -1,7 +1,7 @@
 package io.intervalkv.verification;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.verification.load.Threads;

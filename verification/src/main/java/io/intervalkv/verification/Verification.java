@@ -1,9 +1,9 @@
 package io.intervalkv.verification;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.verification.check.HistoryChecker;
 import io.intervalkv.verification.check.Report;
 import io.intervalkv.verification.history.Attempt.Status;
@@ -72,8 +72,8 @@ public record Verification(
   /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
   public Report verifyLocalCluster(int nodeCount, int shardCount) throws IOException {
     int totalNodeCount = nodeCount + SPARE_NODE_COUNT;
-    try (LocalCluster cluster =
-        LocalCluster.startTemporary(
+    try (InstrumentedCluster cluster =
+        InstrumentedCluster.startTemporary(
             LocalClusterSettings.createWithFreePorts(totalNodeCount, shardCount)
                 .withNodeCounts(totalNodeCount, nodeCount)
                 .withExtraServerFlags(
@@ -95,7 +95,7 @@ public record Verification(
 
   private Report recordAndCheck(
       String connectString,
-      @Nullable LocalCluster cluster,
+      @Nullable InstrumentedCluster cluster,
       boolean hasBackups,
       @Nullable Long clockSkewMicros)
       throws IOException {

@@ -4,8 +4,8 @@ package io.intervalkv.bench.cluster;
 public enum ClusterFeature {
   /** The last node runs with {@code --avoid-leadership}, so it only follows. */
   FOLLOWER_NODE,
-  /** All connections pass a proxy in this JVM. See {@link LocalCluster#getNetwork}. */
+  /** All connections pass a proxy in this JVM. See {@link InstrumentedCluster#getNetwork}. */
   NETWORK_FAULTS,
-  /** The nodes run with {@link SlowDiskAgent}. See {@link NodeProcess#setSyncDelay}. */
+  /** The nodes run with {@link SlowDiskAgent}. See {@link InstrumentedCluster#setSyncDelay}. */
   DISK_FAULTS
 }

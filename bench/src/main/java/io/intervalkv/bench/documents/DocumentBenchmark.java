@@ -1,6 +1,5 @@
 package io.intervalkv.bench.documents;
 
-import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
@@ -9,6 +8,7 @@ import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.run.InProcessLoad;
 import io.intervalkv.bench.store.PendingCalls;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;

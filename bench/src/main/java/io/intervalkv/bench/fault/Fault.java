@@ -1,7 +1,7 @@
 package io.intervalkv.bench.fault;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.protocol.cluster.ServerDefaults;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -98,9 +98,7 @@ public enum Fault {
   public List<String> createServerFlags(int warmupSeconds, int seconds) {
     List<String> flags = new ArrayList<>();
     if (isMaintenance() && warmupSeconds > 0) {
-      flags.add(
-          "--warmup-seconds="
-              + Math.min(warmupSeconds, LocalClusterSettings.DEFAULT_SERVER_WARMUP_SECONDS));
+      flags.add("--warmup-seconds=" + Math.min(warmupSeconds, ServerDefaults.WARMUP_SECONDS));
     }
     if (this == MEMBERSHIP) {
       flags.add("--rebuild-delay=" + Math.max(MIN_REBUILD_DELAY_SECONDS, seconds / 12));

@@ -1,13 +1,13 @@
 package io.intervalkv.bench.fault;
 
-import io.intervalkv.bench.cluster.ConvergenceCheck;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.admin.ConvergenceCheck;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterException;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.intervalkv.bench.fault;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
+import io.intervalkv.localcluster.NodeProcess;
 import java.time.Duration;
 import java.util.Set;
 
@@ -48,7 +48,7 @@ public enum NodeFault {
   }
 
   /** Begins the fault, and returns a description of that. */
-  public String beginFault(LocalCluster cluster, NodeProcess node) {
+  public String beginFault(InstrumentedCluster cluster, NodeProcess node) {
     switch (this) {
       case KILL -> node.kill();
       case PAUSE -> node.pause();
@@ -58,7 +58,7 @@ public enum NodeFault {
       case OUTBOUND_PARTITION -> cluster.getNetwork().blockOutbound(node.getNumber());
       case INBOUND_PARTITION -> cluster.getNetwork().blockInbound(node.getNumber());
       case SLOW_LINK -> cluster.getNetwork().setSendDelay(node.getNumber(), LINK_DELAY);
-      case SLOW_DISK -> node.setSyncDelay(SYNC_DELAY);
+      case SLOW_DISK -> cluster.setSyncDelay(node, SYNC_DELAY);
     }
     return beginVerb + " " + node;
   }
@@ -66,13 +66,13 @@ public enum NodeFault {
   /**
    * Ends the fault, and returns a description of that. The end of a network fault heals all links.
    */
-  public String endFault(LocalCluster cluster, NodeProcess node) {
+  public String endFault(InstrumentedCluster cluster, NodeProcess node) {
     switch (this) {
       case KILL, WIPE_DISK -> node.start();
       case PAUSE -> node.resume();
       case PARTITION, PEER_PARTITION, OUTBOUND_PARTITION, INBOUND_PARTITION, SLOW_LINK ->
           cluster.getNetwork().healLinks();
-      case SLOW_DISK -> node.setSyncDelay(Duration.ZERO);
+      case SLOW_DISK -> cluster.setSyncDelay(node, Duration.ZERO);
     }
     return endVerb + " " + node;
   }

@@ -1,8 +1,8 @@
 package io.intervalkv.bench.fault;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.NodeProcess;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.util.Collections;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class NodeFaultInjector {
   private static final long MIN_RANDOM_MILLIS = 300;
   private static final long MAX_RANDOM_MILLIS = 3000;
 
-  private final LocalCluster cluster;
+  private final InstrumentedCluster cluster;
   private final Supplier<Map<NodeAddress, Integer>> leaderCountSupplier;
   private final Timeline timeline;
   private final Consumer<String> eventConsumer;
@@ -29,7 +29,7 @@ public final class NodeFaultInjector {
    * @param eventConsumer receives a description of each action
    */
   public NodeFaultInjector(
-      LocalCluster cluster,
+      InstrumentedCluster cluster,
       Supplier<Map<NodeAddress, Integer>> leaderCountSupplier,
       Timeline timeline,
       Consumer<String> eventConsumer) {

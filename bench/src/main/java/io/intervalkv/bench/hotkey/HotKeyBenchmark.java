@@ -2,7 +2,6 @@ package io.intervalkv.bench.hotkey;
 
 import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
-import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
@@ -13,6 +12,7 @@ import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.InProcessLoad;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

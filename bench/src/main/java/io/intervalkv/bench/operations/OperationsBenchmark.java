@@ -1,11 +1,11 @@
 package io.intervalkv.bench.operations;
 
-import io.intervalkv.bench.cluster.LocalCluster;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.run.BenchmarkSettings;
 import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.admin.ReplicaComparison;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
-import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.OverloadedKeys;
 import java.util.ArrayList;

@@ -2,10 +2,11 @@ package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.CpuList;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.store.PeerDriver;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.ConnectString;
 import java.time.Duration;
@@ -55,12 +56,12 @@ public record ClusterSelection(
   }
 
   /** Returns null for a running cluster. */
-  public @Nullable LocalCluster startIfTemporary(Consumer<String> progress) {
+  public @Nullable InstrumentedCluster startIfTemporary(Consumer<String> progress) {
     return startIfTemporary(Fault.NONE, List.of(), progress);
   }
 
   /** Like {@link #startIfTemporary(Consumer)}, with what {@code fault} requires. */
-  public @Nullable LocalCluster startIfTemporary(
+  public @Nullable InstrumentedCluster startIfTemporary(
       Fault fault, List<String> serverFlags, Consumer<String> progress) {
     Set<ClusterFeature> faultFeatures = fault.getRequiredFeatures();
     if (connectString != null) {
@@ -85,11 +86,12 @@ public record ClusterSelection(
         "Starting a temporary cluster with %d nodes and %d shards"
             .formatted(nodeCount, shardCount));
     if (roundTripMillis == 0) {
-      return LocalCluster.startTemporary(settings, faultFeatures, serverCpus);
+      return InstrumentedCluster.startTemporary(settings, faultFeatures, serverCpus);
     }
     Set<ClusterFeature> features = EnumSet.of(ClusterFeature.NETWORK_FAULTS);
     features.addAll(faultFeatures);
-    LocalCluster cluster = LocalCluster.startTemporary(settings, features, serverCpus);
+    InstrumentedCluster cluster =
+        InstrumentedCluster.startTemporary(settings, features, serverCpus);
     cluster.getNetwork().setRoundTrip(Duration.ofNanos(Math.round(roundTripMillis * 1e6)));
     return cluster;
   }

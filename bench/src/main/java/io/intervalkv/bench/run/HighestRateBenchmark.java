@@ -1,7 +1,7 @@
 package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.cluster.CpuList;
-import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.measurement.PerformanceSummary.WorstWindow;
 import java.io.IOException;
@@ -35,7 +35,7 @@ public final class HighestRateBenchmark {
     // A search that needs a much lower rate has another problem than the load.
     int minRate = Math.max(firstSettings.clientProcessCount(), firstSettings.rate() / 10);
     RateSearch search = new RateSearch(firstSettings.rate(), minRate, BenchmarkSettings.MAX_RATE);
-    try (LocalCluster cluster = firstSettings.cluster().startIfTemporary(progress)) {
+    try (InstrumentedCluster cluster = firstSettings.cluster().startIfTemporary(progress)) {
       ClusterSelection runningCluster =
           new ClusterSelection(
               firstSettings.cluster().getConnectString(cluster),

@@ -1,7 +1,7 @@
 package io.intervalkv.bench.run;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
+import io.intervalkv.admin.ReplicaComparison;
+import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.fault.NodeFaultInjector;
@@ -14,13 +14,13 @@ import io.intervalkv.bench.measurement.WindowStatistics;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.bench.store.ReservationStore;
-import io.intervalkv.bench.verification.ReplicaComparison;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.bench.worker.WorkerProcess;
 import io.intervalkv.bench.worker.WorkerSettings.LoadResult;
 import io.intervalkv.bench.worker.WorkerSettings.Role;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LocalClusterException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class ReservationBenchmark {
   private final BenchmarkSettings settings;
   private final RunPlan plan;
   private final MachineRun run;
-  private final @Nullable LocalCluster cluster;
+  private final @Nullable InstrumentedCluster cluster;
   private final Consumer<String> progress;
   private final Violations violations = new Violations();
   private final List<FaultEvent> faultEvents = new ArrayList<>();
@@ -51,7 +51,7 @@ public final class ReservationBenchmark {
       BenchmarkSettings settings,
       RunPlan plan,
       MachineRun run,
-      @Nullable LocalCluster cluster,
+      @Nullable InstrumentedCluster cluster,
       Consumer<String> progress) {
     this.settings = settings;
     this.plan = plan;
@@ -72,7 +72,7 @@ public final class ReservationBenchmark {
       throws IOException, InterruptedException {
     List<String> serverFlags =
         settings.fault().createServerFlags(settings.warmupSeconds(), settings.seconds());
-    try (LocalCluster cluster =
+    try (InstrumentedCluster cluster =
         settings.cluster().startIfTemporary(settings.fault(), serverFlags, progress)) {
       return MachineGroup.runGroup(
           settings.machine(),
@@ -84,7 +84,7 @@ public final class ReservationBenchmark {
   private static Optional<BenchmarkResult> runMachine(
       MachineGroup group,
       BenchmarkSettings settings,
-      @Nullable LocalCluster cluster,
+      @Nullable InstrumentedCluster cluster,
       Consumer<String> progress)
       throws IOException, InterruptedException {
     String connectString = settings.cluster().getConnectString(cluster);

@@ -1,17 +1,17 @@
 package io.intervalkv.bench.verification;
 
-import io.intervalkv.bench.history.History;
-import io.intervalkv.bench.history.HistoryChecker;
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Add;
-import io.intervalkv.bench.history.TransactionRecord.Outcome;
-import io.intervalkv.bench.history.TransactionRecord.Read;
-import io.intervalkv.bench.history.TransactionRecord.Write;
-import io.intervalkv.bench.history.Violation;
 import io.intervalkv.bench.verification.LoggedRequest.ObservedRead;
 import io.intervalkv.bench.workload.Booking;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ShipmentId;
+import io.intervalkv.history.History;
+import io.intervalkv.history.HistoryChecker;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Add;
+import io.intervalkv.history.TransactionRecord.Outcome;
+import io.intervalkv.history.TransactionRecord.Read;
+import io.intervalkv.history.TransactionRecord.Write;
+import io.intervalkv.history.Violation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.intervalkv.bench.worker;
 
 import io.intervalkv.bench.cluster.CpuList;
-import io.intervalkv.bench.cluster.JavaCommand;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.RequestLog;
+import io.intervalkv.localcluster.JavaCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;

@@ -1,6 +1,6 @@
 package io.intervalkv.bench.machine;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.util.List;

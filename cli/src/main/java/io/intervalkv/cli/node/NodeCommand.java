@@ -1,6 +1,6 @@
 package io.intervalkv.cli.node;
 
-import io.intervalkv.bench.cluster.ConvergenceCheck;
+import io.intervalkv.admin.ConvergenceCheck;
 import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ClusterStatus;

@@ -1,11 +1,11 @@
 package io.intervalkv.cli.server;
 
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.cli.ConnectOptions;
 import io.intervalkv.cli.TlsOptions;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.ServerDefaults;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.ClusterSource;
 import io.intervalkv.server.metadata.MembershipSettings;
@@ -76,7 +76,7 @@ final class ServerOptions {
       names = "--shards",
       paramLabel = "N",
       description = "Shard count. Default: ${DEFAULT-VALUE}.")
-  int shardCount = LocalClusterSettings.DEFAULT_SHARD_COUNT;
+  int shardCount = ServerDefaults.SHARD_COUNT;
 
   @Option(
       names = "--replicas",
@@ -137,7 +137,7 @@ final class ServerOptions {
       paramLabel = "N",
       description =
           "Seconds of load on a temporary in-process cluster before the node starts, so that its first leaderships run compiled code. Default: ${DEFAULT-VALUE}.")
-  int warmupSeconds = LocalClusterSettings.DEFAULT_SERVER_WARMUP_SECONDS;
+  int warmupSeconds = ServerDefaults.WARMUP_SECONDS;
 
   /** Returns null for plaintext connections, if {@code --listen} allows them. */
   @Nullable TlsDirectory openTlsDirectory() {

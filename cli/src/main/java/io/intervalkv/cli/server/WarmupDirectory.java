@@ -1,7 +1,6 @@
 package io.intervalkv.cli.server;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
+import io.intervalkv.protocol.file.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -67,7 +66,7 @@ final class WarmupDirectory implements AutoCloseable {
               && Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(user)) {
             deleteIfUnlocked(path);
           }
-        } catch (IOException | UncheckedIOException | LocalClusterException ignored) {
+        } catch (IOException | UncheckedIOException ignored) {
           // Another process is creating or deleting it.
         }
       }
@@ -78,7 +77,7 @@ final class WarmupDirectory implements AutoCloseable {
     try (FileChannel channel =
         FileChannel.open(path.resolve(LOCK_NAME), StandardOpenOption.WRITE)) {
       if (channel.tryLock() != null) {
-        LocalCluster.deleteDirectory(path);
+        FileTrees.deleteTree(path);
       }
     }
   }
@@ -90,7 +89,7 @@ final class WarmupDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (lockChannel) {
-      LocalCluster.deleteDirectory(path);
+      FileTrees.deleteTree(path);
     }
   }
 }

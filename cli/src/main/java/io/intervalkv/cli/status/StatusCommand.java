@@ -2,7 +2,7 @@ package io.intervalkv.cli.status;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
-import io.intervalkv.bench.verification.ReplicaComparison;
+import io.intervalkv.admin.ReplicaComparison;
 import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ErrorReporter;
 import io.intervalkv.cli.ExitCode;

@@ -3,7 +3,6 @@ package io.intervalkv.cli.monitoring;
 import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.cli.CommandResult;
@@ -12,6 +11,7 @@ import io.intervalkv.cli.ContendedCounter;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;

@@ -2,11 +2,11 @@ package io.intervalkv.cli.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.cli.HttpProbe;
 import io.intervalkv.cli.HttpProbe.Response;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;

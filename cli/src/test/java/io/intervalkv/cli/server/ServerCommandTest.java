@@ -4,9 +4,9 @@ import static io.intervalkv.cli.Commands.runCommand;
 import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.cli.Commands;
 import io.intervalkv.cli.ExitCode;
+import io.intervalkv.localcluster.LocalClusterSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

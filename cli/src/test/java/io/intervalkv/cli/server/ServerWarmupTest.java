@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.cli.Commands;
 import io.intervalkv.client.Database;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.cluster.AccessRole;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.intervalkv.peers.cluster;
 
 import io.intervalkv.bench.cluster.CpuList;
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
-import io.intervalkv.bench.cluster.Polling;
-import io.intervalkv.bench.cluster.Signals;
+import io.intervalkv.localcluster.LocalClusterException;
+import io.intervalkv.localcluster.Polling;
+import io.intervalkv.localcluster.Signals;
+import io.intervalkv.protocol.file.FileTrees;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -152,7 +152,7 @@ public final class PeerProcesses implements AutoCloseable {
     }
     Polling.waitUntil(() -> processes.values().stream().noneMatch(Process::isAlive), STOP_TIMEOUT);
     processes.values().forEach(process -> process.destroyForcibly().onExit().join());
-    LocalCluster.deleteDirectory(directory);
+    FileTrees.deleteTree(directory);
   }
 
   private Path getLogFile(String name) {

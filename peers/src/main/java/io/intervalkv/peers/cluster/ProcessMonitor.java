@@ -1,9 +1,9 @@
 package io.intervalkv.peers.cluster;
 
-import io.intervalkv.bench.cluster.LocalClusterException;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.StoreMonitor;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.localcluster.LocalClusterException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.intervalkv.peers.postgresql;
 
-import io.intervalkv.bench.cluster.LoopbackPorts;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.peers.cluster.PeerProcesses;
 import io.intervalkv.peers.cluster.PeerSettings;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.intervalkv.simulation.workload;
 
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Add;
-import io.intervalkv.bench.history.TransactionRecord.Write;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Add;
+import io.intervalkv.history.TransactionRecord.Write;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.SimulationFailure;

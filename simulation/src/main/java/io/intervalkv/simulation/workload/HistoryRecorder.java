@@ -1,12 +1,12 @@
 package io.intervalkv.simulation.workload;
 
-import io.intervalkv.bench.history.History;
-import io.intervalkv.bench.history.HistoryChecker;
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.Violation;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.history.History;
+import io.intervalkv.history.HistoryChecker;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.Violation;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;

@@ -1,7 +1,7 @@
 package io.intervalkv.simulation.workload;
 
-import io.intervalkv.bench.history.TransactionRecord.Add;
-import io.intervalkv.bench.history.TransactionRecord.Write;
+import io.intervalkv.history.TransactionRecord.Add;
+import io.intervalkv.history.TransactionRecord.Write;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 

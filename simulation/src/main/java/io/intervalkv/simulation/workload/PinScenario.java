@@ -3,12 +3,12 @@ package io.intervalkv.simulation.workload;
 import static io.intervalkv.simulation.runtime.Draws.drawDuration;
 import static io.intervalkv.simulation.runtime.Draws.drawElement;
 
-import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.history.TransactionRecord.Outcome;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;

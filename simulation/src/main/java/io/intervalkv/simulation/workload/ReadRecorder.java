@@ -1,12 +1,12 @@
 package io.intervalkv.simulation.workload;
 
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Read;
-import io.intervalkv.bench.history.TransactionRecord.Scan;
-import io.intervalkv.bench.history.TransactionRecord.Write;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Read;
+import io.intervalkv.history.TransactionRecord.Scan;
+import io.intervalkv.history.TransactionRecord.Write;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.util.ArrayList;

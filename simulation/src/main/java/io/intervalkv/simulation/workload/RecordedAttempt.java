@@ -1,15 +1,15 @@
 package io.intervalkv.simulation.workload;
 
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Add;
-import io.intervalkv.bench.history.TransactionRecord.Outcome;
-import io.intervalkv.bench.history.TransactionRecord.Read;
-import io.intervalkv.bench.history.TransactionRecord.Write;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Add;
+import io.intervalkv.history.TransactionRecord.Outcome;
+import io.intervalkv.history.TransactionRecord.Read;
+import io.intervalkv.history.TransactionRecord.Write;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.util.ArrayList;

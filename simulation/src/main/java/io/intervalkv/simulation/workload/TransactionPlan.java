@@ -5,9 +5,9 @@ import static io.intervalkv.simulation.runtime.Draws.drawElement;
 import static io.intervalkv.simulation.runtime.Draws.drawSubset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Add;
 import io.intervalkv.client.ScanQuery;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Add;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.runtime.EventLoop;

@@ -4,8 +4,8 @@ import static io.intervalkv.simulation.runtime.Draws.drawChance;
 import static io.intervalkv.simulation.runtime.Draws.drawDuration;
 import static io.intervalkv.simulation.runtime.Draws.drawElement;
 
-import io.intervalkv.bench.history.TransactionRecord;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.history.TransactionRecord;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;

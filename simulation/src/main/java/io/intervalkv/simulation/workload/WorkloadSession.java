@@ -5,8 +5,6 @@ import static io.intervalkv.simulation.runtime.Draws.drawDuration;
 import static io.intervalkv.simulation.workload.CallTracker.forbidAborts;
 import static io.intervalkv.simulation.workload.CallTracker.unwrapError;
 
-import io.intervalkv.bench.history.TransactionRecord;
-import io.intervalkv.bench.history.TransactionRecord.Outcome;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
@@ -23,6 +21,8 @@ import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.history.TransactionRecord.Outcome;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;

@@ -1,6 +1,6 @@
 package io.intervalkv.verification.load;
 
-import io.intervalkv.bench.cluster.JavaCommand;
+import io.intervalkv.localcluster.JavaCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ public final class ChildProcesses {
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
-                System.getProperty("java.class.path"),
+                JavaCommand.getClassPath(mainClass),
                 mainClass));
     command.addAll(arguments);
     return new ProcessBuilder(command);

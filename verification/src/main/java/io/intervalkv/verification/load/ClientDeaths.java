@@ -1,8 +1,8 @@
 package io.intervalkv.verification.load;
 
-import io.intervalkv.bench.cluster.Signals;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.localcluster.Signals;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
 import io.intervalkv.verification.history.RecordFormat;

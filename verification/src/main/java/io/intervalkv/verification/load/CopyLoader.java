@@ -1,12 +1,12 @@
 package io.intervalkv.verification.load;
 
-import io.intervalkv.bench.cluster.LocalCluster;
-import io.intervalkv.bench.cluster.LocalClusterException;
-import io.intervalkv.bench.cluster.LocalClusterSettings;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.Value;
+import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LocalClusterException;
+import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.ViolationKind;

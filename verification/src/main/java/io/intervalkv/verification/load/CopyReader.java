@@ -1,6 +1,6 @@
 package io.intervalkv.verification.load;
 
-import io.intervalkv.bench.cluster.LocalCluster;
+import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.verification.history.ViolationKind;
 import io.intervalkv.verification.load.ChildProcesses.CommandResult;
 import java.io.IOException;
@@ -61,7 +61,7 @@ final class CopyReader implements AutoCloseable {
         recordCopy(directory);
       } finally {
         if (lastCopy == null || !lastCopy.directory().equals(directory)) {
-          LocalCluster.deleteDirectory(directory);
+          FileTrees.deleteTree(directory);
         }
       }
     } catch (IOException exception) {
@@ -136,7 +136,7 @@ final class CopyReader implements AutoCloseable {
 
   private void deleteLastCopy() {
     if (lastCopy != null) {
-      LocalCluster.deleteDirectory(lastCopy.directory());
+      FileTrees.deleteTree(lastCopy.directory());
       lastCopy = null;
     }
   }

@@ -2,7 +2,7 @@ package io.intervalkv.verification.load;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
-import io.intervalkv.bench.cluster.LoopbackPorts;
+import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.verification.history.Event;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

@@ -1,8 +1,9 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.storage.file.StorageIoException;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.NativeLibraryLoader;
@@ -28,23 +29,14 @@ final class NativeLibrary {
         NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
         RocksDB.loadLibrary();
       } finally {
-        deleteDirectory(directory);
+        FileTrees.deleteTree(directory);
       }
-    } catch (IOException | UnsatisfiedLinkError exception) {
+    } catch (IOException | UncheckedIOException | UnsatisfiedLinkError exception) {
       throw new StorageIoException(
           "cannot load RocksDB from java.io.tmpdir=%s, which must be writable and executable: %s"
               .formatted(System.getProperty("java.io.tmpdir"), exception),
           exception);
     }
     isLoaded = true;
-  }
-
-  private static void deleteDirectory(Path directory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
-        Files.delete(file);
-      }
-    }
-    Files.delete(directory);
   }
 }

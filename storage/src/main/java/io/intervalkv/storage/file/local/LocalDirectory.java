@@ -4,19 +4,21 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -66,16 +68,12 @@ public final class LocalDirectory implements StorageDirectory {
     }
   }
 
-  /** Deletes {@code root} with its content, if it exists. */
+  /** Like {@link FileTrees#deleteTree}, but a failure is a {@link StorageIoException}. */
   public static void deleteTree(Path root) {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      } catch (IOException exception) {
-        throw createFailure("delete", root, exception);
-      }
+    try {
+      FileTrees.deleteTree(root);
+    } catch (UncheckedIOException exception) {
+      throw createFailure("delete", root, Objects.requireNonNull(exception.getCause()));
     }
   }
 

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.intervalkv</groupId>
+    <artifactId>intervalkv-parent</artifactId>
+    <version>0.2.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>intervalkv-admin</artifactId>
+  <description>Checks for operators: convergence after a change, and the comparison of replicas.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
