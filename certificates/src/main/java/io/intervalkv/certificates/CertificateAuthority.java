@@ -165,7 +165,10 @@ public final class CertificateAuthority {
 
   private X509Certificate createCertificate(CertificateRequest request, PublicKey publicKey)
       throws IOException, GeneralSecurityException {
-    boolean isServer = request.role() == AccessRole.NODE || !request.hosts().isEmpty();
+    boolean isServer =
+        request.role() == AccessRole.NODE
+            || request.role() == AccessRole.PROXY
+            || !request.hosts().isEmpty();
     KeyPurposeId[] purposes =
         isServer
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}

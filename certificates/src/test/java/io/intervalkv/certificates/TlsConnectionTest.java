@@ -297,7 +297,7 @@ class TlsConnectionTest {
 
   private Acceptor createAcceptor(NettyEventLoop loop) {
     return (_, connection) -> {
-      acceptedRoles.add(connection.getPeerRole());
+      acceptedRoles.add(connection.getOrigin().role());
       return new Recorder() {
         @Override
         public void handleFrame(BinaryReader frame) {

@@ -70,7 +70,7 @@ final class CertificatesCommand {
     @Option(
         names = "--role",
         required = true,
-        paramLabel = "node|administrator|client|monitor",
+        paramLabel = "node|administrator|proxy|client|monitor",
         description = "What the holder may send. A gateway is a client.")
     String roleName;
 
@@ -107,7 +107,9 @@ final class CertificatesCommand {
       AccessRole role = AccessRole.findRole(roleName);
       if (role == null) {
         throw new IllegalArgumentException(
-            "--role is \"" + roleName + "\"; expected node, administrator, client or monitor");
+            "--role is \""
+                + roleName
+                + "\"; expected node, administrator, proxy, client or monitor");
       }
       String defaultName = String.valueOf(directory.toAbsolutePath().normalize().getFileName());
       CertificateRequest request =

@@ -1,6 +1,6 @@
 package io.intervalkv.transport;
 
-import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
@@ -17,9 +17,9 @@ public interface Connection {
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();
 
-  /** Returns the role in the other side's certificate. Without TLS, it may send any message. */
-  default AccessRole getPeerRole() {
-    return AccessRole.NODE;
+  /** Returns the other side, or the session on whose behalf a proxy has connected. */
+  default RequestOrigin getOrigin() {
+    return RequestOrigin.createUnauthenticated(0);
   }
 
   /** Closes the connection. The local listener is not notified. */

@@ -1,6 +1,7 @@
 package io.intervalkv.bench.fault;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -109,6 +110,11 @@ final class DyingConnector implements Connector {
       if (connection != null && shouldSendFrame(frame)) {
         connection.send(frame);
       }
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+      return RequestOrigin.createUnauthenticated(1);
     }
 
     @Override

@@ -9,6 +9,8 @@ public enum AccessRole {
   MONITOR,
   /** Also reads and writes all data. */
   CLIENT,
+  /** Also sends on behalf of sessions, which of the later roles only a node may do. */
+  PROXY,
   /** Also changes the membership and runs diagnostics. */
   ADMINISTRATOR,
   /** Also takes part in replication, elections, recovery and cluster formation. */

@@ -1,9 +1,11 @@
 package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The envelope of a request.
@@ -14,6 +16,9 @@ import io.intervalkv.protocol.codec.Encodable;
  *     follower of that endpoint relays the request.
  * @param restoreRunId the {@link RestoreRecord#runId} of the sender, or {@link
  *     RestoreRecord#NO_RUN_ID}
+ * @param timeoutMicros the time from this transmission to the sender's deadline, or 0 if it has
+ *     none
+ * @param assertedOrigin the first sender, if a node has forwarded the request
  */
 public record RequestFrame(
     long requestId,
@@ -21,10 +26,24 @@ public record RequestFrame(
     long mapEpoch,
     Request request,
     int unreachableEndpoint,
-    long restoreRunId)
+    long restoreRunId,
+    long timeoutMicros,
+    @Nullable RequestOrigin assertedOrigin)
     implements Encodable {
   public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
-    this(requestId, shardId, mapEpoch, request, Endpoints.NONE, RestoreRecord.NO_RUN_ID);
+    this(requestId, shardId, mapEpoch, request, Endpoints.NONE, RestoreRecord.NO_RUN_ID, 0, null);
+  }
+
+  public RequestFrame withAssertedOrigin(RequestOrigin origin) {
+    return new RequestFrame(
+        requestId,
+        shardId,
+        mapEpoch,
+        request,
+        unreachableEndpoint,
+        restoreRunId,
+        timeoutMicros,
+        origin);
   }
 
   @Override
@@ -35,6 +54,9 @@ public record RequestFrame(
     request.encode(writer);
     writer.writeVarLong(unreachableEndpoint);
     writer.writeVarLong(restoreRunId);
+
+    writer.writeVarLong(timeoutMicros);
+    writer.writeNullable(assertedOrigin);
   }
 
   public static RequestFrame decode(BinaryReader reader) {
@@ -45,7 +67,9 @@ public record RequestFrame(
             reader.readVarLong(),
             Request.decode(reader),
             reader.readVarInt(),
-            reader.readVarLong());
+            reader.readVarLong(),
+            reader.readVarInt(),
+            reader.readNullable(RequestOrigin::decode));
     reader.requireEnd();
     return frame;
   }

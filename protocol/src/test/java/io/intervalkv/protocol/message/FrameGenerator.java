@@ -9,6 +9,7 @@ import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -16,6 +17,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +99,11 @@ public final class FrameGenerator {
                     generateLong(),
                     request,
                     generateInt(),
-                    generateLong()))
+                    generateLong(),
+                    generateInt(),
+                    random.nextBoolean()
+                        ? null
+                        : new RequestOrigin(generateLong(), "CN=é", AccessRole.CLIENT)))
         .toList();
   }
 

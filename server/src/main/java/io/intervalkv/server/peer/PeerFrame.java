@@ -4,7 +4,6 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftMessage;
@@ -70,29 +69,6 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(shardId);
       senderPosition.encode(writer);
       RaftMessageCodec.encodeMessage(message, writer);
-    }
-  }
-
-  /**
-   * Passes a request without a reply, such as a decision, from a follower to the leader. It is not
-   * forwarded again.
-   */
-  record ForwardedRequest(RequestFrame request) implements ShardFrame {
-    public ForwardedRequest {
-      if (request.request().hasReply()) {
-        throw new MalformedDataException("a forwarded request expects a reply");
-      }
-    }
-
-    @Override
-    public int shardId() {
-      return request.shardId();
-    }
-
-    @Override
-    public void encode(BinaryWriter writer) {
-      writer.writeByte(2);
-      request.encode(writer);
     }
   }
 
@@ -210,7 +186,6 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarInt(),
                   DurablePosition.decode(reader),
                   RaftMessageCodec.decodeMessage(reader));
-          case 2 -> new ForwardedRequest(RequestFrame.decode(reader));
           case 3 ->
               new SnapshotOffer(
                   reader.readVarInt(),

@@ -218,8 +218,6 @@ public final class ReplicaDriver implements RequestTarget {
           when mover.isVoteRequestObsolete(shard, raftFrame.message()) ->
           environment.countEvent("obsolete_vote_requests");
       case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
-      case PeerFrame.ForwardedRequest forwarded ->
-          gate.handleRequest(InboundRequest.createForwarded(forwarded.request()));
       case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
       case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);
       case PeerFrame.SnapshotAck ack -> snapshotSender.handleAck(sender, ack);

@@ -5,10 +5,10 @@ import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
-import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
@@ -71,7 +71,8 @@ final class RequestGate {
     } else if (isLeadershipPending() && heldRequests.getSize() < MAX_HELD_COUNT) {
       holdRequest(request);
     } else if (isRelayRequired(request)) {
-      relayRequest(request);
+      context.countEvent("relayed_requests");
+      forwardRequest(request, raft.getLeaderId());
     } else {
       redirectRequest(request);
     }
@@ -175,6 +176,7 @@ final class RequestGate {
     runningService.handleRequest(body, request);
   }
 
+  /** Returns whether the client cannot reach the leader, although this follower can. */
   private boolean isRelayRequired(InboundRequest request) {
     int leaderId = raft.getLeaderId();
     return request.hasReply()
@@ -183,14 +185,18 @@ final class RequestGate {
         && leaderId == request.getFrame().unreachableEndpoint();
   }
 
-  /** Serves a client that cannot reach the leader, although this follower can. */
-  private void relayRequest(InboundRequest request) {
-    context.countEvent("relayed_requests");
+  private void forwardRequest(InboundRequest request, int leaderId) {
+    RequestFrame frame = request.getFrame();
+    long timeoutNanos =
+        frame.timeoutMicros() == 0
+            ? RELAY_TIMEOUT_NANOS
+            : Math.min(RELAY_TIMEOUT_NANOS, TimeUnit.MICROSECONDS.toNanos(frame.timeoutMicros()));
     context
         .getRequester()
         .relayRequest(
-            request.getFrame(),
-            context.getEventLoop().getMonotonicNanos() + RELAY_TIMEOUT_NANOS,
+            frame.withAssertedOrigin(request.getOrigin()),
+            leaderId,
+            context.getEventLoop().getMonotonicNanos() + timeoutNanos,
             new ShardRequester.ReplyHandler() {
               @Override
               public void handleReply(Reply reply) {
@@ -222,7 +228,7 @@ final class RequestGate {
         && !request.isForwarded()
         && peers.getPeer(leaderHint).canSendBulkData()) {
       context.countEvent("forwarded_decisions");
-      peers.getPeer(leaderHint).sendFrame(new PeerFrame.ForwardedRequest(request.getFrame()));
+      forwardRequest(request, leaderHint);
     }
   }
 }

@@ -23,13 +23,13 @@ public final class AccessPolicy {
           case INITIALIZATION -> AccessRole.ADMINISTRATOR;
           case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
         };
-    if (!connection.getPeerRole().includesRole(requiredRole)) {
+    if (!connection.getOrigin().role().includesRole(requiredRole)) {
       String operation =
           handshake.purpose() == Handshake.Purpose.INITIALIZATION
               ? "init"
               : "a connection between nodes";
       throw new ConnectionRefusedException(
-          describeDenial(operation, requiredRole, connection.getPeerRole()));
+          describeDenial(operation, requiredRole, connection.getOrigin().role()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -11,6 +12,7 @@ import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,17 +50,24 @@ final class ClientConnection implements ConnectionListener {
     int frameBytes = frame.getRemainingBytes();
     RequestFrame request = RequestFrame.decode(frame);
     AccessRole requiredRole = AccessPolicy.getRequiredRole(request.request());
-    if (connection.getPeerRole().includesRole(requiredRole)) {
+    AccessRole role = getOrigin(request).role();
+    if (role.includesRole(requiredRole)) {
       dispatcher.dispatchRequest(request, frameBytes, this);
     } else {
-      denyRequest(request, requiredRole);
+      denyRequest(request, requiredRole, role);
     }
   }
 
-  private void denyRequest(RequestFrame frame, AccessRole requiredRole) {
+  RequestOrigin getOrigin(RequestFrame frame) {
+    RequestOrigin asserted = frame.assertedOrigin();
+    return asserted == null
+        ? connection.getOrigin()
+        : connection.getOrigin().verifyAssertion(asserted);
+  }
+
+  private void denyRequest(RequestFrame frame, AccessRole requiredRole, AccessRole role) {
     String reason =
-        AccessPolicy.describeDenial(
-            frame.request().getClass().getSimpleName(), requiredRole, connection.getPeerRole());
+        AccessPolicy.describeDenial(frame.request().getClass().getSimpleName(), requiredRole, role);
     if (!frame.request().hasReply()) {
       // Closes the connection, which is the only way to tell the sender.
       throw new MalformedDataException(reason);
@@ -71,7 +80,7 @@ final class ClientConnection implements ConnectionListener {
 
   /** Removes from the mutable {@code status} what the role of the other side may not read. */
   Reply createStatusReply(NodeStatus status) {
-    if (!connection.getPeerRole().includesRole(AccessRole.CLIENT)) {
+    if (!connection.getOrigin().role().includesRole(AccessRole.CLIENT)) {
       status.replicas().replaceAll(ReplicaStatus::withoutKeys);
     }
     return new Reply.StatusReply(status);

@@ -1,5 +1,6 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
@@ -7,14 +8,10 @@ import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A received request. While it is unanswered, it is in at most one list. */
 public final class InboundRequest extends IntrusiveList.Node<InboundRequest> implements Responder {
-  /** The connection id of requests that another replica has forwarded. It never closes. */
-  private static final long FORWARDED_CONNECTION_ID = Long.MAX_VALUE;
-
   private final RequestFrame frame;
   private final int frameBytes;
 
@@ -24,7 +21,7 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   // Copies, which spare the reply two cache misses on the frame and its request.
   private final long requestId;
   private final boolean hasReply;
-  private final @Nullable ClientConnection connection;
+  private final ClientConnection connection;
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
@@ -38,21 +35,13 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   private long phaseStartNanos;
 
   InboundRequest(
-      RequestFrame frame,
-      int frameBytes,
-      long countedBytes,
-      @Nullable ClientConnection connection) {
+      RequestFrame frame, int frameBytes, long countedBytes, ClientConnection connection) {
     this.frame = frame;
     this.frameBytes = frameBytes;
     this.countedBytes = countedBytes;
     this.requestId = frame.requestId();
     this.hasReply = frame.request().hasReply();
     this.connection = connection;
-  }
-
-  /** Wraps a request without a reply that another replica has forwarded. */
-  public static InboundRequest createForwarded(RequestFrame frame) {
-    return new InboundRequest(frame, 0, 0, null);
   }
 
   /** Returns a copy that replaces this responder, so that a stopped leader's reply is ignored. */
@@ -89,7 +78,11 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   }
 
   public boolean isForwarded() {
-    return connection == null;
+    return frame.assertedOrigin() != null;
+  }
+
+  public RequestOrigin getOrigin() {
+    return connection.getOrigin(frame);
   }
 
   public boolean hasReply() {
@@ -105,14 +98,14 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
     isAnswered = true;
     releaseTransfer();
     removeFromList();
-    if (connection != null && hasReply()) {
+    if (hasReply()) {
       connection.completeRequest(this, requestId, reply);
     }
   }
 
   @Override
   public long getConnectionId() {
-    return connection == null ? FORWARDED_CONNECTION_ID : connection.getConnectionId();
+    return connection.getConnectionId();
   }
 
   @Override
@@ -145,9 +138,8 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
     return frameBytes;
   }
 
-  /** Must not be called for a forwarded request. */
   ClientConnection getConnection() {
-    return Objects.requireNonNull(connection);
+    return connection;
   }
 
   void releaseTransfer() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.transport.Connection;
@@ -242,6 +243,11 @@ class ClusterFormationTest {
           if (isRunning()) {
             receiver.accept(new BinaryReader(frame.encodeToBytes()));
           }
+        }
+
+        @Override
+        public RequestOrigin getOrigin() {
+          return RequestOrigin.createUnauthenticated(1);
         }
 
         @Override

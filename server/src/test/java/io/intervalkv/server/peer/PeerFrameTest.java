@@ -3,12 +3,8 @@ package io.intervalkv.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.raft.Admission;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.Credential;
@@ -65,12 +61,9 @@ class PeerFrameTest {
                         List.of(new Admission(256, 8, -7, -9))),
                     8,
                     new Membership(List.of(256), List.of(512))))));
-    Request decide =
-        new Request.Decide(new AttemptId(1, 2, 3), new ParticipantState.Committed(4), true);
     AppliedPosition position =
         new AppliedPosition(new LogPosition(9, 4), new Membership(List.of(256, 512), List.of(768)));
     frames.add(new PeerFrame.Ping(1, 2, 3, 4, 5, 6, 7, true));
-    frames.add(new PeerFrame.ForwardedRequest(new RequestFrame(0, 7, 1, decide)));
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
     frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
     frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));

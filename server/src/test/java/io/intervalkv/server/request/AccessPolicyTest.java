@@ -4,10 +4,13 @@ import static io.intervalkv.protocol.cluster.AccessRole.ADMINISTRATOR;
 import static io.intervalkv.protocol.cluster.AccessRole.CLIENT;
 import static io.intervalkv.protocol.cluster.AccessRole.MONITOR;
 import static io.intervalkv.protocol.cluster.AccessRole.NODE;
+import static io.intervalkv.protocol.cluster.AccessRole.PROXY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -38,7 +41,8 @@ class AccessPolicyTest {
   void admitsEachRequestTypeOnlyFromItsRoles() {
     Set<Class<?>> sentTypes = new HashSet<>();
     for (int seed = 0; seed < 20; seed++) {
-      for (RequestFrame frame : new FrameGenerator(seed).generateRequests()) {
+      for (RequestFrame generated : new FrameGenerator(seed).generateRequests()) {
+        RequestFrame frame = new RequestFrame(1, 1, 1, generated.request());
         sentTypes.add(frame.request().getClass());
         assertThat(listAdmittedRoles(connection -> sendRequest(frame, connection)))
             .as("%s", frame.request())
@@ -46,6 +50,22 @@ class AccessPolicyTest {
       }
     }
     assertThat(sentTypes).containsAll(listRecordTypes(Request.class).toList());
+  }
+
+  @Test
+  void limitsAnAssertedOriginToTheRightsOfItsSender() {
+    RequestFrame outcome =
+        new RequestFrame(1, 1, 1, new Request.GetOutcome(new AttemptId(1, 2, 3)));
+    RequestFrame checksum = new RequestFrame(1, 1, 1, new Request.GetChecksum());
+    assertThat(listAssertingRoles(outcome, CLIENT)).containsExactly(PROXY, NODE);
+    assertThat(listAssertingRoles(outcome, MONITOR)).isEmpty();
+    assertThat(listAssertingRoles(checksum, ADMINISTRATOR)).containsExactly(NODE);
+  }
+
+  private static List<AccessRole> listAssertingRoles(RequestFrame frame, AccessRole assertedRole) {
+    RequestFrame forwarded =
+        frame.withAssertedOrigin(new RequestOrigin(2, "session", assertedRole));
+    return listAdmittedRoles(connection -> sendRequest(forwarded, connection));
   }
 
   @ParameterizedTest
@@ -59,7 +79,7 @@ class AccessPolicyTest {
               switch (purpose) {
                 case REQUESTS ->
                     source == Endpoints.NONE
-                        ? List.of(MONITOR, CLIENT, ADMINISTRATOR, NODE)
+                        ? List.of(MONITOR, CLIENT, PROXY, ADMINISTRATOR, NODE)
                         : List.of(NODE);
                 case INITIALIZATION -> List.of(ADMINISTRATOR, NODE);
                 default -> List.of(NODE);
@@ -70,7 +90,7 @@ class AccessPolicyTest {
   private static List<AccessRole> getExpectedRoles(Request request) {
     return switch (request) {
       case Request.GetClusterMap _, Request.GetStatus _ ->
-          List.of(MONITOR, CLIENT, ADMINISTRATOR, NODE);
+          List.of(MONITOR, CLIENT, PROXY, ADMINISTRATOR, NODE);
       case Request.Decide decide when decide.isFromResolver() -> List.of(NODE);
       case Request.Decide _,
           Request.Enumerate _,
@@ -83,7 +103,7 @@ class AccessPolicyTest {
           Request.Scan _,
           Request.UpdateIntents _,
           Request.UpdateRestore _ ->
-          List.of(CLIENT, ADMINISTRATOR, NODE);
+          List.of(CLIENT, PROXY, ADMINISTRATOR, NODE);
       case Request.GetChecksum _,
           Request.ListNodes _,
           Request.ConfirmDisk _,
@@ -133,8 +153,8 @@ class AccessPolicyTest {
 
   private record RecordingConnection(AccessRole role, List<String> replies) implements Connection {
     @Override
-    public AccessRole getPeerRole() {
-      return role;
+    public RequestOrigin getOrigin() {
+      return new RequestOrigin(1, "test", role);
     }
 
     @Override

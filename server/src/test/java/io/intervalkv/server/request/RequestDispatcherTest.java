@@ -7,6 +7,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -260,6 +261,11 @@ class RequestDispatcherTest {
     @Override
     public void send(Encodable frame) {
       replies.add(((ReplyFrame) frame).reply());
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+      return RequestOrigin.createUnauthenticated(1);
     }
 
     @Override

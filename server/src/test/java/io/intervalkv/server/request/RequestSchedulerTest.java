@@ -55,7 +55,7 @@ class RequestSchedulerTest {
   private void addRequests(Request request, int count) {
     for (int index = 0; index < count; index++) {
       scheduler.addRequest(
-          InboundRequest.createForwarded(new RequestFrame(++lastRequestId, 1, 1, request)));
+          new InboundRequest(new RequestFrame(++lastRequestId, 1, 1, request), 0, 0, null));
     }
   }
 }

@@ -364,7 +364,8 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   }
 
   @Override
-  public void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler) {
+  public void relayRequest(
+      RequestFrame frame, int leaderEndpoint, long deadlineNanos, ReplyHandler handler) {
     throw new UnsupportedOperationException("a leader does not relay requests");
   }
 

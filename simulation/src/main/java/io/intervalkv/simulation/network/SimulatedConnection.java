@@ -1,5 +1,6 @@
 package io.intervalkv.simulation.network;
 
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.Reply;
@@ -43,6 +44,7 @@ final class SimulatedConnection implements Connection {
   private final Scheduler scheduler;
   private final Handshake.Purpose purpose;
   private final boolean isInitiator;
+  private final long sessionId;
   private final List<Runnable> sendsBeforeHandshake = new ArrayList<>();
   private final ArrayDeque<Packet> packetsInFlight = new ArrayDeque<>();
   private final Map<Long, RequestFrame> sentRequests = new HashMap<>();
@@ -61,6 +63,7 @@ final class SimulatedConnection implements Connection {
     this.scheduler = loop.getProcess().getMachine().getScheduler();
     this.purpose = purpose;
     this.isInitiator = isInitiator;
+    this.sessionId = network.allocateSessionId();
     network.getOpenConnections().add(this);
   }
 
@@ -75,6 +78,11 @@ final class SimulatedConnection implements Connection {
     } else {
       transmitBytes(bytes, message);
     }
+  }
+
+  @Override
+  public RequestOrigin getOrigin() {
+    return RequestOrigin.createUnauthenticated(sessionId);
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
 
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private long lastSessionId;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final long latencyNanos;
@@ -244,5 +245,9 @@ public final class SimulatedNetwork {
 
   Set<SimulatedConnection> getOpenConnections() {
     return openConnections;
+  }
+
+  long allocateSessionId() {
+    return ++lastSessionId;
   }
 }

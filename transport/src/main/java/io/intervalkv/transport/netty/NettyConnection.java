@@ -1,11 +1,12 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.Endpoints;
 import static io.intervalkv.transport.netty.FrameDecoder.LARGE_FRAME_BYTES;
 import static io.intervalkv.transport.netty.Sockets.describeError;
 
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -53,7 +54,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private final NettyEventLoop loop;
   private final String peerName;
-  private final AccessRole peerRole;
+  private final RequestOrigin origin;
 
   /** Taken from the {@link BufferPool} during a read, and while a frame is incomplete. */
   private @Nullable FrameDecoder decoder;
@@ -81,7 +82,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   NettyConnection(NettyEventLoop loop, String peerName, AccessRole peerRole) {
     this.loop = loop;
     this.peerName = peerName;
-    this.peerRole = peerRole;
+    this.origin = new RequestOrigin(loop.getRandom().nextLong(), "", peerRole);
   }
 
   void startConnecting(NodeAddress address, Handshake handshake, ConnectionListener newListener) {
@@ -158,8 +159,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public AccessRole getPeerRole() {
-    return peerRole;
+  public RequestOrigin getOrigin() {
+    return origin;
   }
 
   @Override

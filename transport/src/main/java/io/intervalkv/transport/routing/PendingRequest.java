@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.IntrusiveList;
@@ -33,6 +34,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final ShardRoute route;
   final Request request;
   final long restoreRunId;
+  final @Nullable RequestOrigin assertedOrigin;
   final long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
@@ -49,12 +51,14 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
       ShardRoute route,
       Request request,
       long restoreRunId,
+      @Nullable RequestOrigin assertedOrigin,
       long deadlineNanos,
       ShardRequester.ReplyHandler handler) {
     this.requestId = requestId;
     this.route = route;
     this.request = request;
     this.restoreRunId = restoreRunId;
+    this.assertedOrigin = assertedOrigin;
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
     this.sizeBytes = estimateSizeBytes(request);

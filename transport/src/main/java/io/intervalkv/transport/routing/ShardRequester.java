@@ -23,8 +23,12 @@ public interface ShardRequester {
    */
   void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler);
 
-  /** Like {@link #sendRequest}, on behalf of the sender of {@code frame}. */
-  void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler);
+  /**
+   * Like {@link #sendRequest}, on behalf of the asserted origin of {@code frame}. A request that
+   * has no reply is sent once, to {@code leaderEndpoint}, and has no result.
+   */
+  void relayRequest(
+      RequestFrame frame, int leaderEndpoint, long deadlineNanos, ReplyHandler handler);
 
   /** Sends a request that has no reply to the presumed leader, once. */
   void sendOneWay(int shardId, Request request);

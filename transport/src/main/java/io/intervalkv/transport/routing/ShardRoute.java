@@ -412,7 +412,9 @@ final class ShardRoute implements ShardCapacity {
             mapEpoch,
             request.request,
             target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
-            request.restoreRunId),
+            request.restoreRunId,
+            Math.max(1, Math.min((request.deadlineNanos - nowNanos) / 1000, Integer.MAX_VALUE)),
+            request.assertedOrigin),
         nowNanos)) {
       return nowNanos;
     }

@@ -197,13 +197,20 @@ public final class ShardRouter implements ShardRequester {
 
   @Override
   public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
-    addRequest(getRoute(shardId), request, restoreRunId, deadlineNanos, handler);
+    addRequest(getRoute(shardId), request, null, deadlineNanos, handler);
   }
 
   @Override
-  public void relayRequest(RequestFrame frame, long deadlineNanos, ReplyHandler handler) {
-    addRequest(
-        getRoute(frame.shardId()), frame.request(), frame.restoreRunId(), deadlineNanos, handler);
+  public void relayRequest(
+      RequestFrame frame, int leaderEndpoint, long deadlineNanos, ReplyHandler handler) {
+    if (frame.request().hasReply()) {
+      addRequest(getRoute(frame.shardId()), frame.request(), frame, deadlineNanos, handler);
+      return;
+    }
+    RequestChannel leader = isClosed ? null : channels.findChannel(map, leaderEndpoint);
+    if (leader != null) {
+      leader.trySend(frame, loop.getMonotonicNanos());
+    }
   }
 
   /** Sets the {@link RequestFrame#restoreRunId} of later requests. */
@@ -214,7 +221,7 @@ public final class ShardRouter implements ShardRequester {
   /** Like {@link #sendRequest}, but to loop 0 of one node, for requests that concern no shard. */
   public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
     if (map.hasNode(nodeId)) {
-      addRequest(getNodeRoute(nodeId), request, restoreRunId, deadlineNanos, handler);
+      addRequest(getNodeRoute(nodeId), request, null, deadlineNanos, handler);
     } else {
       failRequest(handler, describeAbsentNode(nodeId));
     }
@@ -257,14 +264,24 @@ public final class ShardRouter implements ShardRequester {
   }
 
   private void addRequest(
-      ShardRoute route, Request request, long runId, long deadlineNanos, ReplyHandler handler) {
+      ShardRoute route,
+      Request request,
+      @Nullable RequestFrame relayed,
+      long deadlineNanos,
+      ReplyHandler handler) {
     if (isClosed || requests.isFull()) {
       failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
       return;
     }
     PendingRequest pending =
         new PendingRequest(
-            requests.allocateRequestId(), route, request, runId, deadlineNanos, handler);
+            requests.allocateRequestId(),
+            route,
+            request,
+            relayed == null ? restoreRunId : relayed.restoreRunId(),
+            relayed == null ? null : relayed.assertedOrigin(),
+            deadlineNanos,
+            handler);
     requests.addRequest(pending);
     route.addRequest(pending, loop.getMonotonicNanos());
     scheduleSweep();

@@ -28,7 +28,7 @@ public final class Certificates {
     if (role == null) {
       throw new CertificateException(
           describeSubject(certificate)
-              + " has no role; expected one OU, which is monitor, client, administrator or node");
+              + " has no role; expected one OU, which is monitor, client, proxy, administrator or node");
     }
     return role;
   }

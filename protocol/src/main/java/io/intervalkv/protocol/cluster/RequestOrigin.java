@@ -1,0 +1,53 @@
+package io.intervalkv.protocol.cluster;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+
+/**
+ * The first sender of a request. Proxies and forwarding nodes preserve it.
+ *
+ * @param sessionId a random number from the node or proxy that accepted the sender's socket
+ * @param principal the subject of the sender's certificate, or empty without TLS
+ * @param role {@link AccessRole#NODE} without TLS
+ */
+public record RequestOrigin(long sessionId, String principal, AccessRole role)
+    implements Encodable {
+  public static RequestOrigin createUnauthenticated(long sessionId) {
+    return new RequestOrigin(sessionId, "", AccessRole.NODE);
+  }
+
+  /**
+   * Returns {@code asserted}, on whose behalf this origin sends, with at most this origin's role.
+   *
+   * @throws MalformedDataException unless this origin is a node or a proxy
+   */
+  public RequestOrigin verifyAssertion(RequestOrigin asserted) {
+    AccessRole maxRole =
+        switch (role) {
+          case NODE -> AccessRole.NODE;
+          // Not PROXY, with which a session could assert further origins.
+          case PROXY -> AccessRole.CLIENT;
+          case MONITOR, CLIENT, ADMINISTRATOR ->
+              throw new MalformedDataException(
+                  "permission denied: asserting an origin requires the role proxy or node, but the certificate has the role "
+                      + role);
+        };
+    return maxRole.includesRole(asserted.role)
+        ? asserted
+        : new RequestOrigin(asserted.sessionId, asserted.principal, maxRole);
+  }
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(sessionId);
+    writer.writeString(principal);
+    writer.writeEnum(role);
+  }
+
+  public static RequestOrigin decode(BinaryReader reader) {
+    return new RequestOrigin(
+        reader.readLong(), reader.readString(), reader.readEnum(AccessRole.values()));
+  }
+}
