@@ -12,6 +12,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.damage.DamageMonitor;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.loop.ProposalScheduler;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.peer.ClusterClock;
@@ -25,9 +26,8 @@ import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.server.restart.RestartCheck;
-import io.intervalkv.server.shard.RowCache;
 import io.intervalkv.server.shard.ShardContext;
-import io.intervalkv.server.shard.ShardStateMachine;
+import io.intervalkv.server.shard.leader.DataShard;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -286,7 +286,7 @@ final class LoopRuntime
     return shard.shardId() == ClusterMap.METADATA_SHARD_ID
         ? new MetadataStateMachine(
             this, backgroundExecutor, tuning.membership(), state, image, node::offerMap)
-        : new ShardStateMachine(this, tuning.shard(), shard, state, image);
+        : new DataShard(this, tuning.shard(), shard, state, image);
   }
 
   @Override

@@ -1,11 +1,12 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.server.loop.ProposalScheduler;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.statemachine.LoopContext;
 
 /** What an event loop provides to its data shards, in addition to a {@link LoopContext}. */
 public interface ShardContext extends LoopContext {
-  RowCache getRowCache();
+  public RowCache getRowCache();
 
-  ProposalScheduler getProposalScheduler();
+  public ProposalScheduler getProposalScheduler();
 }

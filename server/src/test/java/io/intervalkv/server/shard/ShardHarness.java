@@ -29,8 +29,10 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.server.loop.ProposalScheduler;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.server.shard.leader.DataShard;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.engine.MemoryEngine;
@@ -159,7 +161,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
   private StateStore store;
   private ReplicaState state;
-  private ShardStateMachine stateMachine;
+  private DataShard stateMachine;
   private LeaderService leader;
   private long appliedIndex;
   private long lastNonce;
@@ -176,8 +178,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
             loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT);
     RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();
-    stateMachine =
-        new ShardStateMachine(this, settings, map.getShard(1), state, replica.memoryImage());
+    stateMachine = new DataShard(this, settings, map.getShard(1), state, replica.memoryImage());
     leader = stateMachine.startLeading(this::propose);
     runPendingTasks();
   }

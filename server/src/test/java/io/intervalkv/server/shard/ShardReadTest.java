@@ -13,6 +13,8 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.CachedRow;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +39,9 @@ class ShardReadTest {
     // The first leader had the first id.
     long ownerId = 2;
     for (Key storedKey : keys.subList(1, keys.size())) {
-      KeyState state = new KeyState(storedKey, 0);
-      shard.rowCache.loadState(ownerId, state);
-      assertThat(state.getLatestRow().value()).isEqualTo(FIRST);
+      CachedRow row = new CachedRow(storedKey);
+      shard.rowCache.loadRow(ownerId, row);
+      assertThat(row.getLatestRow().value()).isEqualTo(FIRST);
     }
     assertThat(shard.readLatest(keys.getFirst()).getResult().value()).isEqualTo(SECOND);
   }

@@ -1,0 +1,217 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.replicated.CreationTimeSet;
+import io.intervalkv.server.shard.replicated.LoggedBounds;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.storage.state.OutcomeClass;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the record of an id. An attempt is in memory until it is decided. A new id is usually
+ * younger than the stored ids that share its slot, so it needs no lookup.
+ */
+public final class AttemptTable {
+  private static final List<OutcomeClass> HOME_CLASSES =
+      List.of(OutcomeClass.HOME, OutcomeClass.HOME_RESOLVED);
+  private static final List<OutcomeClass> PARTICIPANT_CLASSES = List.of(OutcomeClass.PARTICIPANT);
+
+  /** Receives exactly one call, during which the result is still true. */
+  public interface LookupHandler {
+    public void handleFound(ShardAttempt attempt);
+
+    /** The shard has never voted on the id. */
+    void handleMissing();
+
+    /** The shard may have dropped a record of the id, so it must not vote or reject. */
+    void handleForgotten();
+  }
+
+  private final LoopContext loopContext;
+  private final ShardState store;
+  private final ShardStateMachine stateMachine;
+  private final CommandLog log;
+  private final VersionBounds bounds;
+  private final Map<AttemptId, ShardAttempt> undecidedAttempts = new HashMap<>();
+
+  /** Once this entry is written, the store has the outcome of every decided attempt. */
+  private CommandLog.Batch lastDecisionBatch;
+
+  private long decisionCount;
+
+  /**
+   * All requests for an id wait for its lookup, so no record can appear and be evicted during it.
+   */
+  private final Map<AttemptId, List<LookupHandler>> pendingLookups = new HashMap<>();
+
+  /**
+   * For each slot, the two highest creation times of the ids that are only in the store. A new id
+   * is often older than one decided id of its slot, but seldom older than two.
+   */
+  private final long[] storedCreationMicros;
+
+  /**
+   * Covers the stored ids that no slot covers: those of earlier terms, and those from the future.
+   */
+  private CreationTimeSet otherCreationTimes;
+
+  public AttemptTable(
+      LoopContext loopContext,
+      ShardState store,
+      ShardStateMachine stateMachine,
+      CommandLog log,
+      VersionBounds bounds,
+      ShardSettings settings) {
+    this.loopContext = loopContext;
+    this.store = store;
+    this.stateMachine = stateMachine;
+    this.log = log;
+    this.bounds = bounds;
+    this.storedCreationMicros = new long[2 * Math.max(1, settings.outcomeSlotCount())];
+    this.otherCreationTimes = stateMachine.getOutcomeCreationTimes();
+    this.lastDecisionBatch = log.getInheritedBatch();
+  }
+
+  private int getSlot(AttemptId id) {
+    return 2 * Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length / 2);
+  }
+
+  /** Returns the attempts that are validating or voted. */
+  public Collection<ShardAttempt> getUndecidedAttempts() {
+    return undecidedAttempts.values();
+  }
+
+  /** Returns a copy of the attempts that have a vote and no decision. */
+  public List<ShardAttempt> listVotedAttempts() {
+    return undecidedAttempts.values().stream().filter(ShardAttempt::isVoted).toList();
+  }
+
+  /**
+   * An acknowledged commit may be undecided here. Its version is the {@code lower} of one
+   * participant, or at most every preferred version, so the maximum of this result over all shards
+   * covers it.
+   */
+  public long computeVersionCoveringVotes(long sessionVersion) {
+    long version = bounds.computeFreshVersion(sessionVersion);
+    for (ShardAttempt attempt : listVotedAttempts()) {
+      version =
+          Math.max(version, Math.max(attempt.getLower(), attempt.getVote().preferredVersion()));
+    }
+    return version;
+  }
+
+  /** Returns whether this shard keeps the outcome of {@code id} for queries. */
+  public boolean isHome(AttemptId id) {
+    return stateMachine.isHome(id);
+  }
+
+  public @Nullable ShardAttempt getUndecidedAttempt(AttemptId id) {
+    return undecidedAttempts.get(id);
+  }
+
+  /** Adds the record of an id for which {@link #findAttempt} has just found none. */
+  public ShardAttempt addAttempt(AttemptId id, long startMicros, TransactionTag tag) {
+    ShardAttempt attempt = new ShardAttempt(id, startMicros, tag);
+    if (undecidedAttempts.put(id, attempt) != null) {
+      throw new InvariantViolationError("second record for id=" + id);
+    }
+    return attempt;
+  }
+
+  void markDecided(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
+    attempt.setDecided(decision, batch);
+    undecidedAttempts.remove(attempt.getId());
+    recordStoredId(attempt.getId());
+    lastDecisionBatch = batch;
+    decisionCount++;
+  }
+
+  private void recordStoredId(AttemptId id) {
+    // The first comparison spares most ids a clock read.
+    if (id.creationMicros() > stateMachine.getMaxVersion()
+        && bounds.isFutureTime(id.creationMicros())) {
+      otherCreationTimes = otherCreationTimes.addTime(id.creationMicros());
+    } else {
+      int slot = getSlot(id);
+      long highestMicros = storedCreationMicros[slot];
+      storedCreationMicros[slot] = Math.max(highestMicros, id.creationMicros());
+      storedCreationMicros[slot + 1] =
+          Math.max(storedCreationMicros[slot + 1], Math.min(highestMicros, id.creationMicros()));
+    }
+  }
+
+  private boolean isPossiblyStored(AttemptId id) {
+    int slot = getSlot(id);
+    return id.creationMicros() == storedCreationMicros[slot]
+        || id.creationMicros() <= storedCreationMicros[slot + 1]
+        || otherCreationTimes.containsTime(id.creationMicros());
+  }
+
+  /** Calls {@code handler}, at once unless the store has to be read. */
+  public void findAttempt(AttemptId id, LookupHandler handler) {
+    if (!isPossiblyStored(id) || undecidedAttempts.containsKey(id)) {
+      reportResult(id, ShardState.NO_OUTCOME, handler);
+      return;
+    }
+    List<LookupHandler> handlers = pendingLookups.computeIfAbsent(id, _ -> new ArrayList<>());
+    handlers.add(handler);
+    if (handlers.size() == 1) {
+      loopContext.countEvent("outcome_lookups");
+      lastDecisionBatch.runAfterWritten(
+          () ->
+              store.findOutcome(
+                  id,
+                  isHome(id) ? HOME_CLASSES : PARTICIPANT_CLASSES,
+                  outcome -> {
+                    pendingLookups.remove(id);
+                    reportLookup(id, outcome, handlers);
+                  }));
+    }
+  }
+
+  private void reportLookup(AttemptId id, long storedOutcome, List<LookupHandler> handlers) {
+    long earlierCount = decisionCount;
+    for (LookupHandler handler : handlers) {
+      if (storedOutcome == ShardState.NO_OUTCOME && decisionCount != earlierCount) {
+        // An earlier handler may have rejected the id since the lookup.
+        findAttempt(id, handler);
+      } else {
+        reportResult(id, storedOutcome, handler);
+      }
+    }
+  }
+
+  private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {
+    ShardAttempt attempt = undecidedAttempts.get(id);
+    if (attempt == null && storedOutcome != ShardState.NO_OUTCOME) {
+      attempt = new ShardAttempt(id, id.creationMicros(), TransactionTag.NONE);
+      attempt.setDecided(
+          storedOutcome == ShardState.ABORTED ? Aborted.UNSPECIFIED : new Committed(storedOutcome),
+          log.getInheritedBatch());
+    }
+    // Read after the lookup: records are dropped only below bounds that are applied by then.
+    LoggedBounds appliedBounds = stateMachine.getBounds();
+    if (attempt != null) {
+      handler.handleFound(attempt);
+    } else if (id.creationMicros()
+        < (isHome(id) ? appliedBounds.outcomeHorizonMicros() : appliedBounds.watermarkMicros())) {
+      loopContext.countEvent("forgotten_ids");
+      handler.handleForgotten();
+    } else {
+      handler.handleMissing();
+    }
+  }
+}

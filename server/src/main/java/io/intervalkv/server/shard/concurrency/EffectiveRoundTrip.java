@@ -1,0 +1,38 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.server.statemachine.LoopContext;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The round trip as transactions experience it, which scales the waits for contended keys. Batching
+ * and load make it several times longer than the round trip of heartbeats, and a lease that is
+ * shorter than a healthy transaction turns waits into aborts.
+ */
+public final class EffectiveRoundTrip {
+  /** Replication, the reply and the decision, and the wait for the slowest participant. */
+  private static final int UNDECIDED_ROUND_TRIP_COUNT = 3;
+
+  /** Bounds the effect of dead clients and failovers. */
+  private static final long MAX_SAMPLE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+
+  private static final int SMOOTHING_DIVISOR = 64;
+
+  private final LoopContext loopContext;
+  private long meanUndecidedNanos;
+
+  public EffectiveRoundTrip(LoopContext loopContext) {
+    this.loopContext = loopContext;
+  }
+
+  /** Records the time from a vote to its decision. */
+  public void recordUndecidedMicros(long undecidedMicros) {
+    long sampleNanos =
+        TimeUnit.MICROSECONDS.toNanos(Math.clamp(undecidedMicros, 0, MAX_SAMPLE_MICROS));
+    meanUndecidedNanos += (sampleNanos - meanUndecidedNanos) / SMOOTHING_DIVISOR;
+  }
+
+  public long getNanos() {
+    return Math.max(
+        loopContext.getRoundTripNanos(), meanUndecidedNanos / UNDECIDED_ROUND_TRIP_COUNT);
+  }
+}

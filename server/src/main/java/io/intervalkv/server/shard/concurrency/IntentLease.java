@@ -1,0 +1,77 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.Request;
+
+/** The identity, the priority and the expiry that all intents of one attempt on one shard share. */
+public class IntentLease {
+  private final long ownerId;
+  private final long startMicros;
+  private TransactionTag tag = TransactionTag.NONE;
+  private long durationNanos;
+
+  /** After this monotonic time, others may take over, unless a read is in progress. */
+  private long expiryNanos;
+
+  /** The reads that have their intents, but wait for a barrier or for an earlier writer. */
+  private int activeReadCount;
+
+  protected IntentLease(long ownerId, long startMicros) {
+    this.ownerId = ownerId;
+    this.startMicros = startMicros;
+  }
+
+  public long getOwnerId() {
+    return ownerId;
+  }
+
+  public long getStartMicros() {
+    return startMicros;
+  }
+
+  public TransactionTag getTag() {
+    return tag;
+  }
+
+  public void setTag(TransactionTag newTag) {
+    tag = newTag;
+  }
+
+  /** Takes effect with the next {@link #extendLease}. */
+  public void setDurationNanos(long newDurationNanos) {
+    durationNanos = newDurationNanos;
+  }
+
+  public void extendLease(long nowNanos) {
+    expiryNanos = nowNanos + durationNanos;
+  }
+
+  public void startRead() {
+    activeReadCount++;
+  }
+
+  /** Starts the lease again: only now can the owner's transaction proceed. */
+  public void finishRead(long nowNanos) {
+    if (--activeReadCount < 0) {
+      throw new InvariantViolationError("ownerId=" + ownerId + " has no active read");
+    }
+    extendLease(nowNanos);
+  }
+
+  public boolean isExpired(long nowNanos) {
+    return activeReadCount == 0 && nowNanos >= expiryNanos;
+  }
+
+  /** Returns the earliest monotonic time at which the lease can expire. */
+  public long computeExpiryNanos(long nowNanos) {
+    return activeReadCount > 0 ? nowNanos + durationNanos : expiryNanos;
+  }
+
+  /** Returns whether a validation has to respect this owner's intents. */
+  boolean precedes(Request.Prepare request, long nowNanos) {
+    return ownerId != request.intentOwnerId()
+        && startMicros <= request.startMicros()
+        && !isExpired(nowNanos);
+  }
+}

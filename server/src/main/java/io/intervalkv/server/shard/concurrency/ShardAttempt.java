@@ -1,0 +1,139 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's record of one id. Only the {@link VoteLedger} changes its status. */
+public final class ShardAttempt extends KeyHolder {
+  private enum Status {
+    VALIDATING,
+    VOTED,
+    DECIDED;
+
+    /** A rejection leads from {@link #VALIDATING} directly to {@link #DECIDED}. */
+    private boolean canTransitionTo(Status target) {
+      return switch (this) {
+        case VALIDATING -> target != VALIDATING;
+        case VOTED -> target == DECIDED;
+        case DECIDED -> false;
+      };
+    }
+  }
+
+  private Status status = Status.VALIDATING;
+  private long connectionId;
+  private boolean isResolving;
+  private @Nullable Accept accept;
+  private List<KeyState> heldStates = List.of();
+
+  /** The written and added keys of the vote; null until a scan needs them. */
+  private Key @Nullable [] sortedModifiedKeys;
+
+  private @Nullable Decision decision;
+  private CommandLog.@Nullable Batch batch;
+
+  ShardAttempt(AttemptId id, long startMicros, TransactionTag tag) {
+    super(id, startMicros, tag);
+  }
+
+  void setVoted(Accept newAccept, List<KeyState> newHeldStates, CommandLog.Batch acceptBatch) {
+    transitionTo(Status.VOTED, acceptBatch);
+    accept = newAccept;
+    heldStates = newHeldStates;
+  }
+
+  void setDecided(Decision newDecision, CommandLog.Batch decisionBatch) {
+    transitionTo(Status.DECIDED, decisionBatch);
+    accept = null;
+    sortedModifiedKeys = null;
+    heldStates = List.of();
+    decision = newDecision;
+  }
+
+  private void transitionTo(Status target, CommandLog.Batch transitionBatch) {
+    if (!status.canTransitionTo(target)) {
+      throw new InvariantViolationError(this + " cannot become " + target);
+    }
+    status = target;
+    batch = transitionBatch;
+  }
+
+  public boolean isValidating() {
+    return status == Status.VALIDATING;
+  }
+
+  /** Returns whether the attempt has a vote and no decision. */
+  public boolean isVoted() {
+    return status == Status.VOTED;
+  }
+
+  public Accept getAccept() {
+    return Objects.requireNonNull(accept, "attempt is not voted");
+  }
+
+  @Override
+  public Vote getVote() {
+    return getAccept().vote();
+  }
+
+  /** Returns the vote or the decision. It must not be reported before {@link #getBatch} commits. */
+  public ParticipantState getState() {
+    return decision != null ? decision : getVote();
+  }
+
+  /** Returns the entry that holds the latest transition. */
+  public CommandLog.Batch getBatch() {
+    return Objects.requireNonNull(batch, "attempt is validating");
+  }
+
+  /**
+   * Returns the keys that are held while voted: those of the writes, the adds and the reads, in
+   * order.
+   */
+  public List<KeyState> getHeldStates() {
+    return heldStates;
+  }
+
+  /**
+   * Returns whether this voted attempt writes or adds in {@code range}. One validation asks this
+   * for up to 10,000 ranges, so a linear search of as many keys would stall the event loop.
+   */
+  boolean modifiesRange(ScanRange range) {
+    if (sortedModifiedKeys == null) {
+      sortedModifiedKeys = getAccept().getModifiedKeys().sorted().toArray(Key[]::new);
+    }
+    return range.containsAnyKey(sortedModifiedKeys);
+  }
+
+  /** Returns the connection of the latest prepare request, or 0. */
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  public void setConnectionId(long newConnectionId) {
+    connectionId = newConnectionId;
+  }
+
+  public boolean isResolving() {
+    return isResolving;
+  }
+
+  public void setResolving(boolean newIsResolving) {
+    isResolving = newIsResolving;
+  }
+
+  @Override
+  public String toString() {
+    return "id=" + getId() + " (" + (isValidating() ? status : getState()) + ")";
+  }
+}

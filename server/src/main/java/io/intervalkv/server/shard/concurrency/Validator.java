@@ -1,0 +1,370 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.storage.state.ShardState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the validation rules of docs/protocol.md to prepare requests. It takes no hold. */
+public final class Validator {
+  /** Leaves 1,000 versions for the writers that follow, each of which adds 1. */
+  private static final long MAX_MARGIN_MICROS = Limits.MAX_VERSION_LEAD_MICROS - 1000;
+
+  private final EventLoop eventLoop;
+  private final LoopContext loopContext;
+  private final ShardState store;
+  private final ShardStateMachine stateMachine;
+  private final VersionBounds bounds;
+  private final KeyTable keys;
+  private final RangeTable ranges;
+  private final EffectiveRoundTrip roundTrip;
+
+  public Validator(
+      LoopContext loopContext,
+      ShardState store,
+      ShardStateMachine stateMachine,
+      VersionBounds bounds,
+      KeyTable keys,
+      RangeTable ranges,
+      EffectiveRoundTrip roundTrip) {
+    this.loopContext = loopContext;
+    this.store = store;
+    this.stateMachine = stateMachine;
+    this.bounds = bounds;
+    this.keys = keys;
+    this.ranges = ranges;
+    this.roundTrip = roundTrip;
+    this.eventLoop = loopContext.getEventLoop();
+  }
+
+  /** Pins the keys of {@code validation}, and starts to track the writes in its ranges. */
+  public void openValidation(Validation validation) {
+    Request.Prepare request = validation.getRequest();
+    for (int index = 0; index < validation.states.length; index++) {
+      validation.states[index] = keys.pinState(request.accesses().get(index).key());
+    }
+    if (request.scans().isEmpty()) {
+      return;
+    }
+    Map<Key, RangeTable.NewWrites> newWritesByPartition = new HashMap<>();
+    for (ScanAccess scan : request.scans()) {
+      RangeTable.NewWrites newWrites =
+          newWritesByPartition.computeIfAbsent(
+              scan.range().partition(), _ -> new RangeTable.NewWrites());
+      ScanCheck check = new ScanCheck(ranges, scan, newWrites);
+      validation.scanChecks.add(check);
+      if (ranges.getWriteVersion(scan.range()) > scan.validThrough()) {
+        loopContext.countEvent("scan_checks_from_store");
+        Runnable callback = validation.addPendingLoad();
+        ranges.runAfterWritten(scan.range(), () -> loadEarlierWrites(check, callback));
+      }
+    }
+  }
+
+  private void loadEarlierWrites(ScanCheck check, Runnable callback) {
+    ScanAccess scan = check.scan;
+    store.findNextVersion(
+        scan.range(),
+        scan.validThrough(),
+        nextVersion -> {
+          if (scan.validThrough() < stateMachine.getBounds().gcVersion()) {
+            // The tombstone of a delete after the scan may have been collected.
+            check.limitUpper(scan.validThrough());
+          } else if (nextVersion != 0) {
+            check.limitUpper(nextVersion - 1);
+          }
+          callback.run();
+        });
+  }
+
+  /** Loads the rows of the open {@code validation} that are not in memory. */
+  public void loadRows(Validation validation) {
+    if (!KeyTable.areLoaded(validation.states)) {
+      keys.loadStates(validation.states, validation.addPendingLoad());
+    }
+  }
+
+  /** Releases what {@link #openValidation} has acquired. No load may be pending. */
+  public void closeValidation(Validation validation) {
+    for (KeyState state : validation.states) {
+      keys.unpinState(state);
+    }
+    validation.scanChecks.forEach(ScanCheck::close);
+  }
+
+  /**
+   * Makes {@code reason} what {@code validation} waits for. It keeps its position in the same
+   * queue.
+   */
+  public void joinQueue(Validation validation, WaitReason reason) {
+    WaitReason previousReason = validation.findWaitReason();
+    if (previousReason == null || !previousReason.queue().equals(reason.queue())) {
+      // Joined first: leaving may drop a partition whose queue is empty.
+      reason.queue().addWaiter(validation);
+      leaveQueue(validation);
+    }
+    validation.setWaitReason(reason);
+  }
+
+  /** Has no effect if {@code validation} is not queued. */
+  public void leaveQueue(Validation validation) {
+    WaitReason reason = validation.findWaitReason();
+    if (reason != null) {
+      reason.queue().removeWaiter(validation);
+      ranges.handleChange(reason.key());
+      validation.setWaitReason(null);
+    }
+  }
+
+  /**
+   * Evaluates the loaded {@code validation}.
+   *
+   * @param minVersion the vote must start above this version
+   */
+  public Pass runPass(Validation validation, long minVersion, boolean isTimedOut) {
+    Pass pass = new Pass(validation, isTimedOut);
+    pass.requireAbove(minVersion);
+    pass.checkAccesses();
+    return pass;
+  }
+
+  /**
+   * One atomic evaluation of a prepare request. It ends in a rejection, in a reason to wait, or in
+   * the interval of versions at which the shard can commit the request.
+   */
+  public final class Pass {
+    private final Validation validation;
+    private final Request.Prepare request;
+
+    /**
+     * After the timeout, a read goes below the undecided writers, and anything else is rejected.
+     */
+    private final boolean isTimedOut;
+
+    private long lower;
+    private long upper = Vote.UNBOUNDED;
+    private @Nullable Key upperKey;
+
+    /** Whether the request only reads a key that another transaction is about to write. */
+    private boolean readsClaimedKey;
+
+    private @Nullable Aborted rejection;
+    private @Nullable WaitReason waitReason;
+
+    private Pass(Validation validation, boolean isTimedOut) {
+      this.validation = validation;
+      this.request = validation.getRequest();
+      this.isTimedOut = isTimedOut;
+    }
+
+    private void checkAccesses() {
+      requireAbove(Math.max(request.sessionVersion(), bounds.getVoteFloorVersion()));
+      for (int index = 0; index < validation.states.length; index++) {
+        KeyAccess access = request.accesses().get(index);
+        KeyState state = validation.states[index];
+        AccessMode mode = AccessMode.getMode(access);
+        if (access.isRead()) {
+          checkRead(state, access.observedVersion(), mode);
+        }
+        if (mode != AccessMode.READ) {
+          checkModification(state, access, mode);
+        }
+      }
+      for (ScanCheck check : validation.scanChecks) {
+        checkScan(check);
+      }
+      if (lower > upper) {
+        recordRejection(AbortReason.STALE_READ, upperKey);
+      }
+    }
+
+    public @Nullable Aborted getRejection() {
+      return rejection;
+    }
+
+    public @Nullable WaitReason getWaitReason() {
+      return waitReason;
+    }
+
+    public Vote createVote() {
+      long nowMicros = loopContext.getClusterMicros();
+      if (!readsClaimedKey) {
+        return new Vote(lower, upper, nowMicros);
+      }
+      // With an upper bound, the owner of the intent need not wait for this vote's decision. The
+      // margin admits the lower bounds of participants that vote later.
+      long marginMicros =
+          Math.min(MAX_MARGIN_MICROS, TimeUnit.NANOSECONDS.toMicros(roundTrip.getNanos()) / 2);
+      long boundVersion = Math.max(bounds.computeFreshVersion(lower), nowMicros + marginMicros);
+      return new Vote(lower, Math.min(upper, boundVersion), nowMicros);
+    }
+
+    private void checkRead(KeyState state, long observedVersion, AccessMode mode) {
+      requireAbove(observedVersion);
+      long successorVersion =
+          state.findSuccessorVersion(observedVersion, bounds.getVoteFloorVersion());
+      if (successorVersion != KeyState.CURRENT) {
+        // Undecided writes and adds are above the latest row, so they cannot lower this bound.
+        requireBelow(successorVersion, state.getKey());
+      } else if (mode == AccessMode.READ) {
+        boolean isClaimed = isClaimedByOther(state);
+        readsClaimedKey |= isClaimed;
+        KeyHolder holder = state.findConflictingHolder(mode);
+        // Waiting is usually better than a bound: the writer may abort, or commit far above its
+        // lower. But on a key with a next owner, other reads have raised that lower already.
+        boolean isBoundPreferred =
+            isClaimed && state.getWriter() != null && state.getWriter().getLower() > lower;
+        if (!isTimedOut && !isBoundPreferred) {
+          waitIfContended(state, mode, holder);
+        } else if (holder != null) {
+          requireBelow(
+              state.getEscrow() != null ? state.getEscrow().getMinLower() : holder.getLower(),
+              state.getKey());
+        }
+      }
+    }
+
+    private boolean isClaimedByOther(KeyState state) {
+      IntentLease lease = state.getIntentLease();
+      return lease != null
+          && lease.getOwnerId() != request.intentOwnerId()
+          && !lease.isExpired(eventLoop.getMonotonicNanos());
+    }
+
+    private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {
+      requireAbove(
+          Math.max(state.getWriteVersion(), state.getMaxReaderVersion(request.intentOwnerId())));
+      requireAbove(Math.max(ranges.getReadVersion(state.getKey()), bounds.getShardReadVersion()));
+      KeyHolder holder = state.findConflictingHolder(mode);
+      waitIfContended(state, mode, holder);
+      IntentLease lease = state.getIntentLease();
+      if (lease != null && lease.precedes(request, eventLoop.getMonotonicNanos())) {
+        if (access.isRead()) {
+          // The owner is about to overwrite what this transaction has read.
+          recordRejection(AbortReason.WRITE_CONFLICT, state.getKey());
+        } else {
+          waitForKey(state, mode, null);
+        }
+      }
+      // An undecided put or delete may still create or remove the counter.
+      if (access.add() != null && holder == null) {
+        checkAdd(state, access.add());
+      }
+      RangeTable.Partition partition = ranges.findPartition(state.getKey());
+      if (partition != null) {
+        checkRangesOfKey(partition, state.getKey(), mode);
+      }
+    }
+
+    private void checkAdd(KeyState state, CounterAdd add) {
+      switch (state.checkAdd(add)) {
+        case ALWAYS -> {}
+        case SOMETIMES ->
+            waitForKey(state, AccessMode.ADD, state.findConflictingHolder(AccessMode.WRITE));
+        case NEVER -> recordRejection(AbortReason.COUNTER_CHECK_FAILED, state.getKey());
+      }
+    }
+
+    /** Waits for the undecided scans of {@code key}, like for the readers of a single key. */
+    private void checkRangesOfKey(RangeTable.Partition partition, Key key, AccessMode mode) {
+      List<ShardAttempt> holders = partition.holds.findOwners(key);
+      if (!holders.isEmpty()) {
+        recordWait(new WaitReason(partition.queue, key, mode, null, holders.getFirst()));
+        return;
+      }
+      long nowNanos = eventLoop.getMonotonicNanos();
+      boolean isClaimed =
+          partition.intents.findOwners(key).stream()
+              .anyMatch(lease -> lease.precedes(request, nowNanos));
+      if (isClaimed
+          || hasEarlierWaiter(
+              partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {
+        recordWait(new WaitReason(partition.queue, key, mode, null, null));
+      }
+    }
+
+    /** Treats the range like one key that every write in it overwrites. */
+    private void checkScan(ScanCheck check) {
+      ScanRange range = check.scan.range();
+      requireAbove(check.scan.validFrom());
+      if (check.getUpper() != Vote.UNBOUNDED) {
+        requireBelow(check.getUpper() + 1, range.partition());
+      }
+      List<ShardAttempt> writers = ranges.findWriters(range);
+      if (isTimedOut) {
+        writers.forEach(writer -> requireBelow(writer.getLower(), range.partition()));
+      } else if (!writers.isEmpty()
+          || hasEarlierWaiter(
+              check.getQueue(), waiter -> waiter.range() == null && range.contains(waiter.key()))) {
+        recordWait(
+            new WaitReason(
+                check.getQueue(),
+                range.partition(),
+                AccessMode.READ,
+                range,
+                writers.isEmpty() ? null : writers.getFirst()));
+      }
+    }
+
+    private void waitIfContended(KeyState state, AccessMode mode, @Nullable KeyHolder holder) {
+      WaitQueue queue = state.getQueue();
+      if (holder != null
+          || (queue != null
+              && hasEarlierWaiter(queue, waiter -> waiter.mode().conflictsWith(mode)))) {
+        waitForKey(state, mode, holder);
+      }
+    }
+
+    /** Keeps queues first-in first-out, so that a stream of sharing accesses starves no other. */
+    private boolean hasEarlierWaiter(WaitQueue queue, Predicate<WaitReason> isConflicting) {
+      return !isTimedOut && queue.hasEarlierWaiter(validation, isConflicting);
+    }
+
+    private void waitForKey(KeyState state, AccessMode mode, @Nullable KeyHolder holder) {
+      recordWait(
+          new WaitReason(state.getOrCreateQueue(eventLoop), state.getKey(), mode, null, holder));
+    }
+
+    private void recordWait(WaitReason newReason) {
+      if (isTimedOut) {
+        recordRejection(AbortReason.WRITE_CONFLICT, newReason.key());
+      } else if (waitReason == null) {
+        waitReason = newReason;
+      }
+    }
+
+    private void requireAbove(long version) {
+      lower = Math.max(lower, Math.min(version, Long.MAX_VALUE - 1) + 1);
+    }
+
+    private void requireBelow(long version, Key key) {
+      if (version - 1 < upper) {
+        upper = version - 1;
+        upperKey = key;
+      }
+    }
+
+    private void recordRejection(AbortReason reason, @Nullable Key key) {
+      if (rejection == null) {
+        rejection = new Aborted(reason, key);
+      }
+    }
+  }
+}

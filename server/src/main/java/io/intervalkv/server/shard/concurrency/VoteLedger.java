@@ -1,0 +1,258 @@
+package io.intervalkv.server.shard.concurrency;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.server.shard.replicated.ShardCommand;
+import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the transitions of attempts, and keeps the holds on their keys in step with them. */
+public final class VoteLedger {
+  private final LoopContext loopContext;
+  private final CommandLog log;
+  private final VersionBounds bounds;
+  private final KeyTable keys;
+  private final RangeTable ranges;
+  private final AttemptTable attempts;
+
+  public VoteLedger(
+      LoopContext loopContext,
+      CommandLog log,
+      VersionBounds bounds,
+      KeyTable keys,
+      RangeTable ranges,
+      AttemptTable attempts) {
+    this.loopContext = loopContext;
+    this.log = log;
+    this.bounds = bounds;
+    this.keys = keys;
+    this.ranges = ranges;
+    this.attempts = attempts;
+  }
+
+  /**
+   * Restores the undecided votes and the unsettled adds of earlier terms. {@code callback} runs
+   * once the rows of their counters are loaded, which every later step on a counter relies on.
+   */
+  public void restoreState(ShardStateMachine stateMachine, Runnable callback) {
+    // Their requests ended with the earlier term, and a repeated one starts at its first fragment.
+    for (AttemptId id : stateMachine.getStagedIds()) {
+      loopContext.countEvent("discarded_stagings");
+      log.appendCommand(new ShardCommand.DiscardFragments(id));
+    }
+    List<KeyState> counterStates = new ArrayList<>();
+    for (Accept accept : stateMachine.getUndecidedVotes()) {
+      loopContext.countEvent("restored_votes");
+      ShardAttempt attempt =
+          attempts.addAttempt(accept.id(), accept.id().creationMicros(), TransactionTag.NONE);
+      acquireHolds(attempt, accept, log.getInheritedBatch());
+      accept.adds().forEach(add -> counterStates.add(keys.pinState(add.key())));
+    }
+    for (ShardCommand.CommittedAdds record : stateMachine.getUnsettledAdds()) {
+      for (PendingAdd add : record.adds()) {
+        loopContext.countEvent("restored_unsettled_adds");
+        KeyState state = keys.pinState(add.key());
+        state.getOrCreateEscrow().addCommitted(record.version(), add.add().delta());
+        counterStates.add(state);
+      }
+    }
+    keys.loadStates(
+        counterStates.toArray(KeyState[]::new),
+        () -> {
+          for (KeyState state : counterStates) {
+            settleCounter(state);
+            keys.unpinState(state);
+          }
+          callback.run();
+        });
+  }
+
+  /**
+   * Logs the vote of a validating attempt, and takes its holds.
+   *
+   * @param isStaged whether the log already holds the values of the request as fragments
+   */
+  public void logVote(
+      ShardAttempt attempt, Validation validation, Vote vote, long mapEpoch, boolean isStaged) {
+    bounds.checkVote(attempt.getId(), vote);
+    Accept accept = createAccept(validation.getRequest(), validation.states, vote, mapEpoch);
+    ShardCommand command = isStaged ? ShardCommand.StagedAccept.removeValues(accept) : accept;
+    acquireHolds(attempt, accept, log.appendCommand(command));
+  }
+
+  private Accept createAccept(
+      Request.Prepare request, KeyState[] states, Vote vote, long mapEpoch) {
+    List<Key> heldReads = new ArrayList<>();
+    List<PendingWrite> writes = new ArrayList<>();
+    List<PendingAdd> adds = new ArrayList<>();
+    for (int index = 0; index < states.length; index++) {
+      KeyAccess access = request.accesses().get(index);
+      if (access.add() != null) {
+        adds.add(new PendingAdd(access.key(), access.add()));
+      } else if (access.isWrite()) {
+        writes.add(
+            new PendingWrite(access.key(), states[index].getLatestRow().version(), access.value()));
+      } else if (states[index].findSuccessorVersion(
+              access.observedVersion(), bounds.getVoteFloorVersion())
+          == KeyState.CURRENT) {
+        // Also below an undecided writer: if that aborts, the next one may have a smaller lower.
+        heldReads.add(access.key());
+      }
+    }
+    // A range is held even if it was overwritten: its other keys can still get lower versions.
+    List<ScanRange> heldRanges =
+        request.scans().isEmpty()
+            ? List.of()
+            : request.scans().stream().map(ScanAccess::range).toList();
+    return new Accept(
+        request.id(),
+        mapEpoch,
+        request.decisionFunctionVersion(),
+        request.participants(),
+        vote,
+        heldReads,
+        heldRanges,
+        writes,
+        adds);
+  }
+
+  /** Rejects an attempt that has no vote. */
+  public void logRejection(ShardAttempt attempt, Aborted rejection, boolean isFromResolver) {
+    if (!attempt.isValidating()) {
+      throw new InvariantViolationError("rejection of " + attempt);
+    }
+    attempts.markDecided(
+        attempt,
+        rejection,
+        log.appendCommand(new ShardCommand.Reject(attempt.getId(), isFromResolver)));
+  }
+
+  /**
+   * Finishes a voted attempt. Its writes become visible and its holds end before the entry commits:
+   * durable votes already imply the decision, and later votes follow it in the log.
+   */
+  public void logDecision(ShardAttempt attempt, Decision decision, boolean isFromResolver) {
+    Accept accept = attempt.getAccept();
+    List<KeyState> heldStates = attempt.getHeldStates();
+    long version =
+        decision instanceof Committed committed ? committed.version() : ShardState.ABORTED;
+    if (decision instanceof Committed && !attempt.getVote().contains(version)) {
+      throw new InvariantViolationError(decision + " is outside the vote of " + attempt);
+    }
+    CommandLog.Batch batch =
+        log.appendCommand(new ShardCommand.Finish(attempt.getId(), version, isFromResolver));
+    attempts.markDecided(attempt, decision, batch);
+    if (version != ShardState.ABORTED) {
+      installEffects(accept, heldStates, version, batch);
+    }
+    releaseHolds(attempt, accept, heldStates);
+  }
+
+  private void acquireHolds(ShardAttempt attempt, Accept accept, CommandLog.Batch batch) {
+    List<KeyState> heldStates =
+        new ArrayList<>(accept.writes().size() + accept.adds().size() + accept.heldReads().size());
+    attempt.setVoted(accept, heldStates, batch);
+    for (PendingWrite write : accept.writes()) {
+      KeyState state = keys.pinState(write.key());
+      state.addWriter(attempt);
+      ranges.addWriter(state.getKey());
+      heldStates.add(state);
+    }
+    for (PendingAdd add : accept.adds()) {
+      KeyState state = keys.pinState(add.key());
+      state.addAdder(attempt, add.add());
+      ranges.addWriter(state.getKey());
+      heldStates.add(state);
+    }
+    for (Key key : accept.heldReads()) {
+      KeyState state = keys.pinState(key);
+      state.addReader(attempt);
+      heldStates.add(state);
+    }
+    for (ScanRange range : accept.heldRanges()) {
+      ranges.getOrCreatePartition(range).holds.addRange(attempt, range);
+    }
+  }
+
+  private void installEffects(
+      Accept accept, List<KeyState> heldStates, long version, CommandLog.Batch batch) {
+    bounds.raiseMaxVersion(version);
+    int index = 0;
+    for (PendingWrite write : accept.writes()) {
+      installRow(heldStates.get(index++), version, write.value(), batch);
+    }
+    for (PendingAdd add : accept.adds()) {
+      heldStates.get(index++).getOrCreateEscrow().addCommitted(version, add.add().delta());
+    }
+    while (index < heldStates.size()) {
+      heldStates.get(index++).raiseReadVersion(version);
+    }
+    for (ScanRange range : accept.heldRanges()) {
+      ranges.raiseReadVersion(range, version);
+    }
+  }
+
+  private void installRow(
+      KeyState state, long version, byte @Nullable [] value, CommandLog.Batch batch) {
+    keys.installRow(state, version, value, batch);
+    ranges.recordWrite(state.getKey(), version, batch);
+  }
+
+  private void releaseHolds(ShardAttempt attempt, Accept accept, List<KeyState> heldStates) {
+    int modifiedKeyCount = accept.writes().size() + accept.adds().size();
+    for (int index = 0; index < heldStates.size(); index++) {
+      KeyState state = heldStates.get(index);
+      state.removeHolder(attempt);
+      if (index < modifiedKeyCount) {
+        settleCounter(state);
+        ranges.removeWriter(state.getKey());
+      }
+      state.wakeWaiters();
+      keys.unpinState(state);
+    }
+    for (ScanRange range : accept.heldRanges()) {
+      ranges.releaseHolds(attempt, range);
+    }
+  }
+
+  /** Turns the committed adds that no undecided add can precede into rows. */
+  private void settleCounter(KeyState state) {
+    CounterEscrow escrow = state.getEscrow();
+    if (escrow == null) {
+      return;
+    }
+    long minLower = escrow.getMinLower();
+    Map.Entry<Long, Long> delta = escrow.pollDeltaBelow(minLower);
+    if (delta != null) {
+      long value = state.getCounterValue();
+      CommandLog.Batch batch =
+          log.appendCommand(
+              new ShardCommand.Settle(
+                  state.getKey(), state.getLatestRow().version(), value, minLower - 1));
+      for (; delta != null; delta = escrow.pollDeltaBelow(minLower)) {
+        value += delta.getValue();
+        installRow(state, delta.getKey(), TaggedValues.encodeCounter(value), batch);
+      }
+    }
+    state.removeUnusedEscrow();
+  }
+}

@@ -1,0 +1,182 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.ParticipantState.Forgotten;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Responder;
+
+/**
+ * Serves the requests that name an attempt: prepares, decisions, and the queries of resolvers and
+ * clients.
+ */
+final class CommitService {
+  private static final Reply FORGOTTEN = new Reply.StateReply(new Forgotten());
+  private static final Aborted ABORTED_BY_RECOVERY =
+      new Aborted(AbortReason.ABORTED_BY_RECOVERY, null);
+
+  private final LoopContext loopContext;
+  private final VersionBounds bounds;
+  private final AttemptTable attempts;
+  private final PrepareService prepares;
+  private final DecisionRecorder decisions;
+  private final RecoveryService recovery;
+
+  CommitService(
+      LoopContext loopContext,
+      VersionBounds bounds,
+      AttemptTable attempts,
+      PrepareService prepares,
+      DecisionRecorder decisions,
+      RecoveryService recovery) {
+    this.loopContext = loopContext;
+    this.bounds = bounds;
+    this.attempts = attempts;
+    this.prepares = prepares;
+    this.decisions = decisions;
+    this.recovery = recovery;
+  }
+
+  void handlePrepare(Request.Prepare request, Responder responder) {
+    attempts.findAttempt(request.id(), new PrepareHandler(request, responder));
+  }
+
+  void handleResolve(AttemptId id, Responder responder) {
+    attempts.findAttempt(id, new ResolveHandler(id, responder));
+  }
+
+  void handleOutcomeQuery(AttemptId id, Responder responder) {
+    attempts.findAttempt(id, new OutcomeHandler(id, responder));
+  }
+
+  /** Ignoring a decision is always safe, because recovery derives it from the votes again. */
+  void handleDecide(Request.Decide request) {
+    ShardAttempt attempt = attempts.getUndecidedAttempt(request.id());
+    if (attempt == null) {
+      return;
+    }
+    if (request.decision() instanceof Committed committed
+        && (!attempt.isVoted()
+            || !attempt.getAccept().vote().contains(committed.version())
+            || bounds.isFutureVersion(committed.version()))) {
+      loopContext.countEvent("refused_decisions");
+    } else if (attempt.isVoted()) {
+      decisions.logDecision(attempt, request.decision(), request.isFromResolver());
+    } else {
+      prepares.abortValidation(attempt, (Aborted) request.decision(), request.isFromResolver());
+    }
+  }
+
+  /** Validates a new id. The first vote is final, so a duplicate gets the recorded state. */
+  private final class PrepareHandler implements AttemptTable.LookupHandler {
+    private final Request.Prepare request;
+    private final Responder responder;
+
+    PrepareHandler(Request.Prepare request, Responder responder) {
+      this.request = request;
+      this.responder = responder;
+    }
+
+    @Override
+    public void handleFound(ShardAttempt attempt) {
+      loopContext.countEvent("duplicate_prepares");
+      attempt.setConnectionId(responder.getConnectionId());
+      if (attempt.isValidating()) {
+        prepares.addResponder(attempt, responder);
+      } else {
+        PrepareService.sendState(attempt, responder);
+      }
+    }
+
+    @Override
+    public void handleMissing() {
+      ShardAttempt attempt =
+          attempts.addAttempt(request.id(), request.startMicros(), request.tag());
+      attempt.setConnectionId(responder.getConnectionId());
+      prepares.startValidation(attempt, request, responder);
+    }
+
+    @Override
+    public void handleForgotten() {
+      responder.sendReply(FORGOTTEN);
+    }
+  }
+
+  /** Reports the vote or decision. Without either it logs a rejection, so no later vote exists. */
+  private class ResolveHandler implements AttemptTable.LookupHandler {
+    final Responder responder;
+    private final AttemptId id;
+
+    ResolveHandler(AttemptId id, Responder responder) {
+      this.id = id;
+      this.responder = responder;
+    }
+
+    @Override
+    public void handleFound(ShardAttempt attempt) {
+      if (attempt.isValidating()) {
+        loopContext.countEvent("recovery_rejections");
+        prepares.abortValidation(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
+      }
+      PrepareService.sendState(attempt, responder);
+    }
+
+    @Override
+    public void handleMissing() {
+      loopContext.countEvent("recovery_rejections");
+      ShardAttempt attempt = attempts.addAttempt(id, id.creationMicros(), TransactionTag.NONE);
+      decisions.logRejection(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
+      PrepareService.sendState(attempt, responder);
+    }
+
+    @Override
+    public void handleForgotten() {
+      responder.sendReply(FORGOTTEN);
+    }
+  }
+
+  /** Like a resolve request, but resolves an undecided vote instead of reporting it. */
+  private final class OutcomeHandler extends ResolveHandler {
+    OutcomeHandler(AttemptId id, Responder responder) {
+      super(id, responder);
+    }
+
+    @Override
+    public void handleFound(ShardAttempt attempt) {
+      if (!attempt.isVoted()) {
+        super.handleFound(attempt);
+        return;
+      }
+      recovery.waitForDecision(
+          attempt,
+          new KeyHolder.DecisionWaiter() {
+            @Override
+            public void handleDecision(Decision decision) {
+              PrepareService.sendState(attempt, responder);
+            }
+
+            @Override
+            public void handleTimeout(KeyHolder undecided) {
+              responder.sendReply(
+                  new Reply.Failure(
+                      ErrorCode.OVERLOADED,
+                      "id "
+                          + undecided.getId()
+                          + " is undecided, because a participant does not answer"));
+            }
+          });
+      recovery.startResolution(attempt);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.PinStatus;
+import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.server.shard.ShardContext;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.Proposer;
+import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.storage.state.ShardState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a data shard: its replicated state, and its leader while the replica leads. */
+public final class DataShard implements StateMachine {
+  private final ShardContext shardContext;
+  private final ShardSettings settings;
+  private final ShardInfo shard;
+  private final ShardState store;
+  private final ShardStateMachine stateMachine;
+  private @Nullable ShardLeader leader;
+
+  public DataShard(
+      ShardContext shardContext,
+      ShardSettings settings,
+      ShardInfo shard,
+      ShardState store,
+      ShardState.MemoryImage image) {
+    this.shardContext = shardContext;
+    this.settings = settings;
+    this.shard = shard;
+    this.store = store;
+    this.stateMachine = new ShardStateMachine(shard, store, image, shardContext::observeLoggedTime);
+  }
+
+  @Override
+  public void applyCommand(long index, byte[] payload) {
+    stateMachine.applyCommand(index, payload);
+    if (leader != null) {
+      leader.handleApplied(index);
+    }
+  }
+
+  @Override
+  public LeaderService startLeading(Proposer proposer) {
+    ShardLeader newLeader =
+        new ShardLeader(
+            shardContext, settings, shard, store, stateMachine, proposer, () -> leader = null);
+    leader = newLeader;
+    newLeader.startTerm();
+    return newLeader;
+  }
+
+  @Override
+  public int getUndecidedCount() {
+    return stateMachine.getUndecidedCount();
+  }
+
+  @Override
+  public @Nullable RestoreRecord findRestoreLock() {
+    RestoreRecord restore = stateMachine.getRestore();
+    return restore.isLocked() ? restore : null;
+  }
+
+  @Override
+  public List<PinStatus> listPins() {
+    long nowMicros = shardContext.getClusterMicros();
+    long elapsedMicros =
+        leader == null
+            ? stateMachine.getRetentionClock().elapsedMicros()
+            : leader.getElapsedMicros();
+    return stateMachine.getPins().stream()
+        .filter(pin -> pin.isLive(nowMicros, elapsedMicros))
+        .map(pin -> pin.createStatus(nowMicros, elapsedMicros))
+        .toList();
+  }
+}

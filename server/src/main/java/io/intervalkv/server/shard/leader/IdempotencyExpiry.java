@@ -1,0 +1,139 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.PageLimits;
+import io.intervalkv.storage.state.RowPage;
+import io.intervalkv.storage.state.ShardState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the expired rows of idempotency keys. It pages through their namespace, and deletes with
+ * ordinary transactions on this shard, so a row that was written again meanwhile is not lost.
+ */
+final class IdempotencyExpiry {
+  private static final PageLimits PAGE_LIMITS = new PageLimits(1000, 256 * 1024);
+
+  /**
+   * A row is deleted after at most this fraction of the retention more, plus the time of a pass.
+   */
+  private static final int PASSES_PER_RETENTION = 8;
+
+  private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LoopContext loopContext;
+  private final LeaderTerm term;
+  private final ShardSettings settings;
+  private final int shardId;
+  private final ShardState store;
+  private final ShardStateMachine stateMachine;
+  private final BiConsumer<Request, Responder> requestHandler;
+
+  IdempotencyExpiry(
+      LoopContext loopContext,
+      LeaderTerm term,
+      ShardSettings settings,
+      int shardId,
+      ShardState store,
+      ShardStateMachine stateMachine,
+      BiConsumer<Request, Responder> requestHandler) {
+    this.loopContext = loopContext;
+    this.term = term;
+    this.settings = settings;
+    this.shardId = shardId;
+    this.store = store;
+    this.stateMachine = stateMachine;
+    this.requestHandler = requestHandler;
+  }
+
+  void scheduleFirstPass() {
+    term.scheduleTask(settings.maintenanceInterval().toNanos(), () -> readPage(null));
+  }
+
+  private void readPage(@Nullable Key afterKey) {
+    store.enumerateRows(
+        Key.IDEMPOTENCY_NAMESPACE, afterKey, Long.MAX_VALUE, PAGE_LIMITS, this::expireRows);
+  }
+
+  private void expireRows(RowPage page) {
+    Duration retention = settings.idempotencyRetention();
+    long nowMicros = loopContext.getClusterMicros();
+    long expiryVersion =
+        stateMachine
+            .getRetentionClock()
+            .limits()
+            .idempotencyVersion()
+            .computeHorizon(nowMicros, retention);
+    List<KeyAccess> deletes =
+        page.rows().stream()
+            .filter(row -> row.writeVersion() < expiryVersion)
+            .map(row -> new KeyAccess(row.key(), row.writeVersion(), true, null))
+            .toList();
+    long delayNanos =
+        page.lastKey() == null ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS;
+    term.scheduleTask(delayNanos, () -> readPage(page.lastKey()));
+    if (!deletes.isEmpty()) {
+      term.scheduleTask(0, () -> deleteRows(deletes, nowMicros));
+    }
+  }
+
+  /** The deletes commit above {@code nowMicros}, also if the cluster time steps back meanwhile. */
+  private void deleteRows(List<KeyAccess> deletes, long nowMicros) {
+    AttemptId id =
+        new AttemptId(
+            nowMicros,
+            loopContext.getEventLoop().getRandom().nextLong(),
+            deletes.getFirst().key().getHashPosition());
+    int[] participants = {shardId};
+    requestHandler.accept(
+        new Request.Prepare(
+            id,
+            DecisionFunction.VERSION,
+            participants,
+            /* sessionVersion= */ nowMicros,
+            /* startMicros= */ nowMicros,
+            1,
+            0,
+            deletes,
+            List.of(),
+            IntentClaim.NO_OWNER),
+        new Responder() {
+          @Override
+          public void sendReply(Reply reply) {
+            Decision decision =
+                reply instanceof Reply.StateReply vote
+                    ? new DecisionFunction(1).addState(0, vote.state())
+                    : null;
+            if (decision != null) {
+              loopContext.countEvent("idempotency_expiries");
+              requestHandler.accept(
+                  new Request.Decide(id, decision, /* isFromResolver= */ false), this);
+            }
+          }
+
+          @Override
+          public long getConnectionId() {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public long getMapEpoch() {
+            return loopContext.getClusterMap().getEpoch();
+          }
+        });
+  }
+}

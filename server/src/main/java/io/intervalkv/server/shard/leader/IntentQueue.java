@@ -1,0 +1,145 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.concurrency.IntentLease;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that wait for the intent of one key, in the order of their {@code orderMicros}. */
+final class IntentQueue {
+  private static final int SMOOTHING_DIVISOR = 8;
+  private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** The sustained hold time needs about 70 slow handovers to grow from 1 ms to 75 ms. */
+  private static final int MAX_GROWTH_DIVISOR = 16;
+
+  /** A read that acquires the intents of its keys one after the other. */
+  static final class Acquisition {
+    final Request.Read request;
+    final Responder responder;
+    final IntentOwner owner;
+    final IntentClaim claim;
+    final long maxWaitNanos;
+
+    /** The start of the transaction plus the claim's queue delay. */
+    final long orderMicros;
+
+    /** The index of the key whose intent is acquired next. */
+    int keyIndex;
+
+    /** The size of the owner's key list before this request. */
+    final int firstStateIndex;
+
+    long queuedAtNanos;
+
+    /** The holder of the intent at that time. */
+    @Nullable Blocker blocker;
+
+    /** Whether it got an intent from a queue while the key had an undecided writer. */
+    boolean isBehindWriter;
+
+    Acquisition(Request.Read request, Responder responder, IntentOwner owner, IntentClaim claim) {
+      this.request = request;
+      this.responder = responder;
+      this.owner = owner;
+      this.claim = claim;
+      this.maxWaitNanos = TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros());
+      this.orderMicros = owner.getStartMicros() + claim.queueDelayMicros();
+      this.firstStateIndex = owner.states.size();
+    }
+
+    boolean shouldRead() {
+      return switch (claim.readMode()) {
+        case ALWAYS -> true;
+        case UNLESS_QUEUED -> !isBehindWriter;
+        case NEVER -> false;
+      };
+    }
+  }
+
+  final List<Acquisition> waiters = new ArrayList<>();
+  EventLoop.@Nullable Timer timer;
+
+  /** When the present holder got the intent, or when the queue formed if that was later. */
+  private long grantNanos;
+
+  private long holdNanos;
+
+  /** Like {@link #holdNanos}, but grows too slowly to follow a stall or the warm-up of a JVM. */
+  private long sustainedHoldNanos = MIN_HOLD_NANOS;
+
+  IntentQueue(long nowNanos, long initialHoldNanos) {
+    this.grantNanos = nowNanos;
+    this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
+  }
+
+  /** Returns the index at which {@code acquisition} would queue. */
+  int findPosition(Acquisition acquisition) {
+    int position = waiters.size();
+    while (position > 0 && waiters.get(position - 1).orderMicros > acquisition.orderMicros) {
+      position--;
+    }
+    return position;
+  }
+
+  /**
+   * Counts the turns of the waiters before {@code endIndex}. The requests that a client has
+   * repeated are adjacent and share one turn, and a released owner takes none.
+   */
+  int countTurns(int endIndex) {
+    int turnCount = 0;
+    for (int index = 0; index < endIndex; index++) {
+      IntentOwner owner = waiters.get(index).owner;
+      turnCount += owner.isReleased || hasWaiter(owner, index) ? 0 : 1;
+    }
+    return turnCount;
+  }
+
+  /** Returns whether {@code owner}, which would queue at {@code position}, is queued already. */
+  boolean hasWaiter(IntentOwner owner, int position) {
+    return position > 0 && waiters.get(position - 1).owner.equals(owner);
+  }
+
+  /**
+   * Returns the first waiter that is older than {@code holder} and may be in a deadlock with it, or
+   * null. A transaction with a long wait holds no intent.
+   */
+  @Nullable Acquisition findOlderIntentHolder(IntentLease holder) {
+    for (Acquisition waiter : waiters) {
+      if (waiter.owner.getStartMicros() < holder.getStartMicros()
+          && !waiter.claim.isLongWait()
+          && !waiter.owner.isReleased) {
+        return waiter;
+      }
+    }
+    return null;
+  }
+
+  /** The refusal of a long wait fails a transaction, so its estimate is the optimistic one. */
+  long estimateWaitNanos(int turnCount, boolean isLongWait) {
+    return (turnCount + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
+  }
+
+  long getGrantNanos() {
+    return grantNanos;
+  }
+
+  void recordGrant(long nowNanos) {
+    long sampleNanos = nowNanos - grantNanos;
+    holdNanos += (sampleNanos - holdNanos) / SMOOTHING_DIVISOR;
+    sustainedHoldNanos =
+        Math.max(
+            MIN_HOLD_NANOS,
+            sustainedHoldNanos
+                + Math.min(
+                    (sampleNanos - sustainedHoldNanos) / SMOOTHING_DIVISOR,
+                    sustainedHoldNanos / MAX_GROWTH_DIVISOR));
+    grantNanos = nowNanos;
+  }
+}

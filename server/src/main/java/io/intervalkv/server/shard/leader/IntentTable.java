@@ -1,0 +1,324 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
+import io.intervalkv.server.shard.concurrency.IntentLease;
+import io.intervalkv.server.shard.concurrency.KeyState;
+import io.intervalkv.server.shard.concurrency.KeyTable;
+import io.intervalkv.server.shard.concurrency.RangeTable;
+import io.intervalkv.server.shard.leader.IntentQueue.Acquisition;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Write intents: advisory, expiring claims that make transactions take turns on a key instead of
+ * reading the same version and aborting. They are not logged, and losing one is always safe.
+ *
+ * <p>An intent passes to the first waiter when its owner votes, releases it, or lets its lease
+ * expire. It passes after a shorter delay if an older waiter has other intents, which ends any
+ * deadlock.
+ */
+final class IntentTable {
+  private static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final int LEASE_ROUND_TRIP_COUNT = 15;
+
+  /**
+   * A lease outlasts the network problem during which it began, and blocks the key until it ends.
+   */
+  private static final long MAX_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A handover takes a commit, its decision, a reply, and the slowest read of other keys. */
+  private static final int HANDOVER_ROUND_TRIP_COUNT = 4;
+
+  /** A client sends its last renewal at most one interval after its last progress. */
+  private static final long RENEWED_LEASE_NANOS =
+      MAX_LEASE_NANOS - IntentClaim.RENEWAL_INTERVAL_NANOS;
+
+  private static final int MAX_TURN_COUNT = 256;
+
+  /** Bounds a queue together with its repeated requests. */
+  private static final int MAX_QUEUE_LENGTH = 2048;
+
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LoopContext loopContext;
+  private final LeaderTerm term;
+  private final KeyTable keys;
+  private final RangeTable ranges;
+  private final EffectiveRoundTrip roundTrip;
+  private final ContentionTracker contention;
+  private final ReadService reads;
+  private final Map<Long, IntentOwner> owners = new HashMap<>();
+
+  /** Has no empty queue. Each waiter pins the state of its key. */
+  private final Map<Key, IntentQueue> queues = new HashMap<>();
+
+  private boolean isSweepScheduled;
+
+  IntentTable(
+      LoopContext loopContext,
+      LeaderTerm term,
+      KeyTable keys,
+      RangeTable ranges,
+      EffectiveRoundTrip roundTrip,
+      ContentionTracker contention,
+      ReadService reads) {
+    this.loopContext = loopContext;
+    this.term = term;
+    this.keys = keys;
+    this.ranges = ranges;
+    this.roundTrip = roundTrip;
+    this.contention = contention;
+    this.reads = reads;
+  }
+
+  /** Acquires the claimed intents of {@code request}, then serves it. */
+  void startRead(Request.Read request, IntentClaim claim, Responder responder) {
+    IntentOwner owner = getOrCreateOwner(claim, responder);
+    owner.setTag(request.tag());
+    continueAcquisition(new Acquisition(request, responder, owner, claim));
+  }
+
+  void claimRange(ScanRange range, IntentClaim claim, Responder responder) {
+    IntentOwner owner = getOrCreateOwner(claim, responder);
+    if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
+      owner.ranges.add(range);
+      ranges.addIntent(owner, range);
+    }
+    owner.extendLease(term.getMonotonicNanos());
+  }
+
+  void updateIntents(long ownerId, boolean isRelease) {
+    IntentOwner owner = owners.isEmpty() ? null : owners.get(ownerId);
+    if (owner == null) {
+      return;
+    }
+    if (isRelease) {
+      releaseOwner(owner);
+    } else {
+      owner.extendLease(term.getMonotonicNanos());
+    }
+  }
+
+  void handleConnectionClosed(long connectionId) {
+    releaseOwners(owner -> owner.connectionId == connectionId);
+  }
+
+  private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
+    IntentOwner owner = owners.computeIfAbsent(claim.ownerId(), _ -> new IntentOwner(claim));
+    owner.connectionId = responder.getConnectionId();
+    owner.setDurationNanos(claim.isRenewed() ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
+    scheduleSweep();
+    return owner;
+  }
+
+  private long getBaseLeaseNanos() {
+    return Math.clamp(
+        LEASE_ROUND_TRIP_COUNT * roundTrip.getNanos(), MIN_LEASE_NANOS, MAX_LEASE_NANOS);
+  }
+
+  private void continueAcquisition(Acquisition acquisition) {
+    IntentOwner owner = acquisition.owner;
+    Request.Read request = acquisition.request;
+    long nowNanos = term.getMonotonicNanos();
+    for (;
+        acquisition.keyIndex < request.claimedKeyCount() && !owner.isReleased;
+        acquisition.keyIndex++) {
+      KeyState state = keys.pinState(request.keys().get(acquisition.keyIndex));
+      IntentLease holder = state.getIntentLease();
+      boolean isAvailable =
+          !queues.containsKey(state.getKey()) && (holder == null || holder.isExpired(nowNanos));
+      if (!isAvailable && !owner.equals(holder)) {
+        joinQueue(acquisition, state, nowNanos);
+        return;
+      }
+      grantIntent(owner, state);
+    }
+    if (!acquisition.shouldRead()) {
+      acquisition.responder.sendReply(new Reply.ReadReply(List.of()));
+      return;
+    }
+    reads.readKeys(request, owner, acquisition.responder);
+  }
+
+  /** Takes over one pin of {@code state}. */
+  private void grantIntent(IntentOwner owner, KeyState state) {
+    if (owner.equals(state.getIntentLease())) {
+      keys.unpinState(state);
+      return;
+    }
+    if (state.getIntentLease() != null) {
+      loopContext.countEvent("intent_takeovers");
+    }
+    state.setIntentLease(owner);
+    owner.states.add(state);
+    owner.extendLease(term.getMonotonicNanos());
+  }
+
+  /** Takes over one pin of {@code state}. */
+  private void joinQueue(Acquisition acquisition, KeyState state, long nowNanos) {
+    contention.recordConflict(state.getKey());
+    IntentQueue queue = queues.get(state.getKey());
+    if (queue == null) {
+      queue = new IntentQueue(nowNanos, HANDOVER_ROUND_TRIP_COUNT * roundTrip.getNanos());
+    }
+    int position = queue.findPosition(acquisition);
+    int turnCount = queue.countTurns(position);
+    long waitNanos = queue.estimateWaitNanos(turnCount, acquisition.claim.isLongWait());
+    // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
+    boolean isTooSlow =
+        (waitNanos > acquisition.maxWaitNanos || turnCount >= MAX_TURN_COUNT)
+            && !queue.hasWaiter(acquisition.owner, position);
+    if (isTooSlow || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
+      refuseAcquisition(acquisition, state, waitNanos);
+      return;
+    }
+    loopContext.countEvent("intent_waits");
+    queues.put(state.getKey(), queue);
+    acquisition.queuedAtNanos = nowNanos;
+    IntentLease holder = state.getIntentLease();
+    acquisition.blocker =
+        new Blocker(state.getKey(), null, holder == null ? TransactionTag.NONE : holder.getTag());
+    acquisition.owner.queuedRequestCount++;
+    queue.waiters.add(position, acquisition);
+    while (queue.countTurns(queue.waiters.size()) > MAX_TURN_COUNT) {
+      Acquisition last = queue.waiters.removeLast();
+      last.owner.queuedRequestCount--;
+      last.responder.endPhase(Phase.INTENT_WAIT, last.blocker);
+      refuseAcquisition(
+          last, state, queue.estimateWaitNanos(MAX_TURN_COUNT, last.claim.isLongWait()));
+    }
+    if (position == 0) {
+      scheduleQueue(state, queue, 0);
+    }
+  }
+
+  /** Releases one pin of {@code state}, and the intents that the request has acquired. */
+  private void refuseAcquisition(Acquisition acquisition, KeyState state, long waitNanos) {
+    loopContext.countEvent("keys_overloaded");
+    acquisition.responder.sendReply(
+        new Reply.KeyOverloaded(
+            state.getKey(),
+            Math.clamp(TimeUnit.NANOSECONDS.toMicros(waitNanos), 0, Integer.MAX_VALUE)));
+    keys.unpinState(state);
+    releaseKeys(acquisition.owner, acquisition.firstStateIndex);
+  }
+
+  private void scheduleQueue(KeyState state, IntentQueue queue, long delayNanos) {
+    if (queue.timer != null) {
+      queue.timer.cancel();
+    }
+    queue.timer = term.scheduleTask(delayNanos, () -> serveQueue(state, queue));
+  }
+
+  /** Grants the intent to the first waiter if it is due, and sets the time to check again. */
+  private void serveQueue(KeyState state, IntentQueue queue) {
+    long nowNanos = term.getMonotonicNanos();
+    List<Acquisition> removedWaiters = new ArrayList<>();
+    Acquisition first =
+        queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
+    if (first != null && computeDueNanos(state, queue, nowNanos) <= nowNanos) {
+      queue.recordGrant(nowNanos);
+      grantIntent(first.owner, keys.pinState(state.getKey()));
+    }
+    // Older transactions and slow holders can make a wait longer than its estimate.
+    long graceNanos = getBaseLeaseNanos();
+    queue.waiters.removeIf(
+        waiter ->
+            (waiter.owner.isReleased
+                    || waiter.owner.equals(state.getIntentLease())
+                    || nowNanos > waiter.queuedAtNanos + waiter.maxWaitNanos + graceNanos)
+                && removedWaiters.add(waiter));
+    if (queue.waiters.isEmpty()) {
+      queues.remove(state.getKey());
+    } else {
+      long dueNanos = computeDueNanos(state, queue, nowNanos);
+      scheduleQueue(state, queue, Math.clamp(dueNanos - nowNanos, 0, graceNanos));
+    }
+    for (Acquisition waiter : removedWaiters) {
+      waiter.owner.queuedRequestCount--;
+      waiter.responder.endPhase(Phase.INTENT_WAIT, waiter.blocker);
+      if (waiter.owner.isReleased || waiter.owner.equals(state.getIntentLease())) {
+        waiter.isBehindWriter |= state.getWriter() != null;
+        continueAcquisition(waiter);
+        keys.unpinState(state);
+      } else {
+        refuseAcquisition(waiter, state, nowNanos - waiter.queuedAtNanos);
+      }
+    }
+  }
+
+  /** Returns when the first waiter may take the intent, unless the holder extends its lease. */
+  private long computeDueNanos(KeyState state, IntentQueue queue, long nowNanos) {
+    IntentLease holder = state.getIntentLease();
+    if (holder == null) {
+      return nowNanos;
+    }
+    long expiryNanos = holder.computeExpiryNanos(nowNanos);
+    Acquisition waiter = queue.findOlderIntentHolder(holder);
+    if (waiter == null) {
+      return expiryNanos;
+    }
+    // Not at once: a younger holder that is not in a deadlock usually finishes within this delay.
+    return Math.min(
+        expiryNanos,
+        Math.max(waiter.queuedAtNanos, queue.getGrantNanos()) + getBaseLeaseNanos() / 2);
+  }
+
+  private void releaseOwner(IntentOwner owner) {
+    owners.remove(owner.getOwnerId());
+    owner.isReleased = true;
+    releaseKeys(owner, 0);
+    for (ScanRange range : owner.ranges) {
+      ranges.releaseIntents(owner, range);
+    }
+  }
+
+  private void releaseKeys(IntentOwner owner, int firstStateIndex) {
+    while (owner.states.size() > firstStateIndex) {
+      KeyState state = owner.states.removeLast();
+      if (owner.equals(state.getIntentLease())) {
+        state.setIntentLease(null);
+        state.wakeWaiters();
+        IntentQueue queue = queues.get(state.getKey());
+        if (queue != null) {
+          scheduleQueue(state, queue, 0);
+        }
+      }
+      keys.unpinState(state);
+    }
+  }
+
+  private void releaseOwners(Predicate<IntentOwner> isSelected) {
+    owners.values().stream().filter(isSelected).toList().forEach(this::releaseOwner);
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !owners.isEmpty()) {
+      isSweepScheduled = true;
+      term.scheduleTask(SWEEP_INTERVAL_NANOS, this::sweepOwners);
+    }
+  }
+
+  /** Frees the memory of owners that neither voted nor released their intents. */
+  private void sweepOwners() {
+    isSweepScheduled = false;
+    long thresholdNanos = term.getMonotonicNanos() - SWEEP_INTERVAL_NANOS;
+    releaseOwners(owner -> owner.queuedRequestCount == 0 && owner.isExpired(thresholdNanos));
+    scheduleSweep();
+  }
+}

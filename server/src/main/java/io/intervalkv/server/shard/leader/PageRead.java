@@ -1,0 +1,153 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.shard.concurrency.RangeTable;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.PageLimits;
+import io.intervalkv.storage.state.RowPage;
+import io.intervalkv.storage.state.ShardState;
+
+/** Reads one page of many keys from the store, which has no record of the absent ones. */
+abstract class PageRead extends ReadOperation {
+  private static final int TARGET_PAGE_BYTES = 512 * 1024;
+
+  final ShardState store;
+  final PageLimits limits;
+
+  private PageRead(
+      ReadCoordinator coordinator,
+      ShardState store,
+      Responder responder,
+      long sessionVersion,
+      long atVersion,
+      int maxRowCount) {
+    super(coordinator, responder, sessionVersion, atVersion);
+    this.store = store;
+    this.limits = new PageLimits(maxRowCount, TARGET_PAGE_BYTES);
+  }
+
+  @Override
+  final boolean isSecondRoundNeeded() {
+    return true;
+  }
+
+  final void sendPage(RowPage page) {
+    if (!refuseIfUnreadable()) {
+      // Any key of the range may have had a tombstone at or below the garbage collection version.
+      long validFrom = Math.max(page.maxVersion(), coordinator.getGcVersion());
+      responder.sendReply(
+          new Reply.ScanReply(page.rows(), page.lastKey(), validFrom, getVersion()));
+    }
+  }
+
+  /** Reads a range of one partition. */
+  static final class Scan extends PageRead {
+    private final RangeTable ranges;
+    private final Request.Scan request;
+
+    Scan(
+        ReadCoordinator coordinator,
+        ShardState store,
+        RangeTable ranges,
+        Request.Scan request,
+        Responder responder) {
+      super(
+          coordinator,
+          store,
+          responder,
+          request.sessionVersion(),
+          request.atVersion(),
+          request.maxRowCount());
+      this.ranges = ranges;
+      this.request = request;
+    }
+
+    @Override
+    void promiseVersion() {
+      ranges.raiseReadVersion(request.range(), getVersion());
+      ranges.findWriters(request.range()).forEach(this::waitForWriter);
+    }
+
+    @Override
+    String describeHeldKeys(KeyHolder writer) {
+      return "a key of partition " + request.range().partition();
+    }
+
+    @Override
+    void sendResult() {
+      ranges.runAfterWritten(
+          request.range(),
+          () ->
+              responder.reservePage(
+                  () ->
+                      store.scanRows(
+                          request.range(),
+                          getVersion(),
+                          request.isReverse(),
+                          limits,
+                          this::sendPage)));
+    }
+  }
+
+  /** Reads the shard's part of a namespace, or of all. */
+  static final class Enumeration extends PageRead {
+    private final CommandLog log;
+    private final VersionBounds bounds;
+    private final AttemptTable attempts;
+    private final Request.Enumerate request;
+
+    Enumeration(
+        ReadCoordinator coordinator,
+        ShardState store,
+        CommandLog log,
+        VersionBounds bounds,
+        AttemptTable attempts,
+        Request.Enumerate request,
+        Responder responder) {
+      super(coordinator, store, responder, 0, request.atVersion(), request.maxRowCount());
+      this.log = log;
+      this.bounds = bounds;
+      this.attempts = attempts;
+      this.request = request;
+    }
+
+    @Override
+    void promiseVersion() {
+      bounds.raiseShardReadVersion(getVersion());
+      for (ShardAttempt attempt : attempts.listVotedAttempts()) {
+        if (request.isAllNamespaces()
+            || attempt.getAccept().modifiesNamespace(request.position().getNamespace())) {
+          waitForWriter(attempt);
+        }
+      }
+    }
+
+    @Override
+    String describeHeldKeys(KeyHolder writer) {
+      return "a key of the namespace";
+    }
+
+    @Override
+    void sendResult() {
+      Key afterKey = request.isFirstPage() ? null : request.position();
+      log.getLastBatch()
+          .runAfterWritten(
+              () ->
+                  responder.reservePage(
+                      () ->
+                          store.enumerateRows(
+                              request.isAllNamespaces() ? null : request.position().getNamespace(),
+                              afterKey,
+                              getVersion(),
+                              limits,
+                              this::sendPage)));
+    }
+  }
+}

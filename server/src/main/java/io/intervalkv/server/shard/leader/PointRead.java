@@ -1,0 +1,220 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.IntentLease;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.shard.concurrency.KeyState;
+import io.intervalkv.server.shard.concurrency.KeyTable;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.RowQuery;
+import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.storage.state.StoredRow;
+import io.intervalkv.transport.diagnostics.Phase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single keys, from the key table where possible. */
+final class PointRead extends ReadOperation {
+  /** Applies to the values from memory and to those from the store separately. */
+  private static final int MAX_REPLY_VALUE_BYTES = TaggedValues.MAX_TAGGED_BYTES;
+
+  /** Saves a second lookup if an older row is somewhat larger than the latest one. */
+  private static final int MIN_RESERVED_BYTES = 16 * 1024;
+
+  private final LeaderTerm term;
+  private final ShardState store;
+  private final KeyTable keys;
+  private final KeyState[] states;
+  private final @Nullable IntentLease intentLease;
+
+  PointRead(
+      ReadCoordinator coordinator,
+      LeaderTerm term,
+      ShardState store,
+      KeyTable keys,
+      Request.Read request,
+      Responder responder,
+      @Nullable IntentLease intentLease) {
+    super(coordinator, responder, request.sessionVersion(), request.atVersion());
+    this.term = term;
+    this.store = store;
+    this.keys = keys;
+    this.intentLease = intentLease;
+    states = new KeyState[request.keys().size()];
+    for (int index = 0; index < states.length; index++) {
+      states[index] = keys.pinState(request.keys().get(index));
+    }
+  }
+
+  @Override
+  void promiseVersion() {
+    for (KeyState state : states) {
+      state.raiseReadVersion(getVersion(), intentLease);
+      if (state.getWriter() != null) {
+        waitForWriter(state.getWriter(), state.getKey());
+      }
+      if (state.getEscrow() != null) {
+        state.getEscrow().getAdders().forEach(adder -> waitForWriter(adder, state.getKey()));
+      }
+    }
+    keys.loadStates(states, addStep(Phase.STORAGE));
+  }
+
+  /** A committed write is in the latest row, but a committed add may not be readable there yet. */
+  @Override
+  boolean isSecondRoundNeeded() {
+    for (KeyState state : states) {
+      if ((state.getEscrow() != null && state.getEscrow().getMaxUnsettledVersion() > 0)
+          || isProvisionalCounter(state.getLatestRow())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a counter's row is above every committed entry. If its decision is lost, the
+   * next leader accepts other adds at or below its version, which change its value.
+   */
+  private boolean isProvisionalCounter(StoredRow row) {
+    return !coordinator.isCovered(row.version())
+        && row.value() != null
+        && TaggedValues.isCounter(row.value());
+  }
+
+  /** Takes the rows of a prefix of the keys from memory, and the missing ones from the store. */
+  @Override
+  void sendResult() {
+    long version = getVersion();
+    List<StoredRow> rows = new ArrayList<>(states.length);
+    StoreLookup lookup = null;
+    long valueBytes = 0;
+    for (KeyState state : states) {
+      StoredRow row = state.getLatestRow();
+      boolean isSelected = row.version() <= version || (isLatest && !isProvisionalCounter(row));
+      valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
+      if (valueBytes > MAX_REPLY_VALUE_BYTES) {
+        break;
+      }
+      if (!isSelected || (!row.isAbsent() && row.value() == null)) {
+        if (lookup == null) {
+          lookup = new StoreLookup(rows);
+        }
+        lookup.addQuery(state, isSelected ? Math.max(row.version(), version) : version, row);
+      }
+      rows.add(row);
+    }
+    if (lookup == null) {
+      sendRows(rows);
+    } else {
+      lookup.finishStep();
+    }
+  }
+
+  @Override
+  String describeHeldKeys(KeyHolder writer) {
+    return "key "
+        + Arrays.stream(states)
+            .filter(
+                state ->
+                    writer.equals(state.getWriter())
+                        || (state.getEscrow() != null
+                            && state.getEscrow().getAdders().contains(writer)))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+  }
+
+  @Override
+  void releaseResources() {
+    for (KeyState state : states) {
+      keys.unpinState(state);
+    }
+    if (intentLease != null) {
+      intentLease.finishRead(term.getMonotonicNanos());
+    }
+  }
+
+  private void sendRows(List<StoredRow> rows) {
+    if (refuseIfUnreadable()) {
+      return;
+    }
+    long gcVersion = coordinator.getGcVersion();
+    List<ReadResult> results = new ArrayList<>(rows.size());
+    for (StoredRow row : rows) {
+      if (row.isAbsent() && row.version() <= gcVersion) {
+        // Equal to the result after the tombstone is deleted.
+        results.add(new ReadResult(null, 0, gcVersion, getVersion()));
+      } else {
+        // A row above the barrier is valid at its own version, whatever follows it.
+        results.add(
+            new ReadResult(
+                row.value(), row.version(), row.version(), Math.max(row.version(), getVersion())));
+      }
+    }
+    responder.sendReply(new Reply.ReadReply(results));
+  }
+
+  /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */
+  private final class StoreLookup {
+    private final List<StoredRow> rows;
+    private final List<RowQuery> queries = new ArrayList<>();
+    private final List<Integer> rowIndexes = new ArrayList<>();
+    private int pendingWriteCount = 1;
+    private long expectedBytes;
+
+    StoreLookup(List<StoredRow> rows) {
+      this.rows = rows;
+    }
+
+    /** Adds a query for the row that is appended to {@code rows} next. */
+    void addQuery(KeyState state, long maxVersion, StoredRow latestRow) {
+      // Only an estimate if an older row is selected.
+      expectedBytes += Math.max(latestRow.valueLength(), 0);
+      queries.add(new RowQuery(state.getKey(), maxVersion));
+      rowIndexes.add(rows.size());
+      if (state.getInstallingBatch() != null) {
+        pendingWriteCount++;
+        state.getInstallingBatch().runAfterWritten(this::finishStep);
+      }
+    }
+
+    void finishStep() {
+      if (--pendingWriteCount == 0) {
+        coordinator.countEvent("reads_from_store");
+        readRows(expectedBytes);
+      }
+    }
+
+    private void readRows(long valueBytes) {
+      int maxBytes = Math.clamp(valueBytes, MIN_RESERVED_BYTES, MAX_REPLY_VALUE_BYTES);
+      responder.reserveValueBytes(
+          maxBytes,
+          () ->
+              store.readRows(
+                  queries, maxBytes, maxBytes, storedRows -> mergeRows(storedRows, maxBytes)));
+    }
+
+    private void mergeRows(List<StoredRow> storedRows, int maxBytes) {
+      long valueBytes = storedRows.stream().mapToLong(row -> Math.max(row.valueLength(), 0)).sum();
+      if (valueBytes > maxBytes && maxBytes < MAX_REPLY_VALUE_BYTES) {
+        readRows(valueBytes);
+        return;
+      }
+      for (int index = 0; index < storedRows.size(); index++) {
+        StoredRow row = storedRows.get(index);
+        if (!row.isAbsent() && row.value() == null) {
+          sendRows(rows.subList(0, rowIndexes.get(index)));
+          return;
+        }
+        rows.set(rowIndexes.get(index), row);
+      }
+      sendRows(rows);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Provides what all kinds of reads need: a version, a barrier, waits for writers, and the last
+ * check.
+ */
+final class ReadCoordinator {
+  private final LoopContext loopContext;
+  private final ShardStateMachine stateMachine;
+  private final VersionBounds bounds;
+  private final RestoreLock restoreLock;
+  private final RecoveryService recovery;
+
+  ReadCoordinator(
+      LoopContext loopContext,
+      ShardStateMachine stateMachine,
+      VersionBounds bounds,
+      RestoreLock restoreLock,
+      RecoveryService recovery) {
+    this.loopContext = loopContext;
+    this.stateMachine = stateMachine;
+    this.bounds = bounds;
+    this.restoreLock = restoreLock;
+    this.recovery = recovery;
+  }
+
+  long selectVersion(long sessionVersion, long atVersion) {
+    return atVersion == Request.Read.LATEST
+        ? bounds.computeFreshVersion(sessionVersion)
+        : atVersion;
+  }
+
+  /** Returns whether a committed entry binds all later leaders to a promise of {@code version}. */
+  boolean isCovered(long version) {
+    return version <= stateMachine.getMaxVersion();
+  }
+
+  /** The commit of the barrier proves leadership, and binds later leaders to the promise. */
+  void waitForBarrier(long version, Runnable callback) {
+    bounds.logBarrier(version).runAfterApplied(callback);
+  }
+
+  void waitForDecision(KeyHolder writer, KeyHolder.DecisionWaiter waiter) {
+    recovery.waitForDecision(writer, waiter);
+  }
+
+  long getGcVersion() {
+    return stateMachine.getBounds().gcVersion();
+  }
+
+  /**
+   * Returns a refusal if garbage collection or a restore has passed {@code version}, or a restore
+   * has locked the shard for the sender of {@code restoreRunId}.
+   */
+  Reply.@Nullable Failure checkReadable(long version, long restoreRunId) {
+    Reply.Failure refusal = restoreLock.checkAccess(restoreRunId);
+    long minVersion = Math.max(getGcVersion(), restoreLock.getMinVersion());
+    if (refusal != null || version >= minVersion) {
+      return refusal;
+    }
+    countEvent("reads_below_gc_version");
+    return new Reply.Failure(
+        ErrorCode.SNAPSHOT_TOO_OLD,
+        "version "
+            + version
+            + " is below the oldest readable version "
+            + minVersion
+            + bounds.getEarlyCollection().describeCause(version));
+  }
+
+  void countEvent(String counterName) {
+    loopContext.countEvent(counterName);
+  }
+}

@@ -1,0 +1,156 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that all reads share. A read promises its version at once, so that later writers are
+ * ordered after it. It then waits for its barrier to commit and for the undecided writers that may
+ * precede it.
+ */
+abstract class ReadOperation {
+  final ReadCoordinator coordinator;
+  final Responder responder;
+
+  /** Whether the result must include every commit that was acknowledged before the request. */
+  final boolean isLatest;
+
+  private long version;
+  private boolean isFirstRound = true;
+  private long maxAwaitedCommitVersion;
+  private int pendingStepCount;
+  private boolean isStarting;
+  private @Nullable String blockedMessage;
+
+  ReadOperation(
+      ReadCoordinator coordinator, Responder responder, long sessionVersion, long atVersion) {
+    this.coordinator = coordinator;
+    this.responder = responder;
+    this.isLatest = atVersion == Request.Read.LATEST;
+    this.version = coordinator.selectVersion(sessionVersion, atVersion);
+  }
+
+  /**
+   * Makes the promise for {@link #getVersion}, and calls {@link #waitForWriter} for each writer.
+   */
+  abstract void promiseVersion();
+
+  /** Returns whether the result needs a promise at the commit versions of the awaited writers. */
+  abstract boolean isSecondRoundNeeded();
+
+  /** Sends the result. Every write at or below the version is now decided and installed. */
+  abstract void sendResult();
+
+  /** Names the keys of this read that the undecided {@code writer} holds, for an error message. */
+  abstract String describeHeldKeys(KeyHolder writer);
+
+  /** Releases what the read holds. Called once, after {@link #sendResult} or a failure. */
+  void releaseResources() {}
+
+  final long getVersion() {
+    return version;
+  }
+
+  final void startRound() {
+    pendingStepCount = 1;
+    isStarting = true;
+    promiseVersion();
+    if ((isLatest && isFirstRound) || !coordinator.isCovered(version)) {
+      coordinator.waitForBarrier(version, addStep(Phase.REPLICATION));
+    }
+    isStarting = false;
+    finishStep();
+  }
+
+  /** Delays the result until the returned action has run. */
+  final Runnable addStep(Phase phase) {
+    pendingStepCount++;
+    return () -> {
+      if (!isStarting) {
+        responder.endPhase(phase, null);
+      }
+      finishStep();
+    };
+  }
+
+  final void waitForWriter(KeyHolder writer) {
+    waitForWriter(writer, null);
+  }
+
+  final void waitForWriter(KeyHolder writer, @Nullable Key key) {
+    // A latest read waits for any writer, because its commit may be acknowledged already.
+    if ((isLatest && isFirstRound) || writer.getLower() <= version) {
+      pendingStepCount++;
+      coordinator.waitForDecision(writer, new WriterWait(writer.createBlocker(key)));
+    }
+  }
+
+  private final class WriterWait implements KeyHolder.DecisionWaiter {
+    private final Blocker blocker;
+
+    WriterWait(Blocker blocker) {
+      this.blocker = blocker;
+    }
+
+    @Override
+    public void handleDecision(Decision decision) {
+      responder.endPhase(Phase.KEY_WAIT, blocker);
+      if (decision instanceof Committed committed) {
+        maxAwaitedCommitVersion = Math.max(maxAwaitedCommitVersion, committed.version());
+      }
+      finishStep();
+    }
+
+    @Override
+    public void handleTimeout(KeyHolder writer) {
+      responder.endPhase(Phase.KEY_WAIT, blocker);
+      blockedMessage =
+          describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId();
+      finishStep();
+    }
+  }
+
+  private void finishStep() {
+    if (--pendingStepCount > 0) {
+      return;
+    }
+    if (blockedMessage != null) {
+      coordinator.countEvent("reads_blocked_too_long");
+      responder.sendReply(new Reply.Failure(ErrorCode.OVERLOADED, blockedMessage));
+    } else if (isLatest
+        && isFirstRound
+        && maxAwaitedCommitVersion > version
+        && isSecondRoundNeeded()) {
+      coordinator.countEvent("reads_with_second_round");
+      isFirstRound = false;
+      version = maxAwaitedCommitVersion;
+      startRound();
+      return;
+    } else {
+      sendResult();
+    }
+    releaseResources();
+  }
+
+  /**
+   * Refuses the read and returns true if garbage collection or a restore has passed its version, or
+   * a restore has locked the shard. Called after the rows were read, because that may happen while
+   * the read waits.
+   */
+  final boolean refuseIfUnreadable() {
+    Reply.Failure refusal = coordinator.checkReadable(version, responder.getRestoreRunId());
+    if (refusal != null) {
+      responder.sendReply(refusal);
+    }
+    return refusal != null;
+  }
+}

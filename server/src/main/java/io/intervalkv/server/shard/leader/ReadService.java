@@ -1,0 +1,72 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.shard.concurrency.IntentLease;
+import io.intervalkv.server.shard.concurrency.KeyTable;
+import io.intervalkv.server.shard.concurrency.RangeTable;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the operations that serve reads of keys, ranges, namespaces and the shard's version. */
+final class ReadService {
+  private final ReadCoordinator coordinator;
+  private final LeaderTerm term;
+  private final ShardState store;
+  private final CommandLog log;
+  private final VersionBounds bounds;
+  private final KeyTable keys;
+  private final RangeTable ranges;
+  private final AttemptTable attempts;
+
+  ReadService(
+      ReadCoordinator coordinator,
+      LeaderTerm term,
+      ShardState store,
+      CommandLog log,
+      VersionBounds bounds,
+      KeyTable keys,
+      RangeTable ranges,
+      AttemptTable attempts) {
+    this.coordinator = coordinator;
+    this.term = term;
+    this.store = store;
+    this.log = log;
+    this.bounds = bounds;
+    this.keys = keys;
+    this.ranges = ranges;
+    this.attempts = attempts;
+  }
+
+  /**
+   * {@code intentLease} has the intents that {@code request} claims, and cannot expire during the
+   * read.
+   */
+  void readKeys(Request.Read request, @Nullable IntentLease intentLease, Responder responder) {
+    if (intentLease != null) {
+      intentLease.startRead();
+    }
+    new PointRead(coordinator, term, store, keys, request, responder, intentLease).startRound();
+  }
+
+  void scanRange(Request.Scan request, Responder responder) {
+    new PageRead.Scan(coordinator, store, ranges, request, responder).startRound();
+  }
+
+  void enumerateRows(Request.Enumerate request, Responder responder) {
+    new PageRead.Enumeration(coordinator, store, log, bounds, attempts, request, responder)
+        .startRound();
+  }
+
+  /** The commit of the barrier proves that no later leader has logged a vote. */
+  void sendFreshVersion(Responder responder) {
+    long version = attempts.computeVersionCoveringVotes(0);
+    bounds
+        .logReportedVersion(version)
+        .runAfterApplied(() -> responder.sendReply(new Reply.VersionReply(version)));
+  }
+}

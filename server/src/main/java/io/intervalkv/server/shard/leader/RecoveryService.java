@@ -1,0 +1,140 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.KeyHolder;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.statemachine.LoopContext;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when an undecided vote is resolved, and bounds the waits for it. Resolving early is safe,
+ * but aborts a live transaction that has not reached all participants yet.
+ */
+final class RecoveryService {
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long DECISION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A vote that blocks another request gets this fraction of the recovery delay. */
+  private static final int BLOCKING_DELAY_DIVISOR = 5;
+
+  private static final int DELAY_ROUND_TRIP_COUNT = 10;
+  private static final int MAX_ATTEMPT_FACTOR = 5;
+
+  /** The time that a client needs per byte to reach all participants, at 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  /** Bounds the requests that resolvers send while a participant is unavailable. */
+  private static final int MAX_RESOLUTION_COUNT = 1024;
+
+  private final LoopContext loopContext;
+  private final LeaderTerm term;
+  private final ShardSettings settings;
+  private final int shardId;
+  private final AttemptTable attempts;
+  private final DecisionRecorder decisions;
+  private int resolutionCount;
+  private boolean isSweepScheduled;
+
+  RecoveryService(
+      LoopContext loopContext,
+      LeaderTerm term,
+      ShardSettings settings,
+      int shardId,
+      AttemptTable attempts,
+      DecisionRecorder decisions) {
+    this.loopContext = loopContext;
+    this.term = term;
+    this.settings = settings;
+    this.shardId = shardId;
+    this.attempts = attempts;
+    this.decisions = decisions;
+  }
+
+  /** Starts the recovery delay of a new vote. It is shorter on the home shard, which goes first. */
+  void watchVote(ShardAttempt attempt, Request.Prepare request) {
+    long baseNanos = settings.recoveryDelay().toNanos();
+    long blockingBaseNanos = baseNanos / BLOCKING_DELAY_DIVISOR;
+    long blockingNanos =
+        Math.max(blockingBaseNanos, DELAY_ROUND_TRIP_COUNT * loopContext.getRoundTripNanos())
+                * Math.clamp(request.attemptNumber(), 1, MAX_ATTEMPT_FACTOR)
+            + request.transactionBytes() * TRANSFER_NANOS_PER_BYTE;
+    attempt.setBlockingLimitNanos(blockingNanos);
+    long staggerNanos = attempts.isHome(attempt.getId()) ? 0 : blockingBaseNanos;
+    resolveWithin(attempt, baseNanos - blockingBaseNanos + blockingNanos + staggerNanos);
+  }
+
+  /** The clients of inherited votes have probably sent their decisions to the previous leader. */
+  void resolveInheritedVotes() {
+    attempts.getUndecidedAttempts().forEach(attempt -> resolveWithin(attempt, 0));
+  }
+
+  /** Shortens the recovery delay of a vote that another request waits for. */
+  void markBlocking(KeyHolder holder) {
+    resolveWithin(holder, holder.getBlockingLimitNanos());
+  }
+
+  /** Resolves the attempt at the first sweep after {@code delayNanos} at which it is voted. */
+  private void resolveWithin(KeyHolder attempt, long delayNanos) {
+    attempt.limitRecoveryDeadline(term.getMonotonicNanos() + delayNanos);
+    scheduleSweep();
+  }
+
+  /** Makes {@code waiter} wait for the decision of a voted attempt, for a bounded time. */
+  void waitForDecision(KeyHolder holder, KeyHolder.DecisionWaiter waiter) {
+    holder.addWaiter(waiter, term.getMonotonicNanos() + DECISION_WAIT_NANOS);
+    markBlocking(holder);
+  }
+
+  void handleConnectionClosed(long connectionId) {
+    for (ShardAttempt attempt : attempts.getUndecidedAttempts()) {
+      if (attempt.getConnectionId() == connectionId) {
+        resolveWithin(attempt, attempts.isHome(attempt.getId()) ? 0 : SWEEP_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  /** Starts to resolve a voted attempt, unless that is in progress or has to wait for capacity. */
+  void startResolution(ShardAttempt attempt) {
+    if (attempt.isResolving() || resolutionCount >= MAX_RESOLUTION_COUNT) {
+      return;
+    }
+    attempt.setResolving(true);
+    resolutionCount++;
+    loopContext.countEvent("resolutions");
+    new Resolution(
+            loopContext.getRequester(),
+            term,
+            shardId,
+            decisions,
+            attempt,
+            () -> {
+              attempt.setResolving(false);
+              resolutionCount--;
+            })
+        .startRound();
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled) {
+      isSweepScheduled = true;
+      term.scheduleTask(SWEEP_INTERVAL_NANOS, this::sweepAttempts);
+    }
+  }
+
+  private void sweepAttempts() {
+    isSweepScheduled = false;
+    long nowNanos = term.getMonotonicNanos();
+    for (ShardAttempt attempt : List.copyOf(attempts.getUndecidedAttempts())) {
+      if (attempt.isVoted() && attempt.isRecoveryDue(nowNanos)) {
+        startResolution(attempt);
+      }
+      attempt.expireWaiters(nowNanos);
+    }
+    if (!attempts.getUndecidedAttempts().isEmpty()) {
+      scheduleSweep();
+    }
+  }
+}

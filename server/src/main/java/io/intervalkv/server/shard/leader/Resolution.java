@@ -1,0 +1,113 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of the recovery of a voted attempt: collects the other participants' states, applies
+ * the decision function, and distributes the result. It never aborts on a timeout.
+ */
+final class Resolution {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ShardRequester requester;
+  private final LeaderTerm term;
+  private final int shardId;
+  private final DecisionRecorder decisions;
+  private final ShardAttempt attempt;
+  private final Accept accept;
+  private final DecisionFunction decisionFunction;
+  private final Runnable endCallback;
+  private int pendingCount;
+  private boolean hasDecision;
+
+  /**
+   * @param endCallback runs once each participant has answered or timed out
+   */
+  Resolution(
+      ShardRequester requester,
+      LeaderTerm term,
+      int shardId,
+      DecisionRecorder decisions,
+      ShardAttempt attempt,
+      Runnable endCallback) {
+    this.requester = requester;
+    this.term = term;
+    this.shardId = shardId;
+    this.decisions = decisions;
+    this.attempt = attempt;
+    this.accept = attempt.getAccept();
+    this.endCallback = endCallback;
+    this.pendingCount = accept.participants().length;
+    this.decisionFunction = new DecisionFunction(pendingCount);
+  }
+
+  void startRound() {
+    // This shard's own vote counts only once it is committed, like every other.
+    attempt.getBatch().runAfterApplied(this::collectStates);
+  }
+
+  private void collectStates() {
+    long deadlineNanos = term.getMonotonicNanos() + TIMEOUT_NANOS;
+    int[] participants = accept.participants();
+    for (int index = 0; index < participants.length; index++) {
+      int participantIndex = index;
+      if (participants[index] == shardId) {
+        finishParticipant(index, accept.vote());
+        continue;
+      }
+      ShardRequester.ReplyHandler handler =
+          new ShardRequester.ReplyHandler() {
+            @Override
+            public void handleReply(Reply reply) {
+              finishParticipant(
+                  participantIndex,
+                  reply instanceof Reply.StateReply answer ? answer.state() : null);
+            }
+
+            @Override
+            public void handleTimeout(String lastError) {
+              finishParticipant(participantIndex, null);
+            }
+          };
+      requester.sendRequest(
+          participants[index], new Request.Resolve(accept.id()), deadlineNanos, handler);
+    }
+  }
+
+  private void finishParticipant(int participantIndex, @Nullable ParticipantState state) {
+    if (term.hasEnded()) {
+      // A decision would resume waiting reads, whose store may be receiving a snapshot by now.
+      return;
+    }
+    Decision decision =
+        state == null || hasDecision ? null : decisionFunction.addState(participantIndex, state);
+    if (decision != null) {
+      hasDecision = true;
+      distributeDecision(decision);
+    }
+    if (--pendingCount == 0) {
+      endCallback.run();
+    }
+  }
+
+  private void distributeDecision(Decision decision) {
+    if (attempt.isVoted()) {
+      decisions.logDecision(attempt, decision, /* isFromResolver= */ true);
+    }
+    Request request = new Request.Decide(accept.id(), decision, /* isFromResolver= */ true);
+    for (int participantId : accept.participants()) {
+      if (participantId != shardId) {
+        requester.sendOneWay(participantId, request);
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.metadata.WatermarkTree;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.shard.replicated.EarlyCollection;
+import io.intervalkv.server.shard.replicated.LoggedBounds;
+import io.intervalkv.server.shard.replicated.RetentionClock;
+import io.intervalkv.server.shard.replicated.ShardCommand;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Periodically logs new {@link LoggedBounds}, and exchanges the resolved watermark. */
+final class RetentionService implements ShardRequester.ReplyHandler {
+  /** A node repeats its report every second, for as long as it is true. */
+  private static final long DISK_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The version retention while a disk would fill up with the usual one. */
+  private static final Duration CRITICAL_RETENTION = Duration.ofSeconds(3);
+
+  private final LoopContext loopContext;
+  private final LeaderTerm term;
+  private final ShardSettings settings;
+  private final int shardId;
+  private final ShardStateMachine stateMachine;
+  private final VersionBounds bounds;
+  private final AttemptTable attempts;
+  private final PinTable pins;
+  private final RetentionClockDriver retentionClock;
+  private final long intervalNanos;
+  private final WatermarkTree tree;
+  private long watermarkMicros;
+
+  /** The highest logged time that a descendant in the tree has reported. */
+  private long descendantLoggedMicros;
+
+  private int lowSpaceNodeId;
+  private long lowSpaceUntilNanos = Long.MIN_VALUE;
+  private long criticalSpaceUntilNanos = Long.MIN_VALUE;
+
+  RetentionService(
+      LoopContext loopContext,
+      LeaderTerm term,
+      ShardSettings settings,
+      int shardId,
+      ShardStateMachine stateMachine,
+      VersionBounds bounds,
+      AttemptTable attempts,
+      PinTable pins,
+      RetentionClockDriver retentionClock) {
+    this.loopContext = loopContext;
+    this.term = term;
+    this.settings = settings;
+    this.shardId = shardId;
+    this.stateMachine = stateMachine;
+    this.bounds = bounds;
+    this.attempts = attempts;
+    this.pins = pins;
+    this.retentionClock = retentionClock;
+    this.tree = new WatermarkTree(loopContext.getClusterMap(), shardId);
+    this.intervalNanos = settings.maintenanceInterval().toNanos();
+  }
+
+  /** Logs the bounds now, and again within one interval after each commit. */
+  void logBounds() {
+    long nowMicros = loopContext.getClusterMicros();
+    long gcVersion = advanceVoteFloor(nowMicros);
+    for (ShardAttempt attempt : attempts.listVotedAttempts()) {
+      gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
+    }
+    RetentionClock.ExpiryLimits limits = retentionClock.logElapsedTime();
+    long outcomeHorizonMicros =
+        limits.outcomeMicros().computeHorizon(nowMicros, settings.outcomeRetention());
+    LoggedBounds target =
+        new LoggedBounds(
+            nowMicros,
+            gcVersion,
+            subtractDuration(nowMicros, settings.prepareRetention()),
+            watermarkMicros,
+            outcomeHorizonMicros,
+            Math.min(
+                outcomeHorizonMicros,
+                limits
+                    .resolvedOutcomeMicros()
+                    .computeHorizon(nowMicros, settings.resolvedOutcomeRetention())));
+    bounds
+        .logBounds(target)
+        .runAfterApplied(
+            () -> {
+              reportResolved();
+              // The leaders of a loop log at the same time, and so share packets and syncs.
+              term.scheduleTask(
+                  intervalNanos - term.getMonotonicNanos() % intervalNanos, this::logBounds);
+            });
+  }
+
+  /** Returns the garbage collection version that the retention and the pins permit. */
+  private long advanceVoteFloor(long nowMicros) {
+    long nowNanos = term.getMonotonicNanos();
+    bounds.raiseVoteFloorVersion(subtractDuration(nowMicros, settings.versionRetention()));
+    if (nowNanos < criticalSpaceUntilNanos) {
+      bounds.raiseVoteFloorVersion(subtractDuration(nowMicros, CRITICAL_RETENTION));
+    }
+    EarlyCollection shortage =
+        nowNanos < lowSpaceUntilNanos ? bounds.logEarlyCollection(lowSpaceNodeId) : null;
+    return pins.removePassedPins(bounds.getVoteFloorVersion(), shortage);
+  }
+
+  void handleLowDiskSpace(Request.ReportLowDiskSpace report, Responder responder) {
+    lowSpaceNodeId = report.nodeId();
+    lowSpaceUntilNanos = term.getMonotonicNanos() + DISK_REPORT_NANOS;
+    if (report.isCritical()) {
+      criticalSpaceUntilNanos = lowSpaceUntilNanos;
+    }
+    responder.sendReply(new Reply.PinReply(bounds.getProposedGcVersion()));
+  }
+
+  void handleReport(Request.ReportResolved report, Responder responder) {
+    if (tree.recordReport(report)) {
+      descendantLoggedMicros = Math.max(descendantLoggedMicros, report.loggedMicros());
+    }
+    responder.sendReply(new Reply.WatermarkReply(watermarkMicros, loopContext.getClusterMicros()));
+  }
+
+  /** Reports from committed state only: a horizon that a later leader lacks would not bind it. */
+  private void reportResolved() {
+    long resolvedBeforeMicros =
+        Math.min(tree.computeMinimumMicros(), stateMachine.getBounds().prepareHorizonMicros());
+    for (ShardCommand.Accept accept : stateMachine.getUndecidedVotes()) {
+      resolvedBeforeMicros = Math.min(resolvedBeforeMicros, accept.id().creationMicros());
+    }
+    // A brief clock error can leave versions ahead of every logged time, and the other shards would
+    // refuse them. A version that was within the permitted lead never moves the time.
+    long loggedMicros =
+        Math.max(
+            Math.max(descendantLoggedMicros, stateMachine.getBounds().loggedMicros()),
+            subtractDuration(stateMachine.getMaxVersion(), settings.maxClockLead()));
+    loopContext
+        .getRequester()
+        .sendRequest(
+            tree.getParentId(),
+            new Request.ReportResolved(shardId, resolvedBeforeMicros, loggedMicros),
+            term.getMonotonicNanos() + intervalNanos,
+            this);
+  }
+
+  @Override
+  public void handleReply(Reply reply) {
+    if (reply instanceof Reply.WatermarkReply watermark) {
+      watermarkMicros = Math.max(watermarkMicros, watermark.watermarkMicros());
+      loopContext.observeLoggedTime(watermark.clusterMicros());
+    }
+  }
+
+  @Override
+  public void handleTimeout(String lastError) {
+    // Without the parent shard, records are only kept longer.
+    loopContext.countEvent("watermark_report_timeouts");
+  }
+
+  private static long subtractDuration(long micros, Duration duration) {
+    return micros - TimeUnit.MICROSECONDS.convert(duration);
+  }
+}

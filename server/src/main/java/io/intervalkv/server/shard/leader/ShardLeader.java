@@ -1,0 +1,253 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ContendedKey;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.ShardContext;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
+import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
+import io.intervalkv.server.shard.concurrency.KeyTable;
+import io.intervalkv.server.shard.concurrency.RangeTable;
+import io.intervalkv.server.shard.concurrency.Validator;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.shard.concurrency.VoteLedger;
+import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.Proposer;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a data shard for one term: creates the leader's components, and passes each request to
+ * one. All their state is derived from the log, and dropped with the term.
+ */
+final class ShardLeader implements LeaderService {
+  private final ShardStateMachine stateMachine;
+  private final LeaderTerm term;
+  private final CommandLog log;
+  private final VoteLedger ledger;
+  private final RetentionClockDriver retentionClock;
+  private final PinTable pins;
+  private final RestoreLock restoreLock;
+  private final ContentionTracker contention;
+  private final LeaderDiagnostics diagnostics;
+  private final RecoveryService recovery;
+  private final ReadService reads;
+  private final IntentTable intents;
+  private final CommitService commits;
+  private final RequestChecker checker;
+  private final RetentionService retention;
+  private final IdempotencyExpiry idempotencyExpiry;
+  private final RowPreloader preloader;
+  private final Runnable stopCallback;
+
+  /**
+   * The requests that arrive while the state of earlier terms is being restored; null afterwards.
+   */
+  private @Nullable List<Runnable> deferredRequests = new ArrayList<>();
+
+  ShardLeader(
+      ShardContext context,
+      ShardSettings settings,
+      ShardInfo shard,
+      ShardState store,
+      ShardStateMachine stateMachine,
+      Proposer proposer,
+      Runnable stopCallback) {
+    this.stateMachine = stateMachine;
+    this.stopCallback = stopCallback;
+    EventLoop eventLoop = context.getEventLoop();
+    int shardId = shard.shardId();
+    long maxVersion = stateMachine.getMaxVersion();
+
+    log =
+        new CommandLog(
+            context.getProposalScheduler(), proposer, store, stateMachine.getLastCommandIndex());
+    VersionBounds bounds = new VersionBounds(context, log, settings, stateMachine);
+    KeyTable keys =
+        new KeyTable(store, context.getRowCache(), settings.maxCachedValueBytes(), maxVersion);
+    AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
+    RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
+    EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
+    Validator validator =
+        new Validator(context, store, stateMachine, bounds, keys, ranges, roundTrip);
+    ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
+
+    term = new LeaderTerm(eventLoop);
+    retentionClock = new RetentionClockDriver(term, settings, stateMachine, log);
+    pins = new PinTable(context, shardId, log, bounds, attempts, retentionClock, stateMachine);
+    restoreLock = new RestoreLock(log, bounds, stateMachine);
+    contention = new ContentionTracker(eventLoop);
+    diagnostics = new LeaderDiagnostics(context, shardId, attempts);
+    DecisionRecorder decisions = new DecisionRecorder(ledger, roundTrip, diagnostics);
+    recovery = new RecoveryService(context, term, settings, shardId, attempts, decisions);
+    ReadCoordinator coordinator =
+        new ReadCoordinator(context, stateMachine, bounds, restoreLock, recovery);
+    reads = new ReadService(coordinator, term, store, log, bounds, keys, ranges, attempts);
+    intents = new IntentTable(context, term, keys, ranges, roundTrip, contention, reads);
+    PrepareService prepares =
+        new PrepareService(
+            context,
+            term,
+            settings,
+            log,
+            bounds,
+            validator,
+            ledger,
+            roundTrip,
+            restoreLock,
+            contention,
+            intents,
+            decisions,
+            recovery);
+    commits = new CommitService(context, bounds, attempts, prepares, decisions, recovery);
+    checker = new RequestChecker(context, shard, log, bounds, pins);
+    retention =
+        new RetentionService(
+            context, term, settings, shardId, stateMachine, bounds, attempts, pins, retentionClock);
+    idempotencyExpiry =
+        new IdempotencyExpiry(
+            context, term, settings, shardId, store, stateMachine, this::handleRequest);
+    preloader = new RowPreloader(context, term, settings, store, context.getRowCache(), keys);
+  }
+
+  void startTerm() {
+    ledger.restoreState(stateMachine, this::startServing);
+  }
+
+  private void startServing() {
+    if (term.hasEnded()) {
+      return;
+    }
+    recovery.resolveInheritedVotes();
+    retention.logBounds();
+    idempotencyExpiry.scheduleFirstPass();
+    preloader.schedulePreload();
+    List<Runnable> requests = Objects.requireNonNull(deferredRequests);
+    deferredRequests = null;
+    requests.forEach(Runnable::run);
+  }
+
+  @Override
+  public void handleRequest(Request request, Responder responder) {
+    if (deferredRequests != null) {
+      deferredRequests.add(() -> handleRequest(request, responder));
+      return;
+    }
+    if (!admitRequest(restoreLock.checkRequest(request, responder.getRestoreRunId()), responder)) {
+      return;
+    }
+    switch (request) {
+      case Request.Read read -> {
+        if (admitRequest(checker.checkRead(read), responder)) {
+          if (read.claim() == null) {
+            reads.readKeys(read, null, responder);
+          } else {
+            intents.startRead(read, read.claim(), responder);
+          }
+        }
+      }
+      case Request.Scan scan -> {
+        if (admitRequest(checker.checkScan(scan), responder)) {
+          if (scan.claim() != null) {
+            intents.claimRange(scan.range(), scan.claim(), responder);
+          }
+          reads.scanRange(scan, responder);
+        }
+      }
+      case Request.Enumerate enumerate -> {
+        if (admitRequest(checker.checkEnumeration(enumerate), responder)) {
+          reads.enumerateRows(enumerate, responder);
+        }
+      }
+      case Request.Pin pin -> {
+        if (admitRequest(checker.checkPin(pin), responder)) {
+          pins.logPin(pin, responder);
+        }
+      }
+      case Request.GetFreshVersion _ -> reads.sendFreshVersion(responder);
+      case Request.UpdateRestore update -> {
+        if (admitRequest(checker.checkRestore(update.record()), responder)) {
+          restoreLock.logRecord(update.record(), responder);
+        }
+      }
+      case Request.UpdateIntents update ->
+          intents.updateIntents(update.ownerId(), update.isRelease());
+      case Request.Prepare prepare -> {
+        if (admitRequest(checker.checkPrepare(prepare), responder)) {
+          commits.handlePrepare(prepare, responder);
+        }
+      }
+      case Request.Decide decide -> commits.handleDecide(decide);
+      case Request.Resolve resolve -> commits.handleResolve(resolve.id(), responder);
+      case Request.GetOutcome query -> {
+        if (admitRequest(checker.checkOutcomeQuery(query), responder)) {
+          commits.handleOutcomeQuery(query.id(), responder);
+        }
+      }
+      case Request.ListUndecided list ->
+          responder.sendReply(diagnostics.listUndecidedVotes(list.minAgeMillis()));
+      case Request.ReportLowDiskSpace report -> retention.handleLowDiskSpace(report, responder);
+      case Request.ReportResolved report -> retention.handleReport(report, responder);
+      case Request.GetClusterMap _,
+          Request.GetStatus _,
+          Request.ConfirmDisk _,
+          Request.GetChecksum _,
+          Request.MembershipRequest _ ->
+          responder.sendReply(
+              new Reply.Failure(
+                  ErrorCode.INVALID_REQUEST,
+                  "a data shard does not serve " + request.getClass().getSimpleName()));
+    }
+  }
+
+  /** Sends {@code failure} and returns false, unless it is null. */
+  private static boolean admitRequest(Reply.@Nullable Failure failure, Responder responder) {
+    if (failure != null) {
+      responder.sendReply(failure);
+    }
+    return failure == null;
+  }
+
+  long getElapsedMicros() {
+    return retentionClock.getElapsedMicros();
+  }
+
+  void handleApplied(long index) {
+    log.handleApplied(index);
+  }
+
+  @Override
+  public void handleConnectionClosed(long connectionId) {
+    if (deferredRequests == null) {
+      recovery.handleConnectionClosed(connectionId);
+      intents.handleConnectionClosed(connectionId);
+    }
+  }
+
+  @Override
+  public List<ContendedKey> getContendedKeys() {
+    return contention.getContendedKeys();
+  }
+
+  @Override
+  public long getMaxUndecidedMillis() {
+    return diagnostics.getMaxUndecidedMillis();
+  }
+
+  @Override
+  public void stop() {
+    term.endTerm();
+    log.stopProposing();
+    stopCallback.run();
+  }
+}

@@ -1,0 +1,355 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.RestoreRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One command of a shard's log. A log entry is a sequence of commands. */
+public sealed interface ShardCommand extends Encodable {
+  // The first byte of each command. These values are part of the durable format.
+  int ACCEPT_TAG = 0;
+  int REJECT_TAG = 1;
+  int FINISH_TAG = 2;
+  int BARRIER_TAG = 3;
+  int SET_BOUNDS_TAG = 4;
+  int SETTLE_TAG = 5;
+  int SET_PINS_TAG = 6;
+  int COMMITTED_ADDS_TAG = 7;
+  int FRAGMENT_TAG = 8;
+  int DISCARD_FRAGMENTS_TAG = 9;
+  int STAGED_ACCEPT_TAG = 10;
+  int STORED_FRAGMENTS_TAG = 11;
+  int SET_RESTORE_TAG = 12;
+  int SET_EARLY_COLLECTION_TAG = 14;
+  int SET_ELAPSED_TIME_TAG = 17;
+  int SET_EXPIRY_LIMITS_TAG = 18;
+
+  /**
+   * A write that takes effect if its transaction commits.
+   *
+   * @param previousVersion the key's latest version at the vote. The hold keeps it the latest, so
+   *     followers learn without a lookup which row the write supersedes.
+   * @param value null for a delete
+   */
+  record PendingWrite(Key key, long previousVersion, byte @Nullable [] value) implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      key.encode(writer);
+      writer.writeLong(previousVersion);
+      writer.writeNullableBytes(value);
+    }
+
+    static PendingWrite decode(BinaryReader reader) {
+      return new PendingWrite(Key.decode(reader), reader.readLong(), reader.readNullableBytes());
+    }
+  }
+
+  /** An add that takes effect if its transaction commits. */
+  record PendingAdd(Key key, CounterAdd add) implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      key.encode(writer);
+      add.encode(writer);
+    }
+
+    static PendingAdd decode(BinaryReader reader) {
+      return new PendingAdd(Key.decode(reader), CounterAdd.decode(reader));
+    }
+  }
+
+  /**
+   * Accepts an attempt. It holds all that a new leader needs to finish it without the client.
+   *
+   * @param heldReads the keys that are held as a reader and not written
+   */
+  record Accept(
+      AttemptId id,
+      long mapEpoch,
+      int decisionFunctionVersion,
+      int[] participants,
+      Vote vote,
+      List<Key> heldReads,
+      List<ScanRange> heldRanges,
+      List<PendingWrite> writes,
+      List<PendingAdd> adds)
+      implements ShardCommand {
+    public boolean modifiesNamespace(String namespace) {
+      return getModifiedKeys().anyMatch(key -> key.getNamespace().equals(namespace));
+    }
+
+    /** Returns this vote with {@code mapper} applied to each value, in the order of the writes. */
+    Accept mapValues(UnaryOperator<byte[]> mapper) {
+      List<PendingWrite> newWrites = new ArrayList<>(writes.size());
+      for (PendingWrite write : writes) {
+        byte[] value = write.value();
+        newWrites.add(
+            value == null
+                ? write
+                : new PendingWrite(write.key(), write.previousVersion(), mapper.apply(value)));
+      }
+      return new Accept(
+          id,
+          mapEpoch,
+          decisionFunctionVersion,
+          participants,
+          vote,
+          heldReads,
+          heldRanges,
+          newWrites,
+          adds);
+    }
+
+    public Stream<Key> getModifiedKeys() {
+      return Stream.concat(
+          writes.stream().map(PendingWrite::key), adds.stream().map(PendingAdd::key));
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(ACCEPT_TAG);
+      encodeFields(writer);
+    }
+
+    private void encodeFields(BinaryWriter writer) {
+      id.encode(writer);
+      writer.writeVarLong(mapEpoch);
+      writer.writeVarLong(decisionFunctionVersion);
+      writer.writeIntArray(participants);
+      vote.encode(writer);
+      writer.writeList(heldReads);
+      writer.writeList(heldRanges);
+      writer.writeList(writes);
+      writer.writeList(adds);
+    }
+
+    private static Accept decodeFields(BinaryReader reader) {
+      return new Accept(
+          AttemptId.decode(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readIntArray(),
+          ParticipantState.decode(reader, Vote.class),
+          reader.readList(Key::decode),
+          reader.readList(ScanRange::decode),
+          reader.readList(PendingWrite::decode),
+          reader.readList(PendingAdd::decode));
+    }
+  }
+
+  /** Rejects an attempt that has no record. */
+  record Reject(AttemptId id, boolean isFromResolver) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(REJECT_TAG);
+      id.encode(writer);
+      writer.writeBoolean(isFromResolver);
+    }
+  }
+
+  /**
+   * Finishes an accepted attempt.
+   *
+   * @param version the commit version, or {@link ShardState#ABORTED}
+   */
+  record Finish(AttemptId id, long version, boolean isFromResolver) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(FINISH_TAG);
+      id.encode(writer);
+      writer.writeLong(version);
+      writer.writeBoolean(isFromResolver);
+    }
+  }
+
+  /** Makes the promise durable that no later leader accepts a write at or below {@code version}. */
+  record Barrier(long version) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(BARRIER_TAG);
+      writer.writeLong(version);
+    }
+  }
+
+  /** Replaces the retention bounds. */
+  record SetBounds(LoggedBounds bounds) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_BOUNDS_TAG);
+      bounds.encode(writer);
+    }
+  }
+
+  /**
+   * Turns the committed adds to {@code key} at or below {@code throughVersion} into rows, starting
+   * from the key's latest row.
+   */
+  record Settle(Key key, long baseVersion, long baseValue, long throughVersion)
+      implements ShardCommand {
+    @Override
+    public String toString() {
+      return "Settle[key=%s, baseVersion=%d, throughVersion=%d]"
+          .formatted(key, baseVersion, throughVersion);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SETTLE_TAG);
+      key.encode(writer);
+      writer.writeLong(baseVersion);
+      writer.writeLong(baseValue);
+      writer.writeLong(throughVersion);
+    }
+  }
+
+  /** Replaces all pins. */
+  record SetPins(List<SnapshotPin> pins) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_PINS_TAG);
+      writer.writeList(pins);
+    }
+  }
+
+  /**
+   * The unsettled adds of a committed attempt. It is never logged, but stored in place of the vote.
+   */
+  record CommittedAdds(AttemptId id, long version, List<PendingAdd> adds) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(COMMITTED_ADDS_TAG);
+      id.encode(writer);
+      writer.writeLong(version);
+      writer.writeList(adds);
+    }
+  }
+
+  /** The next part of the concatenated values of an attempt that has no vote yet. */
+  record Fragment(AttemptId id, byte[] bytes) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(FRAGMENT_TAG);
+      id.encode(writer);
+      writer.writeBytes(bytes);
+    }
+  }
+
+  /** Deletes the fragments that an earlier leader has logged for an attempt. */
+  record DiscardFragments(AttemptId id) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(DISCARD_FRAGMENTS_TAG);
+      id.encode(writer);
+    }
+  }
+
+  /**
+   * Accepts an attempt whose values are in its fragments.
+   *
+   * @param accept each of its values is replaced by the value's length, in 4 bytes
+   */
+  record StagedAccept(Accept accept) implements ShardCommand {
+    public static StagedAccept removeValues(Accept accept) {
+      return new StagedAccept(
+          accept.mapValues(
+              value -> ByteBuffer.allocate(Integer.BYTES).putInt(value.length).array()));
+    }
+
+    Accept restoreValues(ByteSequence values) {
+      return accept.mapValues(length -> values.readBytes(ByteBuffer.wrap(length).getInt()));
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(STAGED_ACCEPT_TAG);
+      accept.encodeFields(writer);
+    }
+  }
+
+  /** The fragments of an attempt so far. It is never logged, but stored in place of the vote. */
+  record StoredFragments(AttemptId id, List<byte[]> fragments) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(STORED_FRAGMENTS_TAG);
+      id.encode(writer);
+      writer.writeVarLong(fragments.size());
+      fragments.forEach(writer::writeBytes);
+    }
+  }
+
+  /** Replaces the shard's copy of the restore record. */
+  record SetRestore(RestoreRecord restore) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_RESTORE_TAG);
+      restore.encode(writer);
+    }
+  }
+
+  /** Replaces the elapsed time of the {@link RetentionClock}. */
+  record SetElapsedTime(long elapsedMicros) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_ELAPSED_TIME_TAG);
+      writer.writeLong(elapsedMicros);
+    }
+  }
+
+  /** Replaces the limits of the {@link RetentionClock}. */
+  record SetExpiryLimits(RetentionClock.ExpiryLimits limits) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_EXPIRY_LIMITS_TAG);
+      limits.encode(writer);
+    }
+  }
+
+  record SetEarlyCollection(EarlyCollection collection) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_EARLY_COLLECTION_TAG);
+      collection.encode(writer);
+    }
+  }
+
+  static ShardCommand decode(BinaryReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case ACCEPT_TAG -> Accept.decodeFields(reader);
+      case REJECT_TAG -> new Reject(AttemptId.decode(reader), reader.readBoolean());
+      case FINISH_TAG ->
+          new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+      case BARRIER_TAG -> new Barrier(reader.readLong());
+      case SET_BOUNDS_TAG -> new SetBounds(LoggedBounds.decode(reader));
+      case SETTLE_TAG ->
+          new Settle(Key.decode(reader), reader.readLong(), reader.readLong(), reader.readLong());
+      case SET_PINS_TAG -> new SetPins(reader.readList(SnapshotPin::decode));
+      case COMMITTED_ADDS_TAG ->
+          new CommittedAdds(
+              AttemptId.decode(reader), reader.readLong(), reader.readList(PendingAdd::decode));
+      case FRAGMENT_TAG -> new Fragment(AttemptId.decode(reader), reader.readBytes());
+      case DISCARD_FRAGMENTS_TAG -> new DiscardFragments(AttemptId.decode(reader));
+      case STAGED_ACCEPT_TAG -> new StagedAccept(Accept.decodeFields(reader));
+      case STORED_FRAGMENTS_TAG ->
+          new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
+      case SET_RESTORE_TAG -> new SetRestore(RestoreRecord.decode(reader));
+      case SET_ELAPSED_TIME_TAG -> new SetElapsedTime(reader.readLong());
+      case SET_EXPIRY_LIMITS_TAG -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));
+      case SET_EARLY_COLLECTION_TAG -> new SetEarlyCollection(EarlyCollection.decode(reader));
+      default -> throw new MalformedDataException("unknown shard command type " + type);
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.RestoreRecord;
+import java.util.List;
+
+/**
+ * The scalar part of a shard's replicated state. Optional sections follow {@code pins}: each has a
+ * tag byte, and is written only if it differs from its initial value. So a new section changes no
+ * stored header.
+ *
+ * @param maxVersion the maximum of all commit versions and read barriers in the log
+ * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome
+ */
+record ShardHeader(
+    long maxVersion,
+    CreationTimeSet outcomeCreationTimes,
+    LoggedBounds bounds,
+    RetentionClock retentionClock,
+    List<SnapshotPin> pins,
+    EarlyCollection earlyCollection,
+    RestoreRecord restore)
+    implements Encodable {
+  static final ShardHeader INITIAL =
+      new ShardHeader(
+          0,
+          CreationTimeSet.EMPTY,
+          LoggedBounds.INITIAL,
+          RetentionClock.INITIAL,
+          List.of(),
+          EarlyCollection.NONE,
+          RestoreRecord.INITIAL);
+
+  private static final int RESTORE_TAG = 1;
+  private static final int EARLY_COLLECTION_TAG = 2;
+  private static final int RETENTION_CLOCK_TAG = 4;
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(maxVersion);
+    outcomeCreationTimes.encode(writer);
+    bounds.encode(writer);
+    writer.writeList(pins);
+    if (restore.sequenceNumber() > 0) {
+      writer.writeByte(RESTORE_TAG);
+      restore.encode(writer);
+    }
+    if (earlyCollection.version() > 0) {
+      writer.writeByte(EARLY_COLLECTION_TAG);
+      earlyCollection.encode(writer);
+    }
+    if (!retentionClock.equals(RetentionClock.INITIAL)) {
+      writer.writeByte(RETENTION_CLOCK_TAG);
+      retentionClock.encode(writer);
+    }
+  }
+
+  static ShardHeader decode(BinaryReader reader) {
+    long maxVersion = reader.readLong();
+    CreationTimeSet outcomeCreationTimes = CreationTimeSet.decode(reader);
+    LoggedBounds bounds = LoggedBounds.decode(reader);
+    List<SnapshotPin> pins = reader.readList(SnapshotPin::decode);
+    RestoreRecord restore = INITIAL.restore;
+    RetentionClock retentionClock = INITIAL.retentionClock;
+    EarlyCollection earlyCollection = INITIAL.earlyCollection;
+    while (reader.hasRemaining()) {
+      int tag = reader.readByte();
+      switch (tag) {
+        case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
+        case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);
+        case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
+        default -> throw new MalformedDataException("unknown shard header section " + tag);
+      }
+    }
+    return new ShardHeader(
+        maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, earlyCollection, restore);
+  }
+}

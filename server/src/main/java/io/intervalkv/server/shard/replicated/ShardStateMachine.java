@@ -1,0 +1,262 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.server.shard.replicated.ShardCommand.Barrier;
+import io.intervalkv.server.shard.replicated.ShardCommand.Finish;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
+import io.intervalkv.server.shard.replicated.ShardCommand.Reject;
+import io.intervalkv.server.shard.replicated.ShardCommand.SetBounds;
+import io.intervalkv.server.shard.replicated.ShardCommand.StoredFragments;
+import io.intervalkv.storage.state.OutcomeClass;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The replicated state of a data shard. Applying a command validates nothing and reads nothing from
+ * disk: the leader has done both before it logged the command.
+ */
+public final class ShardStateMachine {
+  private final LongConsumer loggedTimeListener;
+  private final ShardInfo shard;
+  private final ShardState store;
+  private final CounterLedger counters;
+  private List<SnapshotPin> pins;
+  private RestoreRecord restore;
+  private EarlyCollection earlyCollection;
+  private long maxVersion;
+  private CreationTimeSet outcomeCreationTimes;
+  private LoggedBounds bounds;
+  private RetentionClock retentionClock;
+  private long lastCommandIndex;
+  private int undecidedCount;
+
+  /** {@code loggedTimeListener} receives the cluster time of each applied {@link LoggedBounds}. */
+  public ShardStateMachine(
+      ShardInfo shard,
+      ShardState store,
+      ShardState.MemoryImage image,
+      LongConsumer loggedTimeListener) {
+    this.loggedTimeListener = loggedTimeListener;
+    this.shard = shard;
+    this.store = store;
+    byte[] headerBytes = image.header();
+    ShardHeader header =
+        headerBytes == null
+            ? ShardHeader.INITIAL
+            : ShardHeader.decode(new BinaryReader(headerBytes));
+    maxVersion = header.maxVersion();
+    outcomeCreationTimes = header.outcomeCreationTimes();
+    bounds = header.bounds();
+    retentionClock = header.retentionClock();
+    loggedTimeListener.accept(bounds.loggedMicros());
+    pins = header.pins();
+    earlyCollection = header.earlyCollection();
+    restore = header.restore();
+    counters = new CounterLedger(store);
+    for (byte[] voteBytes : image.votes()) {
+      switch (ShardCommand.decode(new BinaryReader(voteBytes))) {
+        case Accept accept -> {
+          store.putVote(accept.id(), accept);
+          undecidedCount++;
+        }
+        case ShardCommand.CommittedAdds adds -> counters.restoreAdds(adds);
+        case StoredFragments stored -> store.putVote(stored.id(), stored);
+        default -> throw createViolation("a stored vote has type " + voteBytes[0]);
+      }
+    }
+  }
+
+  public void applyCommand(long index, byte[] payload) {
+    BinaryReader reader = new BinaryReader(payload);
+    while (reader.hasRemaining()) {
+      switch (ShardCommand.decode(reader)) {
+        case Accept accept -> applyAccept(accept);
+        case Reject reject -> applyReject(reject);
+        case Finish finish -> applyFinish(finish);
+        case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
+        case SetBounds setBounds -> applyBounds(setBounds.bounds());
+        case ShardCommand.SetElapsedTime time ->
+            retentionClock = new RetentionClock(time.elapsedMicros(), retentionClock.limits());
+        case ShardCommand.SetExpiryLimits expiry ->
+            retentionClock = new RetentionClock(retentionClock.elapsedMicros(), expiry.limits());
+        case ShardCommand.Settle settle -> counters.applySettle(settle);
+        case ShardCommand.SetPins setPins -> pins = setPins.pins();
+        case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
+        case ShardCommand.SetEarlyCollection command -> earlyCollection = command.collection();
+        case ShardCommand.Fragment fragment -> applyFragment(fragment);
+        case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
+        case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
+        case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
+        case StoredFragments stored -> throw createViolation("the log holds " + stored);
+      }
+    }
+    counters.finishEntry();
+    store.putHeader(
+        new ShardHeader(
+            maxVersion,
+            outcomeCreationTimes,
+            bounds,
+            retentionClock,
+            pins,
+            earlyCollection,
+            restore));
+    lastCommandIndex = index;
+  }
+
+  private void applyAccept(Accept accept) {
+    if (store.putVote(accept.id(), accept) != null) {
+      throw createViolation("second vote for id=" + accept.id());
+    }
+    if (accept.vote().lower() <= bounds.gcVersion()
+        || accept.id().creationMicros() < bounds.prepareHorizonMicros()) {
+      throw createViolation(accept.vote() + " for id=" + accept.id() + " is below " + bounds);
+    }
+    undecidedCount++;
+  }
+
+  private void applyFragment(ShardCommand.Fragment fragment) {
+    List<byte[]> fragments = new ArrayList<>(removeFragments(fragment.id()));
+    fragments.add(fragment.bytes());
+    store.putVote(fragment.id(), new StoredFragments(fragment.id(), fragments));
+  }
+
+  private void applyStagedAccept(ShardCommand.StagedAccept staged) {
+    AttemptId id = staged.accept().id();
+    ByteSequence values = new ByteSequence(removeFragments(id));
+    applyAccept(staged.restoreValues(values));
+    if (values.getRemainingBytes() != 0) {
+      throw createViolation("the fragments of id=" + id + " are longer than its values");
+    }
+  }
+
+  /** Removes and returns the fragments of an attempt, which must not have a vote. */
+  private List<byte[]> removeFragments(AttemptId id) {
+    return switch (store.removeVote(id)) {
+      case null -> List.of();
+      case StoredFragments stored -> stored.fragments();
+      default -> throw createViolation("rejection or fragment after a vote for id=" + id);
+    };
+  }
+
+  private void applyReject(Reject reject) {
+    removeFragments(reject.id());
+    recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
+  }
+
+  private void applyFinish(Finish finish) {
+    if (!(store.removeVote(finish.id()) instanceof Accept accept)) {
+      throw createViolation("no undecided vote for " + finish);
+    }
+    undecidedCount--;
+    long version = finish.version();
+    if (version != ShardState.ABORTED) {
+      if (!accept.vote().contains(version) || version <= bounds.gcVersion()) {
+        throw createViolation(finish + " is outside " + accept.vote() + " or below " + bounds);
+      }
+      for (PendingWrite write : accept.writes()) {
+        store.putRow(write.key(), version, write.value(), write.previousVersion());
+      }
+      maxVersion = Math.max(maxVersion, version);
+    }
+    if (version != ShardState.ABORTED && !accept.adds().isEmpty()) {
+      counters.commitAdds(new ShardCommand.CommittedAdds(finish.id(), version, accept.adds()));
+    }
+    recordOutcome(finish.id(), version, finish.isFromResolver());
+  }
+
+  private void recordOutcome(AttemptId id, long version, boolean isFromResolver) {
+    OutcomeClass outcomeClass = OutcomeClass.PARTICIPANT;
+    if (isHome(id)) {
+      outcomeClass = isFromResolver ? OutcomeClass.HOME_RESOLVED : OutcomeClass.HOME;
+    }
+    store.putOutcome(outcomeClass, id, version);
+    outcomeCreationTimes = outcomeCreationTimes.addTime(id.creationMicros());
+  }
+
+  private void applyBounds(LoggedBounds newBounds) {
+    if (!bounds.advanceTo(newBounds).equals(newBounds)) {
+      throw createViolation(newBounds + " are below " + bounds);
+    }
+    bounds = newBounds;
+    // A read joins a barrier at or above maxVersion, which must be a readable version.
+    maxVersion = Math.max(maxVersion, bounds.gcVersion());
+    loggedTimeListener.accept(bounds.loggedMicros());
+    outcomeCreationTimes = outcomeCreationTimes.joinIntervalsBefore(bounds.loggedMicros());
+    store.setGcVersion(bounds.gcVersion());
+    store.dropOutcomesBefore(OutcomeClass.PARTICIPANT, bounds.watermarkMicros());
+    store.dropOutcomesBefore(OutcomeClass.HOME, bounds.outcomeHorizonMicros());
+    store.dropOutcomesBefore(OutcomeClass.HOME_RESOLVED, bounds.resolvedOutcomeHorizonMicros());
+  }
+
+  private InvariantViolationError createViolation(String description) {
+    return new InvariantViolationError("shardId=" + shard.shardId() + ": " + description);
+  }
+
+  public boolean isHome(AttemptId id) {
+    return shard.range().contains(id.homePosition());
+  }
+
+  public int getUndecidedCount() {
+    return undecidedCount;
+  }
+
+  public Collection<Accept> getUndecidedVotes() {
+    return store.getVotes().stream()
+        .filter(Accept.class::isInstance)
+        .map(Accept.class::cast)
+        .toList();
+  }
+
+  /** Returns the attempts that have fragments, and neither a vote nor a rejection. */
+  public List<AttemptId> getStagedIds() {
+    return store.getVotes().stream()
+        .filter(StoredFragments.class::isInstance)
+        .map(stored -> ((StoredFragments) stored).id())
+        .toList();
+  }
+
+  public Collection<ShardCommand.CommittedAdds> getUnsettledAdds() {
+    return counters.getUnsettledAdds();
+  }
+
+  public List<SnapshotPin> getPins() {
+    return pins;
+  }
+
+  public RestoreRecord getRestore() {
+    return restore;
+  }
+
+  public EarlyCollection getEarlyCollection() {
+    return earlyCollection;
+  }
+
+  public long getMaxVersion() {
+    return maxVersion;
+  }
+
+  public CreationTimeSet getOutcomeCreationTimes() {
+    return outcomeCreationTimes;
+  }
+
+  public RetentionClock getRetentionClock() {
+    return retentionClock;
+  }
+
+  public LoggedBounds getBounds() {
+    return bounds;
+  }
+
+  /** Returns the index of the last command that this instance applied, or 0. */
+  public long getLastCommandIndex() {
+    return lastCommandIndex;
+  }
+}
