@@ -236,6 +236,20 @@ class MembershipTest {
   }
 
   @Test
+  void needsNoConfirmationAfterPowerLossOfAllWithDeadTarget() {
+    SimulatedNode target = addNode();
+    setNodeState(leader, NodeState.DRAINING);
+    waitForEvent("move_learner_additions");
+    target.loseMachine();
+    verifyAndChangeValue();
+
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    verifyAndChangeValue();
+  }
+
+  @Test
   void cancelsMoveToDeadTarget() {
     SimulatedNode target = addNode();
     setNodeState(leader, NodeState.DRAINING);

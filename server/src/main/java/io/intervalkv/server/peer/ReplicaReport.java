@@ -16,6 +16,7 @@ import io.intervalkv.raft.Membership;
 public record ReplicaReport(
     int shardId,
     boolean isLost,
+    boolean isLeader,
     LogPosition lastPosition,
     Membership membership,
     long commitIndex,
@@ -25,6 +26,7 @@ public record ReplicaReport(
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(shardId);
     writer.writeBoolean(isLost);
+    writer.writeBoolean(isLeader);
     writer.writeVarLong(lastPosition.index());
     writer.writeVarLong(lastPosition.term());
     writer.writeBytes(membership.encodeToBytes());
@@ -35,6 +37,7 @@ public record ReplicaReport(
   static ReplicaReport decode(BinaryReader reader) {
     return new ReplicaReport(
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         new LogPosition(reader.readVarLong(), reader.readVarLong()),
         RaftMessageCodec.decodeMembership(reader),

@@ -3,6 +3,7 @@ package io.intervalkv.server.restart;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
 import io.intervalkv.server.peer.ReplicaReport;
 import java.util.HashSet;
 import java.util.List;
@@ -61,8 +62,8 @@ final class ReplicaCheck {
         .toList();
   }
 
-  boolean isLeaderless() {
-    return raft.getLeaderId() == Endpoints.NONE;
+  boolean areReportsRequired() {
+    return raft.isRecovering() || raft.getLeaderId() == Endpoints.NONE;
   }
 
   boolean isConfirmationRequired() {
@@ -73,6 +74,7 @@ final class ReplicaCheck {
     return new ReplicaReport(
         shardId,
         isKnownToLackData(),
+        raft.getRole() == RaftRole.LEADER,
         raft.getLastPosition(),
         raft.getMembership(),
         raft.getCommitIndex(),
@@ -83,7 +85,7 @@ final class ReplicaCheck {
     if (raft.isRecovering()) {
       describeDisk();
     }
-    if (!raft.isRecovering() || !isLeaderless() || !isBlockedByAbsentVoter()) {
+    if (!raft.isRecovering() || !isBlockedByAbsentVoter()) {
       waitStartNanos = nowNanos;
       isConfirmationRequired = false;
     } else if (!isConfirmationRequired && nowNanos - waitStartNanos >= CONFIRMATION_DELAY_NANOS) {
@@ -120,7 +122,7 @@ final class ReplicaCheck {
     return isLost || raft.isDiskSuperseded(diskId);
   }
 
-  /** Returns whether the reachable voters are not all, but would be a quorum once confirmed. */
+  /** Returns whether the reachable voters have no leader, and would be a quorum once confirmed. */
   private boolean isBlockedByAbsentVoter() {
     Map<Integer, ReplicaReport> reports = collectReports();
     Membership membership =
@@ -131,6 +133,7 @@ final class ReplicaCheck {
             .orElseThrow()
             .membership();
     return !isKnownToLackData()
+        && reports.values().stream().noneMatch(ReplicaReport::isLeader)
         && !confirmedIncarnations.containsAll(listIncarnations(reports))
         && membership.voters().contains(raft.getMemberId())
         && !reports.keySet().containsAll(membership.voters())

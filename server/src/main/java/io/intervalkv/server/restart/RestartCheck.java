@@ -193,14 +193,14 @@ public final class RestartCheck {
   }
 
   public void tick(long nowNanos) {
-    boolean isShardLeaderless = false;
+    boolean areReportsRequired = false;
     for (int index = 0; index < replicas.size(); index++) {
       replicas.get(index).tick(nowNanos);
-      isShardLeaderless |= replicas.get(index).isLeaderless();
+      areReportsRequired |= replicas.get(index).areReportsRequired();
     }
-    // An ordinary failover ends before the first query.
-    boolean isQueryDue = isShardLeaderless && nowNanos >= nextQueryNanos;
-    if (isQueryDue || !isShardLeaderless) {
+
+    boolean isQueryDue = areReportsRequired && nowNanos >= nextQueryNanos;
+    if (isQueryDue) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
     }
     DurablePosition position = getPublicPosition();

@@ -51,6 +51,7 @@ class PeerFrameTest {
                 new ReplicaReport(
                     130,
                     true,
+                    false,
                     new LogPosition(900, 4),
                     new Membership(
                         List.of(256, 512),

@@ -120,12 +120,16 @@ final class TestClient implements AutoCloseable {
   }
 
   NodeStatus getStatus(int nodeId) {
+    return requestStatus(nodeId, new Request.GetStatus());
+  }
+
+  NodeStatus requestStatus(int nodeId, Request request) {
     Reply reply =
         callOnLoop(
             result ->
                 router.sendToNode(
                     nodeId,
-                    new Request.GetStatus(),
+                    request,
                     loop.getMonotonicNanos() + REQUEST_TIMEOUT.toNanos(),
                     createHandler(result)));
     return ((Reply.StatusReply) reply).status();

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.local.LocalDirectory;
@@ -101,6 +102,7 @@ class ThreeNodeClusterTest {
     verifyValues();
     cluster.stopNodes(1, 3);
     cluster.startNodes(3);
+    confirmDisk(3);
     verifyValues();
   }
 
@@ -126,6 +128,7 @@ class ThreeNodeClusterTest {
             NodeRecordFile.readRecord(nodeDirectory).orElseThrow().recoveringShardIds().isEmpty());
     cluster.stopNodes(1, 3);
     cluster.startNodes(1);
+    confirmDisk(1);
     verifyValues();
   }
 
@@ -291,6 +294,12 @@ class ThreeNodeClusterTest {
       client.commitValues(values);
       committedValues.putAll(values);
     }
+  }
+
+  private void confirmDisk(int nodeId) throws InterruptedException {
+    waitUntil(
+        () -> getCounter(nodeId, CounterNames.UNCONFIRMED_REPLICAS) == TestCluster.SHARD_COUNT + 1);
+    client.requestStatus(nodeId, new Request.ConfirmDisk());
   }
 
   private void verifyValues() {

@@ -63,7 +63,8 @@ public final class PlacementConvergence {
     }
     List<Integer> shardIds =
         map.listHostedShards(member.nodeId()).stream().map(ShardInfo::shardId).toList();
-    if (node.isLost()) {
+    // A member that has stopped on the volume of its removed id is as dead as a lost one.
+    if (node.isLost() || node.isRemoved()) {
       return shardIds.isEmpty();
     }
     return !member.isDown()

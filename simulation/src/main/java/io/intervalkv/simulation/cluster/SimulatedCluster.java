@@ -125,6 +125,19 @@ public final class SimulatedCluster {
             config.advertisedAddress(), config.zone(), source, config.loopCount()));
   }
 
+  /**
+   * Starts a second machine with the address of {@code node}. It is not among {@link #getNodes}.
+   */
+  public SimulatedNode startDuplicate(SimulatedNode node, SimulatedDisk disk) {
+    SimulatedNode duplicate =
+        new SimulatedNode(node.getConfig(), configuration, scheduler, network);
+    duplicate.replaceDisk(disk);
+    duplicate.setSecondDisk(true);
+    node.setSecondDisk(true);
+    duplicate.start();
+    return duplicate;
+  }
+
   /** Checks the maps of the running nodes, and returns the latest that any call has seen. */
   public Optional<ClusterMap> findLatestMap() {
     nodes.forEach(node -> node.listMaps().forEach(mapChecker::checkMap));
@@ -234,7 +247,7 @@ public final class SimulatedCluster {
         nodes.stream()
             .filter(other -> !other.equals(node) && other.isMissingData() && mayHostReplica(other))
             .count();
-    return otherCount < configuration.replicationFactor() / 2;
+    return !node.hasSecondDisk() && otherCount < configuration.replicationFactor() / 2;
   }
 
   private boolean mayHostReplica(SimulatedNode node) {

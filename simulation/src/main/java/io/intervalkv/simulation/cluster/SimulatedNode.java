@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
+import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
@@ -59,6 +60,10 @@ public final class SimulatedNode {
   private final Set<Integer> damagedShardIds = new TreeSet<>();
   private boolean isLost;
   private boolean isRemoved;
+  private boolean isReplaced;
+
+  /** Whether a second disk with this node's id is in use. */
+  private boolean hasSecondDisk;
 
   /**
    * The highest epoch that a stopped process had. An old disk is damaged until it has that again.
@@ -114,6 +119,19 @@ public final class SimulatedNode {
     return isRemoved;
   }
 
+  /** Returns whether the last process has stopped because another one was admitted. */
+  public boolean isReplaced() {
+    return isReplaced;
+  }
+
+  public boolean hasSecondDisk() {
+    return hasSecondDisk;
+  }
+
+  public void setSecondDisk(boolean isInUse) {
+    hasSecondDisk = isInUse;
+  }
+
   /** Returns the map of each loop that has started. */
   public List<ClusterMap> listMaps() {
     List<ClusterMap> maps = new ArrayList<>();
@@ -142,6 +160,7 @@ public final class SimulatedNode {
     }
     isRemoved = false;
     isDamageLatent = false;
+    isReplaced = false;
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
     SimulatedProcess process = new SimulatedProcess(machine, config.loopCount());
@@ -187,7 +206,7 @@ public final class SimulatedNode {
   /** Ends the process, and replaces the disk with an empty one. */
   public void wipeDisk() {
     trace.recordEvent("node.wiped_disk", machine);
-    replaceDisk(SimulatedDisk.createEmpty(config.loopCount(), random));
+    replaceDisk(createEmptyDisk());
   }
 
   public SimulatedDisk getDisk() {
@@ -215,7 +234,27 @@ public final class SimulatedNode {
 
   /** Is like {@link #isMissingData()}, but ignores the damaged states of other shards. */
   public boolean isMissingShard(int shardId) {
-    return isMissingData() && (isLost || isDamaged || damagedShardIds.contains(shardId));
+    return isMissingData()
+        && (isLost || hasSecondDisk || isDamaged || damagedShardIds.contains(shardId));
+  }
+
+  /** Ends the process, and mounts {@code volume}, whose data is as intact as it was before. */
+  public void mountVolume(SimulatedDisk volume) {
+    kill();
+    disk = volume;
+    hasSecondDisk = false;
+  }
+
+  /** Ends the process, leaves an empty directory for the next one, and returns the volume. */
+  public SimulatedDisk unmountVolume() {
+    SimulatedDisk volume = disk;
+    mountVolume(createEmptyDisk());
+    hasSecondDisk = true;
+    return volume;
+  }
+
+  public SimulatedDisk createEmptyDisk() {
+    return SimulatedDisk.createEmpty(config.loopCount(), random);
   }
 
   /** Fails file operations until {@link #start}. The first failure ends the process. */
@@ -255,6 +294,7 @@ public final class SimulatedNode {
    */
   boolean isMissingData() {
     return isLost
+        || hasSecondDisk
         || ((isDamaged || !damagedShardIds.isEmpty()) && (!isRecovered() || isDamageLatent));
   }
 
@@ -310,6 +350,12 @@ public final class SimulatedNode {
         cutPower();
         return true;
       }
+    }
+    if (exception instanceof NodeReplacedException) {
+      trace.recordEvent("node.stopped_after_replacement", machine);
+      kill();
+      isReplaced = true;
+      return hasSecondDisk;
     }
     if (exception instanceof NodeRemovedException) {
       kill();

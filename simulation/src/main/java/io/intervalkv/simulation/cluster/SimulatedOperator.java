@@ -27,7 +27,9 @@ public final class SimulatedOperator {
     for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
       NodeInfo member = node.findMember(map).orElse(null);
       if (member != null
-          && (node.isLost() ? member.isDown() : member.state() != NodeState.ACTIVE)
+          && (node.isLost() || node.isRemoved()
+              ? member.isDown()
+              : member.state() != NodeState.ACTIVE)
           && !map.listHostedShards(member.nodeId()).isEmpty()
           && replacedAddresses.add(member.address())) {
         cluster.addNode(member.zone(), member.loopCount());

@@ -45,6 +45,7 @@ public final class FaultInjector {
   private final ClockFaults clockFaults;
   private final DiskDamage diskDamage;
   private final PartialDamage partialDamage;
+  private final IdentityFaults identityFaults;
   private final @Nullable MembershipFaults membershipFaults;
   private long nextMembershipEntryFaultNanos;
   private boolean isStopped;
@@ -66,6 +67,7 @@ public final class FaultInjector {
     this.clockFaults = new ClockFaults(scheduler.getTrace(), random, repairs);
     this.diskDamage = new DiskDamage(cluster);
     this.partialDamage = new PartialDamage(cluster);
+    this.identityFaults = new IdentityFaults(cluster, random, repairs, networkFaults);
     this.membershipFaults = random.nextBoolean() ? new MembershipFaults(cluster) : null;
   }
 
@@ -119,9 +121,10 @@ public final class FaultInjector {
         && drawChance(random, MEMBERSHIP_ENTRY_FAULT_PROBABILITY)) {
       nextMembershipEntryFaultNanos = scheduler.getNowNanos() + meanInterval.toNanos();
       Machine machine = random.nextBoolean() ? frame.source() : frame.target();
+      // A duplicate machine has the name of its node.
       SimulatedNode node =
           cluster.getNodes().stream()
-              .filter(candidate -> candidate.getMachine().equals(machine))
+              .filter(candidate -> candidate.getMachine().toString().equals(machine.toString()))
               .findFirst()
               .orElseThrow();
       scheduler.schedule(
@@ -180,6 +183,9 @@ public final class FaultInjector {
           restartWithCrashes(node, duration);
         }
       }
+      case REPLACED_MACHINE, CLONED_VOLUME ->
+          identityFaults.duplicateNode(node, kind == FaultKind.CLONED_VOLUME, duration);
+      case ABSENT_VOLUME -> identityFaults.unmountVolumes(node, duration);
       case FAILING_DISK -> {
         InMemoryDirectory.Fault fault =
             random.nextBoolean()

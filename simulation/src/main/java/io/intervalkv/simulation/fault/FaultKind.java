@@ -15,6 +15,12 @@ enum FaultKind {
   WIPED_DISK,
   /** A node restarts on an earlier copy of all or some of its files. */
   OLD_DISK,
+  /** A second machine starts with a node's address and an empty disk, and the first continues. */
+  REPLACED_MACHINE,
+  /** The same, with a copy of the node's volume. */
+  CLONED_VOLUME,
+  /** Nodes run on empty directories, and then on their intact volumes again. */
+  ABSENT_VOLUME,
   /** One byte of a log or of the node record changes. */
   CORRUPTED_FILE,
   /** Several nodes, which keep running, get damage in the states of different shards. */

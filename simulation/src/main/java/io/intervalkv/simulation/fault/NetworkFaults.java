@@ -82,6 +82,19 @@ final class NetworkFaults {
         duration);
   }
 
+  /** Splits all machines into two sides, one with {@code first} and one with {@code second}. */
+  void separateMachines(Machine first, Machine second, Duration duration) {
+    List<Machine> firstSide =
+        Stream.concat(Stream.of(first), drawHalf(cluster.listMachines()).stream()).toList();
+    List<Machine> secondSide =
+        Stream.concat(Stream.of(second), cluster.listMachines().stream())
+            .filter(machine -> !firstSide.contains(machine))
+            .toList();
+    addPartition(firstSide, secondSide, true, duration);
+    // Each side would otherwise keep its connections to the other machine until a timeout.
+    network.resetConnections(second);
+  }
+
   void breakLink(Duration duration) {
     List<SimulatedNode> pair = drawSubset(random, cluster.getNodes(), 2);
     addPartition(

@@ -10,6 +10,7 @@ import java.util.Set;
 final class RepairScheduler {
   private final Scheduler scheduler;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
+  private boolean isStopped;
 
   RepairScheduler(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -20,7 +21,19 @@ final class RepairScheduler {
     scheduler.schedule(delay.toNanos(), () -> runRepair(repair));
   }
 
+  /** Runs a later step of a fault, unless all faults have stopped by then. */
+  void scheduleFault(Duration delay, Runnable step) {
+    scheduler.schedule(
+        delay.toNanos(),
+        () -> {
+          if (!isStopped) {
+            step.run();
+          }
+        });
+  }
+
   void runPendingRepairs() {
+    isStopped = true;
     List.copyOf(pendingRepairs).forEach(this::runRepair);
   }
 

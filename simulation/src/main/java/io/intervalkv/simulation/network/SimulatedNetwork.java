@@ -38,7 +38,7 @@ public final class SimulatedNetwork {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final long latencyNanos;
-  private final Map<NodeAddress, Listener> listeners = new HashMap<>();
+  private final Map<NodeAddress, List<Listener>> listeners = new HashMap<>();
   private final Map<Integer, NodeAddress> addressesByNodeId = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<FrameRule> rules = new ArrayList<>();
@@ -65,7 +65,9 @@ public final class SimulatedNetwork {
       int nodeId,
       SimulatedProcess process,
       IntFunction<Acceptor> acceptorsByLoop) {
-    listeners.put(address, new Listener(process, nodeId, acceptorsByLoop));
+    List<Listener> candidates = listeners.computeIfAbsent(address, _ -> new ArrayList<>());
+    candidates.removeIf(listener -> !listener.process.isRunning());
+    candidates.add(new Listener(process, nodeId, acceptorsByLoop));
     if (nodeId != 0) {
       addressesByNodeId.put(nodeId, address);
     }
@@ -131,6 +133,21 @@ public final class SimulatedNetwork {
         .forEach(SimulatedConnection::reset);
   }
 
+  /** An address that two machines claim resolves to either, as it does with cached DNS records. */
+  private @Nullable Listener resolveAddress(NodeAddress address) {
+    List<Listener> candidates = listeners.get(address);
+    if (candidates == null) {
+      return null;
+    }
+    List<Listener> running =
+        candidates.stream().filter(listener -> listener.process.isRunning()).toList();
+    return switch (running.size()) {
+      case 0 -> candidates.getLast();
+      case 1 -> running.getFirst();
+      default -> Draws.drawElement(random, running);
+    };
+  }
+
   private void establishConnection(
       SimulatedConnection connection,
       NodeAddress address,
@@ -139,7 +156,7 @@ public final class SimulatedNetwork {
     if (connection.isClosed()) {
       return;
     }
-    Listener listener = listeners.get(address);
+    Listener listener = resolveAddress(address);
     Machine source = connection.getMachine();
     Machine target = listener == null ? source : listener.process.getMachine();
     if (!target.isPowered()
