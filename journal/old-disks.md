@@ -1,5 +1,7 @@
 # Old, corrupt and full disks
 
+The vote floor from reports, path 3 and file identities were later replaced; see [disk-identity.md](disk-identity.md).
+
 ## Problem
 
 Raft assumes that a synced write is never lost. A restored backup, a volume rollback or a damaged last batch breaks that: the
