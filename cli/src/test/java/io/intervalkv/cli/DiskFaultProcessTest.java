@@ -52,10 +52,10 @@ class DiskFaultProcessTest {
       NodeProcess laggingNode = cluster.getNodes().get(2);
       commitValues(database, 100);
       laggingNode.kill();
-      faultyNode.stop();
+      faultyNode.pause();
       Path backup = directory.resolve("backup");
       copyFiles(faultyNode.getDataDirectory(), backup);
-      faultyNode.start();
+      faultyNode.resume();
       commitValues(database, 100);
 
       faultyNode.kill();
@@ -63,7 +63,7 @@ class DiskFaultProcessTest {
       copyFiles(backup, faultyNode.getDataDirectory());
       faultyNode.start();
       laggingNode.start();
-      waitForLogText(laggingNode, "votes again, although only 1 of its 2");
+      waitForLogText(laggingNode, "waits for an unreachable member");
       try (Database reader = Database.connect(cluster.getConnectString(), SHORT_TIMEOUT)) {
         assertThatThrownBy(() -> verifyValues(reader))
             .isInstanceOf(DatabaseUnavailableException.class);
@@ -72,6 +72,30 @@ class DiskFaultProcessTest {
       upToDateNode.start();
       waitForLogText(faultyNode, "is old");
       verifyRecoveredData(database, upToDateNode);
+    }
+  }
+
+  @Test
+  void servesAfterKillOfAllAndLossOfOneNodeWithTheCommandsThatStatusNames() throws Exception {
+    try (LocalCluster cluster = startCluster();
+        Database database = Database.connect(cluster.getConnectString(), LONG_TIMEOUT)) {
+      commitValues(database, 100);
+      cluster.getNodes().forEach(NodeProcess::kill);
+      cluster.getNodes().subList(0, 2).forEach(NodeProcess::start);
+      waitUntil(WAIT_TIMEOUT, () -> countUnconfirmedReplicas(database) == 2 * (SHARD_COUNT + 1));
+
+      String addresses = cluster.getConnectString();
+      assertThat(Commands.runCommand("status", "--connect=" + addresses, "--timeout=2").getStdout())
+          .contains(
+              "no leader in",
+              "'intervalkv node confirm-disk 1'",
+              "'intervalkv node confirm-disk 2'");
+      for (String nodeId : List.of("1", "2")) {
+        Commands.runCommand("node", "confirm-disk", nodeId, "--connect=" + addresses)
+            .assertSuccess();
+      }
+      verifyValues(database);
+      commitValues(database, 100);
     }
   }
 
@@ -229,6 +253,13 @@ class DiskFaultProcessTest {
                         status != null
                             && Long.valueOf(0)
                                 .equals(status.counters().get(CounterNames.UNCHECKED_REPLICAS))));
+  }
+
+  private static long countUnconfirmedReplicas(Database database) {
+    return database.getClusterStatus().nodes().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .mapToLong(status -> status.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L))
+        .sum();
   }
 
   private static void waitForLogText(NodeProcess node, String text) throws Exception {
