@@ -54,12 +54,15 @@ class BenchCommandTest {
   }
 
   @Test
-  void mergesAndVerifiesLoadOfTwoMachines() {
+  void mergesAndVerifiesBlockingSessionsOfTwoMachines() {
     try (LocalCluster cluster = LocalCluster.startTemporary(1, 4);
         Database database = Database.connect(cluster.getConnectString())) {
       JsonObject report = runOnTwoMachines(cluster, ExitCode.SUCCESS);
       assertThat(report.get("request_count").getAsInt()).isEqualTo(202);
       assertThat(report.get("client_processes").getAsInt()).isEqualTo(2);
+      assertThat(report.get("sessions").getAsInt()).isEqualTo(5);
+      assertThat(report.get("server_allocated_bytes_per_commit").getAsDouble()).isPositive();
+      assertThat(report.get("client_allocated_bytes_per_commit").getAsDouble()).isPositive();
       assertThat(report.get("live_shipment_count").getAsInt()).isPositive();
       assertThat(report.get("history_key_ratio").getAsDouble()).isEqualTo(1);
 
@@ -93,7 +96,7 @@ class BenchCommandTest {
 
   private static JsonObject runOnTwoMachines(LocalCluster cluster, int expectedExitCode) {
     String flags =
-        "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 0 --seconds 2 --reuse-data --json --machine-count 2 --coordinator %s:%d --machine-index "
+        "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 0 --seconds 2 --reuse-data --json --sessions 5 --blocking --machine-count 2 --coordinator %s:%d --machine-index "
             .formatted(
                 cluster.getConnectString(), LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
     CompletableFuture<CommandResult> otherMachine =
@@ -117,6 +120,8 @@ class BenchCommandTest {
   @ParameterizedTest
   @CsvSource({
     "--rate 0, --rate is 0",
+    "--sessions 0, --sessions is 0",
+    "--sessions 2 --client-processes 3, without a session",
     "--keys 10, --keys is 10",
     "--skew NaN, --skew is NaN",
     "--counters --no-hints, cannot be used with",

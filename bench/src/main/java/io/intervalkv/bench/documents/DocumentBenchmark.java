@@ -88,9 +88,8 @@ public final class DocumentBenchmark {
         valueBytes,
         loadSeconds,
         timeline,
-        new PerformanceSummary(
-            List.of(updateRecorder.createMeasurements(use.cpuMicros(), use.packetCount()))),
-        new PerformanceSummary(List.of(readRecorder.createMeasurements(0, 0))),
+        new PerformanceSummary(List.of(updateRecorder.createMeasurements(use))),
+        new PerformanceSummary(List.of(readRecorder.createMeasurements(ClientResourceUse.NONE))),
         monitor.getMeasurements(),
         updatedGroupIndexes.cardinality(),
         checker.getViolationCount(),

@@ -89,8 +89,7 @@ public final class HotKeyBenchmark {
     return new HotKeyResult(
         settings,
         timeline,
-        new PerformanceSummary(
-            List.of(recorder.createMeasurements(use.cpuMicros(), use.packetCount()))),
+        new PerformanceSummary(List.of(recorder.createMeasurements(use))),
         monitor.getMeasurements(),
         finalValue,
         finalValue == commitCount

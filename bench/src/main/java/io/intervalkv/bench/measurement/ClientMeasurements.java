@@ -10,15 +10,13 @@ import java.util.stream.IntStream;
  * What one client process measured, or the sum of several.
  *
  * @param seconds one window for each second of the measured period
- * @param cpuMicros the CPU time of the whole process in that period
- * @param packetCount its socket writes in that period
+ * @param use that of the whole process in that period
  * @param failureCounts the number of failed requests for each cause
  * @param abortCounts the number of aborted attempts for each reason
  */
 public record ClientMeasurements(
     List<WindowStatistics> seconds,
-    long cpuMicros,
-    long packetCount,
+    ClientResourceUse use,
     Map<String, Long> failureCounts,
     Map<String, Long> abortCounts) {
   /** Adds the counts and the histograms of at least one process, second by second. */
@@ -30,8 +28,9 @@ public record ClientMeasurements(
                     WindowStatistics.mergeWindows(
                         clients.stream().map(client -> client.seconds.get(index)).toList()))
             .toList(),
-        clients.stream().mapToLong(ClientMeasurements::cpuMicros).sum(),
-        clients.stream().mapToLong(ClientMeasurements::packetCount).sum(),
+        clients.stream()
+            .map(ClientMeasurements::use)
+            .reduce(ClientResourceUse.NONE, ClientResourceUse::addUse),
         sumCounts(clients, ClientMeasurements::failureCounts),
         sumCounts(clients, ClientMeasurements::abortCounts));
   }

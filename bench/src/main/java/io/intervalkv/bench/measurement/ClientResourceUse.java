@@ -1,13 +1,24 @@
 package io.intervalkv.bench.measurement;
 
+import com.sun.management.ThreadMXBean;
 import io.intervalkv.client.Database;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** The CPU time of this process, and the socket writes of its sessions. */
-public record ClientResourceUse(long cpuMicros, long packetCount) {
+/** The CPU time and the heap allocation of this process, and the socket writes of its sessions. */
+public record ClientResourceUse(long cpuMicros, long allocatedBytes, long packetCount) {
+  public static final ClientResourceUse NONE = new ClientResourceUse(0, 0, 0);
+
+  public ClientResourceUse addUse(ClientResourceUse other) {
+    return new ClientResourceUse(
+        cpuMicros + other.cpuMicros,
+        allocatedBytes + other.allocatedBytes,
+        packetCount + other.packetCount);
+  }
+
   /** Returns what is used during the measured period, once that has ended. */
   public static CompletableFuture<ClientResourceUse> measureUse(
       List<Database> sessions, Timeline timeline) {
@@ -27,7 +38,9 @@ public record ClientResourceUse(long cpuMicros, long packetCount) {
             sampleUse(packetCounter, timeline.getEndMillis()),
             (start, end) ->
                 new ClientResourceUse(
-                    end.cpuMicros - start.cpuMicros, end.packetCount - start.packetCount));
+                    end.cpuMicros - start.cpuMicros,
+                    end.allocatedBytes - start.allocatedBytes,
+                    end.packetCount - start.packetCount));
   }
 
   private static CompletableFuture<ClientResourceUse> sampleUse(
@@ -37,6 +50,8 @@ public record ClientResourceUse(long cpuMicros, long packetCount) {
             new ClientResourceUse(
                 TimeUnit.MICROSECONDS.convert(
                     ProcessHandle.current().info().totalCpuDuration().orElseThrow()),
+                ManagementFactory.getPlatformMXBean(ThreadMXBean.class)
+                    .getTotalThreadAllocatedBytes(),
                 packetCounter.getAsLong()),
         CompletableFuture.delayedExecutor(
             wallClockMillis - System.currentTimeMillis(), TimeUnit.MILLISECONDS));

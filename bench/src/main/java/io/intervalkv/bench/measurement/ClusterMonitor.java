@@ -37,6 +37,7 @@ public final class ClusterMonitor implements StoreMonitor {
   private final Database database;
   private final CounterAccumulator counters = new CounterAccumulator();
   private long maxUndecidedMillis;
+  private long maxCollectorPauseMillis;
   private final List<Long> electionCountBySecond = new ArrayList<>();
   private final AtomicLong nextSampleNumber = new AtomicLong();
   private long lastSampleNumber;
@@ -67,7 +68,10 @@ public final class ClusterMonitor implements StoreMonitor {
         }
         previousElectionCount = electionCount;
       }
-      // Earlier samples would report votes of the load and the warm-up.
+      // Earlier samples would report pauses and votes of the load and the warm-up.
+      if (sampleMillis >= startMillis + CounterNames.COLLECTOR_PAUSE_WINDOW_MILLIS) {
+        recordCollectorPauses(status);
+      }
       if (sampleMillis >= startMillis + UNDECIDED_WINDOW_MILLIS) {
         recordUndecidedTime(status);
       }
@@ -121,6 +125,8 @@ public final class ClusterMonitor implements StoreMonitor {
   public synchronized ServerMeasurements getMeasurements() {
     return new ServerMeasurements(
         counters.getTotal(CounterNames.CPU_MICROS),
+        counters.getTotal(CounterNames.ALLOCATED_BYTES),
+        maxCollectorPauseMillis,
         counters.getTotal(CounterNames.PACKETS_SENT),
         counters.getTotal(CounterNames.LOG_SYNCS),
         counters.getTotal(CounterNames.ELECTIONS_WON),
@@ -151,6 +157,18 @@ public final class ClusterMonitor implements StoreMonitor {
       NodeStatus node = report.status();
       if (node != null) {
         counters.addSample(node.nodeId(), node.counters());
+      }
+    }
+  }
+
+  private synchronized void recordCollectorPauses(ClusterStatus status) {
+    for (NodeReport report : status.nodes()) {
+      NodeStatus node = report.status();
+      if (node != null) {
+        maxCollectorPauseMillis =
+            Math.max(
+                maxCollectorPauseMillis,
+                node.counters().getOrDefault(CounterNames.MAX_COLLECTOR_PAUSE_MILLIS, 0L));
       }
     }
   }

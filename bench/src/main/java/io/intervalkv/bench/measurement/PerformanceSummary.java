@@ -56,6 +56,8 @@ public final class PerformanceSummary {
   public record CostPerCommit(
       double serverCpuMicros,
       double clientCpuMicros,
+      double serverAllocatedBytes,
+      double clientAllocatedBytes,
       double serverPackets,
       double clientPackets,
       double syncs) {}
@@ -137,9 +139,11 @@ public final class PerformanceSummary {
     long commitCount = total.acknowledgedCount;
     return new CostPerCommit(
         divideCounts(servers.cpuMicros(), commitCount),
-        divideCounts(clients.cpuMicros(), commitCount),
+        divideCounts(clients.use().cpuMicros(), commitCount),
+        divideCounts(servers.allocatedBytes(), commitCount),
+        divideCounts(clients.use().allocatedBytes(), commitCount),
         divideCounts(servers.packetCount(), commitCount),
-        divideCounts(clients.packetCount(), commitCount),
+        divideCounts(clients.use().packetCount(), commitCount),
         divideCounts(servers.syncCount(), commitCount));
   }
 

@@ -94,8 +94,8 @@ public final class Recorder {
   }
 
   /** Must be called after the last request has ended. */
-  public synchronized ClientMeasurements createMeasurements(long cpuMicros, long packetCount) {
-    return new ClientMeasurements(seconds, cpuMicros, packetCount, failureCounts, abortCounts);
+  public synchronized ClientMeasurements createMeasurements(ClientResourceUse use) {
+    return new ClientMeasurements(seconds, use, failureCounts, abortCounts);
   }
 
   private @Nullable WindowStatistics findWindow(long timeNanos) {

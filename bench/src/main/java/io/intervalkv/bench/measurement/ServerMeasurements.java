@@ -2,9 +2,11 @@ package io.intervalkv.bench.measurement;
 
 import java.util.List;
 
-/** Totals over all nodes for the measured period. */
+/** Totals and maxima over all nodes for the measured period. */
 public record ServerMeasurements(
     long cpuMicros,
+    long allocatedBytes,
+    long maxCollectorPauseMillis,
     long packetCount,
     long syncCount,
     long electionCount,

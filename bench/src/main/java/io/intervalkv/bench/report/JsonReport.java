@@ -48,6 +48,9 @@ public final class JsonReport {
     CostPerCommit cost = performance.computeCost(servers);
     addDecimal("server_cpu_us_per_commit", cost.serverCpuMicros());
     addDecimal("client_cpu_us_per_commit", cost.clientCpuMicros());
+    addDecimal("server_allocated_bytes_per_commit", cost.serverAllocatedBytes());
+    addDecimal("client_allocated_bytes_per_commit", cost.clientAllocatedBytes());
+    fields.put("server_max_collector_pause_ms", servers.maxCollectorPauseMillis());
     addDecimal("server_packets_per_commit", cost.serverPackets());
     addDecimal("client_packets_per_commit", cost.clientPackets());
     addDecimal("packets_per_commit", cost.serverPackets() + cost.clientPackets());

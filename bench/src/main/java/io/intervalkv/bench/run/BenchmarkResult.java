@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,5 +68,10 @@ public record BenchmarkResult(
       limits.add("no violation");
     }
     return limits;
+  }
+
+  /** Returns the sessions of the measured processes of all machines. */
+  int countSessions() {
+    return Objects.requireNonNullElse(settings.sessions().totalCount(), clientProcessCount);
   }
 }

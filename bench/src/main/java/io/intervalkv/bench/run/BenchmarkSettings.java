@@ -5,11 +5,13 @@ import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
+import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -30,6 +32,7 @@ public record BenchmarkSettings(
     int seconds,
     int clientProcessCount,
     CpuList clientCpus,
+    SessionFlags sessions,
     Fault fault,
     HistoryCheck historyCheck,
     int keysPerTransaction,
@@ -56,6 +59,16 @@ public record BenchmarkSettings(
     checkDurations(warmupSeconds, seconds);
     checkRange(
         "--client-processes", clientProcessCount, 1, Math.min(machine.computeShare(rate), 256));
+    if (clientProcessCount > sessions.computeMaxProcessCount(machine)) {
+      throw new IllegalArgumentException(
+          "--sessions is %d, which leaves one of the %d --client-processes without a session"
+              .formatted(sessions.totalCount(), clientProcessCount));
+    }
+    if (!sessions.equals(SessionFlags.DEFAULT)
+        && cluster.connectString() != null
+        && PeerDriver.findDriver(cluster.connectString()).isPresent()) {
+      throw new IllegalArgumentException("--sessions and --blocking need an IntervalKV cluster");
+    }
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
       checkRange(
           "--keys-per-transaction",
@@ -119,6 +132,8 @@ public record BenchmarkSettings(
     flags.put("--rate", Integer.toString(rate));
     flags.put("--warmup-seconds", Integer.toString(warmupSeconds));
     flags.put("--seconds", Integer.toString(seconds));
+    flags.put("--sessions", Objects.toString(sessions.totalCount(), "not set"));
+    flags.put("--blocking", Boolean.toString(sessions.isBlocking()));
     flags.put("--fault", fault.toString());
     flags.put("--keys-per-transaction", Integer.toString(keysPerTransaction));
     flags.put("--reuse-data", Boolean.toString(isDataReused));

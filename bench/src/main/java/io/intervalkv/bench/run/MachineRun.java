@@ -8,6 +8,7 @@ import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.measurement.WindowStatistics;
 import io.intervalkv.bench.store.ReservationStore;
+import io.intervalkv.bench.store.SessionSettings;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.ReservationVerifier;
 import io.intervalkv.bench.verification.VerificationResult;
@@ -220,18 +221,36 @@ final class MachineRun implements AutoCloseable {
           Role.MEASURED,
           connectString,
           plan.getFirstClientIndex(machine.machineIndex()) + index,
+          settings.sessions().computeShare(machine, index, processCount),
           (rate + index) / processCount,
           new Burst((burstRate + index) / processCount, settings.burst().seconds()));
     }
     if (settings.fault() == Fault.CLIENT_DEATH && machine.isCoordinator()) {
       int killedRate = Math.min(Math.ceilDiv(settings.rate(), 10), MAX_KILLED_CLIENT_RATE);
-      createWorker(Role.KILLED, connectString, plan.countClientProcesses(), killedRate, Burst.NONE);
       createWorker(
-          Role.DYING_SESSIONS, connectString, plan.countClientProcesses() + 1, 0, Burst.NONE);
+          Role.KILLED,
+          connectString,
+          plan.countClientProcesses(),
+          SessionSettings.SINGLE,
+          killedRate,
+          Burst.NONE);
+      createWorker(
+          Role.DYING_SESSIONS,
+          connectString,
+          plan.countClientProcesses() + 1,
+          SessionSettings.SINGLE,
+          0,
+          Burst.NONE);
     }
   }
 
-  private void createWorker(Role role, String connectString, int clientIndex, int rate, Burst burst)
+  private void createWorker(
+      Role role,
+      String connectString,
+      int clientIndex,
+      SessionSettings sessions,
+      int rate,
+      Burst burst)
       throws IOException {
     workers.add(
         new WorkerProcess(
@@ -240,6 +259,7 @@ final class MachineRun implements AutoCloseable {
                 connectString,
                 plan.parameters(),
                 clientIndex,
+                sessions,
                 rate,
                 burst,
                 plan.overloadedKeys(),

@@ -14,6 +14,7 @@ import io.intervalkv.bench.measurement.WindowStatistics;
 import io.intervalkv.bench.run.BenchmarkResult.FaultResult;
 import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.bench.store.ReservationStore;
+import io.intervalkv.bench.store.SessionSettings;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.verification.Violations;
 import io.intervalkv.bench.worker.WorkerProcess;
@@ -93,7 +94,8 @@ public final class ReservationBenchmark {
       // An insufficient role must not fail the run only at its end.
       ReplicaComparison.openTlsDirectory(connectString);
     }
-    ReservationStore store = ReservationStore.connect(connectString, plan.parameters());
+    ReservationStore store =
+        ReservationStore.connect(connectString, plan.parameters(), SessionSettings.SINGLE);
     try (MachineRun run = new MachineRun(group, settings, plan, store, progress)) {
       if (!settings.machine().isCoordinator()) {
         run.runPhases(connectString);

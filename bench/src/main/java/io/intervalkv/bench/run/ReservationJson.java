@@ -39,6 +39,8 @@ public final class ReservationJson {
     report.addField("warmup_seconds", settings.warmupSeconds());
     report.addField("seconds", settings.seconds());
     report.addField("client_processes", result.clientProcessCount());
+    report.addField("sessions", result.countSessions());
+    report.addField("blocking", settings.sessions().isBlocking());
     report.addField("client_machines", settings.machine().machineCount());
     report.addDecimal("load_seconds", result.loadSeconds());
     report.addField("fault", settings.fault().toString());

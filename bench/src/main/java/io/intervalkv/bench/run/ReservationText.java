@@ -55,13 +55,15 @@ public final class ReservationText {
         settings.warmupSeconds());
     report.addLine(
         "Cluster",
-        "%d nodes, %d shards, %d client processes%s",
+        "%d nodes, %d shards, %d client processes%s, %,d %s sessions",
         result.nodeCount(),
         result.shardCount(),
         result.clientProcessCount(),
         settings.machine().machineCount() == 1
             ? ""
-            : " on " + settings.machine().machineCount() + " machines");
+            : " on " + settings.machine().machineCount() + " machines",
+        result.countSessions(),
+        settings.sessions().isBlocking() ? "blocking" : "asynchronous");
     result.faults().events().forEach(event -> report.addLine("Fault", "%s", event));
   }
 
@@ -97,6 +99,12 @@ public final class ReservationText {
         "%.0f us on servers, %.0f us on clients",
         cost.serverCpuMicros(),
         cost.clientCpuMicros());
+    report.addLine(
+        "Heap per commit",
+        "%,.0f bytes on servers, %,.0f on clients; servers' collectors paused for at most %,d ms",
+        cost.serverAllocatedBytes(),
+        cost.clientAllocatedBytes(),
+        result.servers().maxCollectorPauseMillis());
     report.addLine(
         "I/O per commit",
         "%.2f packets from servers, %.2f from clients, %.2f syncs",

@@ -6,8 +6,8 @@ import io.intervalkv.protocol.AbortReason;
 import java.util.function.Consumer;
 
 /**
- * The result listener of attempts, which reports their commit calls and aborts. Confined to the
- * session's loop.
+ * The result listener of attempts, which reports their commit calls and aborts. The session orders
+ * its calls after those of the transaction body.
  */
 public final class AttemptTimer implements Consumer<CommitResult> {
   private final AttemptObserver observer;

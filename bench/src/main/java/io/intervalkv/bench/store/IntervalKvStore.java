@@ -7,20 +7,27 @@ import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.client.Database;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
-/** One IntervalKV session as the store of the reservation workload. */
+/** The IntervalKV sessions of one process as the store of the reservation workload. */
 public final class IntervalKvStore implements ReservationStore {
   private final String connectString;
   private final ReservationParameters parameters;
-  private final Database database;
+  private final List<Database> sessions;
+  private final boolean isBlocking;
   private final ReservationKeys keys;
   private final BulkAccess bulkAccess;
 
-  IntervalKvStore(String connectString, ReservationParameters parameters) {
+  IntervalKvStore(
+      String connectString, ReservationParameters parameters, SessionSettings settings) {
     this.connectString = connectString;
     this.parameters = parameters;
-    database = Database.connect(connectString);
+    isBlocking = settings.isBlocking();
+    sessions =
+        Stream.generate(() -> Database.connect(connectString)).limit(settings.count()).toList();
+    Database database = sessions.getFirst();
     keys = new ReservationKeys(parameters, database.getClusterMap());
     bulkAccess = new BulkAccess(connectString, database, parameters);
   }
@@ -47,7 +54,8 @@ public final class IntervalKvStore implements ReservationStore {
 
   @Override
   public RequestExecutor createExecutor(ReservationClient.LogOptions logOptions) {
-    return new ReservationClient(database, parameters, keys, logOptions);
+    ReservationClient client = new ReservationClient(sessions, parameters, keys, logOptions);
+    return isBlocking ? client::executeBlockingRequest : client;
   }
 
   @Override
@@ -57,7 +65,7 @@ public final class IntervalKvStore implements ReservationStore {
 
   @Override
   public long getPacketCount() {
-    return database.getNetworkCounters().packetsSent();
+    return sessions.stream().mapToLong(session -> session.getNetworkCounters().packetsSent()).sum();
   }
 
   @Override
@@ -68,6 +76,6 @@ public final class IntervalKvStore implements ReservationStore {
   @Override
   public void close() {
     bulkAccess.close();
-    database.close();
+    sessions.forEach(Database::close);
   }
 }

@@ -13,6 +13,7 @@ import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ReservationRequest;
+import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
@@ -28,7 +29,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Runs bookings and releases in one IntervalKV session, with the client library's retries. */
+/**
+ * Runs bookings and releases with the client library's retries. Bookings are distributed
+ * round-robin over the sessions, and a release uses the session of its booking.
+ */
 public final class ReservationClient implements RequestExecutor {
   /**
    * Where and what the client logs.
@@ -45,17 +49,17 @@ public final class ReservationClient implements RequestExecutor {
     MISSING_KEY
   }
 
-  private final Database database;
+  private final List<Database> sessions;
   private final ReservationParameters parameters;
   private final ReservationKeys keys;
   private final LogOptions logOptions;
 
   public ReservationClient(
-      Database database,
+      List<Database> sessions,
       ReservationParameters parameters,
       ReservationKeys keys,
       LogOptions logOptions) {
-    this.database = database;
+    this.sessions = sessions;
     this.parameters = parameters;
     this.keys = keys;
     this.logOptions = logOptions;
@@ -65,27 +69,50 @@ public final class ReservationClient implements RequestExecutor {
   public CompletableFuture<RequestResult> executeRequest(
       ReservationRequest request, AttemptObserver observer) {
     Execution execution = new Execution(request, observer);
-    return database
+    return sessions
+        .get(execution.sessionIndex)
         .runTransactionForResultAsync(TransactionOptions.DEFAULT, execution::runAttempt)
         .handle(
             (result, error) ->
                 error == null ? execution.handleResult(result) : execution.handleError(error));
   }
 
-  /** The state of one request. The session's event loop owns it after the constructor. */
+  /** Like {@link #executeRequest}, through the blocking API on a new virtual thread. */
+  CompletableFuture<RequestResult> executeBlockingRequest(
+      ReservationRequest request, AttemptObserver observer) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Execution execution = new Execution(request, observer);
+          Database session = sessions.get(execution.sessionIndex);
+          try {
+            return execution.handleResult(
+                session.runTransactionForResult(
+                    TransactionOptions.DEFAULT, execution::runBlockingAttempt));
+          } catch (DatabaseException exception) {
+            return execution.handleError(exception);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** The state of one request. Only the thread that runs its attempts uses it. */
   private final class Execution {
     private final ReservationRequest request;
+    private final int sessionIndex;
     private final AttemptTimer timer;
     private final long startNanos = System.nanoTime();
     private final boolean isHistoryRecorded;
     private final Key shipmentKey;
     private final List<Key> readKeys;
+    private final List<Key> updateKeys = new ArrayList<>();
+    private final List<Key> plainKeys = new ArrayList<>();
     private List<ObservedRead> reads = List.of();
     private String transactionId = "";
     private int attemptCount;
 
     Execution(ReservationRequest request, AttemptObserver observer) {
       this.request = request;
+      this.sessionIndex = request.booking().shipmentId().sequence() % sessions.size();
       this.isHistoryRecorded = logOptions.history().hasCheckedKey(request.booking());
       this.timer = new AttemptTimer(observer);
       int[] resourceIndexes = request.booking().resourceIndexes();
@@ -97,48 +124,58 @@ public final class ReservationClient implements RequestExecutor {
       if (request.isRelease()) {
         readKeys.add(shipmentKey);
       }
+      int firstReadPosition = parameters.hasCounters() ? resourceIndexes.length : 0;
+      for (int position = firstReadPosition; position < readKeys.size(); position++) {
+        (isReadForUpdate(position) ? updateKeys : plainKeys).add(readKeys.get(position));
+      }
     }
 
     CompletableFuture<BodyResult> runAttempt(Transaction transaction) {
+      beginAttempt(transaction);
+      return (hasReads()
+              ? transaction.getAllVersionedForUpdateAsync(updateKeys, plainKeys)
+              : CompletableFuture.completedFuture(List.<VersionedValue>of()))
+          .thenApply(values -> bufferWrites(transaction, values));
+    }
+
+    BodyResult runBlockingAttempt(Transaction transaction) {
+      beginAttempt(transaction);
+      return bufferWrites(
+          transaction,
+          hasReads() ? transaction.getAllVersionedForUpdate(updateKeys, plainKeys) : List.of());
+    }
+
+    private void beginAttempt(Transaction transaction) {
       transaction.setResultListener(timer);
       attemptCount++;
       reads = List.of();
       transactionId = "";
-      return switch (parameters.updateMode()) {
-        case READ_FOR_UPDATE ->
-            readForUpdate(transaction).thenApply(values -> writeRecords(transaction, values));
-        case PLAIN_READ ->
-            transaction
-                .getAllVersionedAsync(readKeys)
-                .thenApply(values -> writeRecords(transaction, values));
-        case COUNTER_ADD ->
-            request.isRelease()
-                ? transaction
-                    .getAllVersionedAsync(List.of(shipmentKey))
-                    .thenApply(values -> releaseCounters(transaction, values.getFirst()))
-                : CompletableFuture.completedFuture(addToCounters(transaction, -1));
-      };
     }
 
-    /** Claims the keys to be written, and returns all values in the order of {@link #readKeys}. */
-    private CompletableFuture<List<VersionedValue>> readForUpdate(Transaction transaction) {
-      List<Key> updateKeys = new ArrayList<>(readKeys.size());
-      List<Key> plainKeys = new ArrayList<>(readKeys.size());
-      for (int position = 0; position < readKeys.size(); position++) {
-        (isWritten(position) ? updateKeys : plainKeys).add(readKeys.get(position));
+    private boolean hasReads() {
+      return !updateKeys.isEmpty() || !plainKeys.isEmpty();
+    }
+
+    /**
+     * @param values those of {@link #updateKeys}, followed by those of {@link #plainKeys}
+     */
+    private BodyResult bufferWrites(Transaction transaction, List<VersionedValue> values) {
+      if (parameters.hasCounters()) {
+        return request.isRelease()
+            ? releaseCounters(transaction, values.getFirst())
+            : addToCounters(transaction, -1);
       }
-      return transaction
-          .getAllVersionedForUpdateAsync(updateKeys, plainKeys)
-          .thenApply(
-              values -> {
-                List<VersionedValue> orderedValues = new ArrayList<>(values.size());
-                int updateIndex = 0;
-                int plainIndex = updateKeys.size();
-                for (int position = 0; position < values.size(); position++) {
-                  orderedValues.add(values.get(isWritten(position) ? updateIndex++ : plainIndex++));
-                }
-                return orderedValues;
-              });
+      List<VersionedValue> orderedValues = new ArrayList<>(values.size());
+      int updateIndex = 0;
+      int plainIndex = updateKeys.size();
+      for (int position = 0; position < values.size(); position++) {
+        orderedValues.add(values.get(isReadForUpdate(position) ? updateIndex++ : plainIndex++));
+      }
+      return writeRecords(transaction, orderedValues);
+    }
+
+    private boolean isReadForUpdate(int position) {
+      return parameters.updateMode() == UpdateMode.READ_FOR_UPDATE && isWritten(position);
     }
 
     private boolean isWritten(int position) {
@@ -265,6 +302,7 @@ public final class ReservationClient implements RequestExecutor {
           .append(
               new LoggedRequest(
                   request,
+                  sessionIndex,
                   outcome,
                   commitVersion,
                   transactionId,

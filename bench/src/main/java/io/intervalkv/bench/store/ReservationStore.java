@@ -13,10 +13,12 @@ import java.util.OptionalLong;
  * whose {@link PeerDriver} is on the class path.
  */
 public interface ReservationStore extends AutoCloseable {
-  static ReservationStore connect(String connectString, ReservationParameters parameters) {
+  /** A peer ignores {@code sessions}. */
+  static ReservationStore connect(
+      String connectString, ReservationParameters parameters, SessionSettings sessions) {
     return PeerDriver.findDriver(connectString)
         .map(driver -> driver.connect(connectString, parameters))
-        .orElseGet(() -> new IntervalKvStore(connectString, parameters));
+        .orElseGet(() -> new IntervalKvStore(connectString, parameters, sessions));
   }
 
   ShardLayout getLayout();

@@ -12,6 +12,7 @@ import java.util.List;
  * What a client knows about the last attempt of one request. A later entry for the same request
  * replaces an {@link Outcome#UNKNOWN} entry.
  *
+ * @param sessionIndex the session among those of the client process
  * @param commitVersion 0 unless the outcome is {@link Outcome#COMMITTED}
  * @param transactionId empty unless the outcome is, or an earlier entry of the attempt was, {@link
  *     Outcome#UNKNOWN}
@@ -22,6 +23,7 @@ import java.util.List;
  */
 public record LoggedRequest(
     ReservationRequest request,
+    int sessionIndex,
     Outcome outcome,
     long commitVersion,
     String transactionId,
@@ -52,9 +54,15 @@ public record LoggedRequest(
     }
   }
 
+  /** Returns an id that is unique among the sessions of all client processes. */
+  long getSessionId() {
+    return ((long) sessionIndex << Integer.SIZE) | request.booking().shipmentId().clientIndex();
+  }
+
   LoggedRequest shiftTimes(long offsetNanos) {
     return new LoggedRequest(
         request,
+        sessionIndex,
         outcome,
         commitVersion,
         transactionId,
@@ -72,6 +80,7 @@ public record LoggedRequest(
     writer.writeVarLong(booking.takenMask());
     writer.writeVarLong(booking.releaseDelayNanos());
     writer.writeBoolean(request.isRelease());
+    writer.writeVarLong(sessionIndex);
     writer.writeEnum(outcome);
     writer.writeLong(commitVersion);
     writer.writeString(transactionId);
@@ -89,6 +98,7 @@ public record LoggedRequest(
             reader.readVarLong());
     return new LoggedRequest(
         new ReservationRequest(booking, reader.readBoolean()),
+        reader.readVarInt(),
         reader.readEnum(Outcome.values()),
         reader.readLong(),
         reader.readString(),

@@ -19,8 +19,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Translates logged requests for the {@link HistoryChecker}, with only the keys of one part of a
- * {@link HistoryPartition}. A resource's value id is its capacity. A client index identifies a
- * session.
+ * {@link HistoryPartition}. A resource's value id is its capacity.
  */
 final class ReservationHistory {
   private static final long SHIPMENT_VALUE_ID = 0;
@@ -73,7 +72,7 @@ final class ReservationHistory {
     history.addTransaction(
         new TransactionRecord(
             history.getTransactionCount(),
-            shipmentId.clientIndex(),
+            entry.getSessionId(),
             entry.startNanos(),
             entry.outcome() == LoggedRequest.Outcome.UNKNOWN
                 ? TransactionRecord.NEVER

@@ -41,7 +41,8 @@ public final class WorkerMain {
   private void runWorker() throws IOException, InterruptedException {
     Object result;
     try (ReservationStore store =
-        ReservationStore.connect(settings.connectString(), settings.parameters())) {
+        ReservationStore.connect(
+            settings.connectString(), settings.parameters(), settings.sessions())) {
       ReservationClient.LogOptions logOptions =
           new ReservationClient.LogOptions(
               log, settings.history(), settings.role() != WorkerSettings.Role.MEASURED);
@@ -89,8 +90,10 @@ public final class WorkerMain {
         .runSchedule();
     progressThread.join();
     return new WorkerSettings.LoadResult(
-        recorder.createMeasurements(use.join().cpuMicros(), use.join().packetCount()),
-        unaffectedRecorder == null ? null : unaffectedRecorder.createMeasurements(0, 0));
+        recorder.createMeasurements(use.join()),
+        unaffectedRecorder == null
+            ? null
+            : unaffectedRecorder.createMeasurements(ClientResourceUse.NONE));
   }
 
   private void sendProgress(Timeline timeline, Recorder recorder) {

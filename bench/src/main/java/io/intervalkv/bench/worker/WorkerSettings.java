@@ -2,6 +2,7 @@ package io.intervalkv.bench.worker;
 
 import io.intervalkv.bench.measurement.ClientMeasurements;
 import io.intervalkv.bench.measurement.Timeline;
+import io.intervalkv.bench.store.SessionSettings;
 import io.intervalkv.bench.verification.HistoryPartition;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.OverloadedKeys;
@@ -22,6 +23,7 @@ public record WorkerSettings(
     String connectString,
     ReservationParameters parameters,
     int clientIndex,
+    SessionSettings sessions,
     int rate,
     Burst burst,
     OverloadedKeys overloadedKeys,

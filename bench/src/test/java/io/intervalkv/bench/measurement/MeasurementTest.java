@@ -98,7 +98,9 @@ class MeasurementTest {
 
     return new PerformanceSummary(
         Arrays.stream(recorders)
-            .map(recorder -> JsonCodec.formatValue(recorder.createMeasurements(0, 0)))
+            .map(
+                recorder ->
+                    JsonCodec.formatValue(recorder.createMeasurements(ClientResourceUse.NONE)))
             .map(json -> JsonCodec.parseValue(json, ClientMeasurements.class))
             .toList());
   }

@@ -69,6 +69,7 @@ class ShardStallsTest {
     stalls.addRequest(
         new LoggedRequest(
             new ReservationRequest(booking, false),
+            0,
             outcome,
             0,
             "",

@@ -153,6 +153,7 @@ class ReservationVerifierTest {
     entries.add(
         new LoggedRequest(
             announcement.request(),
+            announcement.sessionIndex(),
             Outcome.COMMITTED,
             20,
             announcement.transactionId(),
@@ -277,6 +278,7 @@ class ReservationVerifierTest {
     entries.add(
         new LoggedRequest(
             new ReservationRequest(createBooking(sequence), isRelease),
+            0,
             outcome,
             outcome == Outcome.COMMITTED ? commitVersion : 0,
             outcome == Outcome.UNKNOWN ? transactionId : "",

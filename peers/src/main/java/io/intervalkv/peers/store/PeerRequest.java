@@ -156,6 +156,7 @@ public final class PeerRequest {
     log.append(
         new LoggedRequest(
             request,
+            /* sessionIndex= */ 0,
             outcome,
             outcome == Outcome.COMMITTED ? PeerStore.COMMIT_VERSION : 0,
             outcome == Outcome.UNKNOWN

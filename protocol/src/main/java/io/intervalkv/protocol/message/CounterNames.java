@@ -5,6 +5,16 @@ public final class CounterNames {
   /** User and system CPU time of the process. */
   public static final String CPU_MICROS = "cpu_micros";
 
+  /** Heap allocation of the process. */
+  public static final String ALLOCATED_BYTES = "allocated_bytes";
+
+  /**
+   * Not a total: the longest pause that ended in the last {@link #COLLECTOR_PAUSE_WINDOW_MILLIS}.
+   */
+  public static final String MAX_COLLECTOR_PAUSE_MILLIS = "max_collector_pause_millis";
+
+  public static final long COLLECTOR_PAUSE_WINDOW_MILLIS = 2000;
+
   /** Socket writes. One write is one packet, unless it exceeds the path's segment size. */
   public static final String PACKETS_SENT = "packets_sent";
 

@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import com.sun.management.ThreadMXBean;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
@@ -136,6 +137,10 @@ final class LocalEnvironment implements NodeEnvironment {
         listener == null ? 0L : listener.getRefusedConnectionCount(),
         CounterNames.CPU_MICROS,
         Math.max(0, cpuNanos / 1000),
+        CounterNames.ALLOCATED_BYTES,
+        ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes(),
+        CounterNames.MAX_COLLECTOR_PAUSE_MILLIS,
+        CollectorPauses.PROCESS.getRecentMaxMillis(),
         CounterNames.PACKETS_SENT,
         nettyLoops.stream().mapToLong(NettyEventLoop::getSocketWriteCount).sum(),
         CounterNames.BYTES_SENT,

@@ -10,6 +10,7 @@ import io.intervalkv.bench.run.ClusterSelection;
 import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.ReservationText;
+import io.intervalkv.bench.run.SessionFlags;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
@@ -58,6 +59,7 @@ public final class DemoCommand implements Callable<Integer> {
             BenchmarkSettings.computeDefaultClientProcessCount(
                 rate, MachineSettings.SINGLE, CpuList.INHERITED),
             CpuList.INHERITED,
+            SessionFlags.DEFAULT,
             Fault.KILL_LEADER,
             HistoryCheck.ALL_KEYS,
             ReservationParameters.RANDOM_KEY_COUNT,

@@ -13,6 +13,7 @@ import io.intervalkv.bench.run.HistoryCheck;
 import io.intervalkv.bench.run.ReservationBenchmark;
 import io.intervalkv.bench.run.ReservationJson;
 import io.intervalkv.bench.run.ReservationText;
+import io.intervalkv.bench.run.SessionFlags;
 import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.workload.Burst;
@@ -106,6 +107,18 @@ final class ReservationCommand implements Callable<Integer> {
   String clientCpus = CpuList.INHERITED.text();
 
   @Option(
+      names = "--sessions",
+      paramLabel = "N",
+      description =
+          "Sessions of all client processes and machines, which share no connection. Default: one per process.")
+  @Nullable Integer sessionCount;
+
+  @Option(
+      names = "--blocking",
+      description = "Use the blocking API, with a virtual thread per request.")
+  boolean isBlocking;
+
+  @Option(
       names = "--fault",
       paramLabel = "NAME",
       description =
@@ -195,6 +208,7 @@ final class ReservationCommand implements Callable<Integer> {
             : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
     MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
+    SessionFlags sessions = new SessionFlags(sessionCount, isBlocking);
     return new BenchmarkSettings(
         cluster,
         machine,
@@ -207,8 +221,11 @@ final class ReservationCommand implements Callable<Integer> {
         options.seconds,
         Objects.requireNonNullElse(
             clientProcessCount,
-            BenchmarkSettings.computeDefaultClientProcessCount(runRate, machine, cpus)),
+            Math.min(
+                BenchmarkSettings.computeDefaultClientProcessCount(runRate, machine, cpus),
+                sessions.computeMaxProcessCount(machine))),
         cpus,
+        sessions,
         Fault.parseFault(fault),
         selectHistoryCheck(),
         keysPerTransaction,

@@ -1,0 +1,10 @@
+package io.intervalkv.bench.store;
+
+/**
+ * The IntervalKV sessions of one process.
+ *
+ * @param isBlocking whether each request calls the blocking API, on a virtual thread of its own
+ */
+public record SessionSettings(int count, boolean isBlocking) {
+  public static final SessionSettings SINGLE = new SessionSettings(1, false);
+}
