@@ -152,11 +152,6 @@ public final class InMemoryDirectory implements StorageDirectory {
   }
 
   @Override
-  public FileIdentity getFileIdentity(String name) {
-    return new FileIdentity(getInode(name).getNumber(), 0);
-  }
-
-  @Override
   public String describeFile(String name) {
     return "memory:" + name;
   }

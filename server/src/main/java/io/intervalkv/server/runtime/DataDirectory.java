@@ -89,8 +89,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * The modes of the directories protect the files: RocksDB creates its own with the umask, and a
-   * new mode would alter the change time of {@code origin}, which the restart check compares. The
+   * The modes of the directories protect the files: RocksDB creates its own with the umask. The
    * directories of a loop may be links to other disks.
    */
   private static void restrictAccess(Path root) throws IOException {

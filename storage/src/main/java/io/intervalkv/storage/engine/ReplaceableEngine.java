@@ -31,6 +31,7 @@ public final class ReplaceableEngine implements StorageEngine {
   private volatile Generation current;
   private volatile @Nullable StorageEngine replacement;
   private Generation cachedCursorGeneration;
+  private volatile boolean isReclamationUrgent;
 
   /** Opens the current engine of {@code directory}. */
   public ReplaceableEngine(EngineDirectory directory) {
@@ -59,6 +60,9 @@ public final class ReplaceableEngine implements StorageEngine {
       current = new Generation(engine, new AtomicInteger());
     }
     replacement = null;
+    if (isReclamationUrgent) {
+      engine.setReclamationUrgent(true);
+    }
   }
 
   /** Closes the replaced engines that are unused, and returns whether all are closed. */
@@ -187,6 +191,7 @@ public final class ReplaceableEngine implements StorageEngine {
 
   @Override
   public void setReclamationUrgent(boolean isUrgent) {
+    isReclamationUrgent = isUrgent;
     useEngine(engine -> engine.setReclamationUrgent(isUrgent));
   }
 

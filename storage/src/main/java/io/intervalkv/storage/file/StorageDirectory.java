@@ -23,8 +23,6 @@ public interface StorageDirectory {
 
   void syncDirectory();
 
-  FileIdentity getFileIdentity(String name);
-
   /** Returns the path of the file {@code name}, for error messages. */
   String describeFile(String name);
 }

@@ -10,9 +10,7 @@ import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
-import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.StorageEngine;
-import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -270,19 +268,7 @@ public final class ReplicaState implements ShardState {
     requirePhase(Phase.READY);
     AppliedPosition position = requireAppliedPosition();
     writeBuffer();
-    int rewriteCount = store.getDamage().getRewriteCount();
-    Consumer<CorruptStorageException> damageHandler =
-        cause -> {
-          onDamage.run();
-          store.getDamage().reportFailedRead(this, rewriteCount, cause);
-        };
-    writeScheduler.<EngineSnapshot>submitTask(
-        0,
-        store.getEngine()::openSnapshot,
-        snapshot ->
-            callback.accept(
-                new SnapshotReader(
-                    store.getBackgroundExecutor(), snapshot, keys, position, damageHandler)));
+    SnapshotReader.openReader(store, this, position, callback, onDamage);
   }
 
   /**
@@ -302,7 +288,7 @@ public final class ReplicaState implements ShardState {
   public void beginInstall() {
     discardData(Phase.INSTALLING);
     int installGeneration = generation;
-    submitDeletion(storage::beginInstall, () -> clearedGeneration = installGeneration);
+    store.submitDeletion(this, storage::beginInstall, () -> clearedGeneration = installGeneration);
   }
 
   /**
@@ -341,7 +327,7 @@ public final class ReplicaState implements ShardState {
                 }
               });
         },
-        this::reportLoss);
+        cause -> store.getDamage().reportLostReplica(this, cause));
   }
 
   /** Deletes this replica durably. Once {@code callback} runs, the shard may be opened again. */
@@ -356,27 +342,10 @@ public final class ReplicaState implements ShardState {
     StoreDamage damage = store.getDamage();
     damage.runWhenIntact(
         () ->
-            submitDeletion(
+            store.submitDeletion(
+                this,
                 storage::deleteReplica,
                 () -> store.flushSealedBatches(() -> damage.runWhenIntact(completion))));
-  }
-
-  /** If {@code deletion} cannot find the replica's rows, the rewrite omits them instead. */
-  private void submitDeletion(Runnable deletion, Runnable callback) {
-    writeScheduler.submitReadingTask(
-        () -> {
-          deletion.run();
-          return callback;
-        },
-        Runnable::run,
-        cause -> {
-          reportLoss(cause);
-          callback.run();
-        });
-  }
-
-  private void reportLoss(CorruptStorageException cause) {
-    store.getDamage().reportLostReplica(this, cause);
   }
 
   public void setDamageListener(DamageListener listener) {
@@ -393,10 +362,8 @@ public final class ReplicaState implements ShardState {
     return phase == Phase.READY;
   }
 
-  void notifyListener(Consumer<DamageListener> event) {
-    if (damageListener != null) {
-      event.accept(damageListener);
-    }
+  @Nullable DamageListener getDamageListener() {
+    return damageListener;
   }
 
   /**
@@ -406,7 +373,7 @@ public final class ReplicaState implements ShardState {
     if (phase == Phase.DELETED) {
       return engine -> new ReplicaStorage(engine, keys).deleteReplica();
     }
-    notifyListener(DamageListener::onStateUnusable);
+    StoreDamage.notifyHost(this, DamageListener::onStateUnusable);
     discardData(Phase.INTERRUPTED);
     AppliedPosition position = appliedPosition;
     return engine -> new ReplicaStorage(engine, keys).markIncomplete(position);

@@ -23,7 +23,7 @@ public final class SnapshotReader {
   private boolean isReading;
   private boolean isClosed;
 
-  SnapshotReader(
+  private SnapshotReader(
       BlockingExecutor executor,
       EngineSnapshot snapshot,
       ReplicaKeys keys,
@@ -34,6 +34,34 @@ public final class SnapshotReader {
     this.scanner = new ReplicaScanner(keys);
     this.onDamage = onDamage;
     this.position = position;
+  }
+
+  /** Takes the snapshot after the queued batches, the last of which ends at {@code position}. */
+  static void openReader(
+      StateStore store,
+      ReplicaState replica,
+      AppliedPosition position,
+      Consumer<SnapshotReader> callback,
+      Runnable onDamage) {
+    int rewriteCount = store.getDamage().getRewriteCount();
+    Consumer<CorruptStorageException> damageHandler =
+        cause -> {
+          onDamage.run();
+          store.getDamage().reportFailedRead(replica, rewriteCount, cause);
+        };
+    store
+        .getWriteScheduler()
+        .<EngineSnapshot>submitTask(
+            0,
+            store.getEngine()::openSnapshot,
+            snapshot ->
+                callback.accept(
+                    new SnapshotReader(
+                        store.getBackgroundExecutor(),
+                        snapshot,
+                        replica.getKeys(),
+                        position,
+                        damageHandler)));
   }
 
   public AppliedPosition getPosition() {

@@ -218,6 +218,22 @@ public final class StateStore {
         });
   }
 
+  /**
+   * If {@code deletion} cannot find the rows of {@code replica}, the rewrite omits them instead.
+   */
+  void submitDeletion(ReplicaState replica, Runnable deletion, Runnable callback) {
+    writeScheduler.submitReadingTask(
+        () -> {
+          deletion.run();
+          return callback;
+        },
+        Runnable::run,
+        cause -> {
+          damage.reportLostReplica(replica, cause);
+          callback.run();
+        });
+  }
+
   StoreDamage getDamage() {
     return damage;
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class StoreDamage {
       reportDamage(cause);
     }
     if (replica.isComplete() && suspendedReplicas.add(replica)) {
-      replica.notifyListener(DamageListener::onStateUnusable);
+      notifyHost(replica, DamageListener::onStateUnusable);
       if (firstError == null) {
         resumeReplicas();
       }
@@ -107,10 +108,14 @@ final class StoreDamage {
     actions.forEach(this::runWhenIntact);
   }
 
+  static void notifyHost(ReplicaState replica, Consumer<DamageListener> event) {
+    Optional.ofNullable(replica.getDamageListener()).ifPresent(event);
+  }
+
   private void resumeReplicas() {
     List<ReplicaState> replicas =
         suspendedReplicas.stream().filter(ReplicaState::isComplete).toList();
     suspendedReplicas.clear();
-    replicas.forEach(replica -> replica.notifyListener(DamageListener::onStateIntact));
+    replicas.forEach(replica -> notifyHost(replica, DamageListener::onStateIntact));
   }
 }

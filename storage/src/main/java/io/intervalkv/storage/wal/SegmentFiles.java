@@ -4,10 +4,8 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.storage.file.AtomicFile;
-import io.intervalkv.storage.file.Checksums;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
-import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import java.util.ArrayList;
@@ -40,9 +38,6 @@ final class SegmentFiles {
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("segment-([0-9]{16})\\.log");
 
-  /** An empty file that is never modified, so that only a restore alters its change time. */
-  private static final String ORIGIN_NAME = "origin";
-
   /** Bounds the dirty data that a concurrent sync of the active segment can queue behind. */
   private static final int ZERO_FILL_CHUNK_BYTES = 1 << 20;
 
@@ -59,7 +54,7 @@ final class SegmentFiles {
     }
   }
 
-  private record SegmentHeader(long number, long salt, int fingerprint) implements Encodable {
+  private record SegmentHeader(long number, long salt, int reserved) implements Encodable {
     static SegmentHeader decode(BinaryReader reader) {
       return new SegmentHeader(reader.readLong(), reader.readLong(), reader.readInt());
     }
@@ -68,7 +63,7 @@ final class SegmentFiles {
     public void encode(BinaryWriter writer) {
       writer.writeLong(number);
       writer.writeLong(salt);
-      writer.writeInt(fingerprint);
+      writer.writeInt(reserved);
     }
   }
 
@@ -139,11 +134,7 @@ final class SegmentFiles {
 
   /** Keeps {@code retainedSegments} in the log and frees all other files. */
   void finishRecovery(List<Segment> retainedSegments) {
-    if (!hasOriginFile()) {
-      try (StorageFile file = directory.createFile(ORIGIN_NAME)) {
-        file.syncData();
-      }
-    }
+
     writeManifest(
         retainedSegments.isEmpty()
             ? new Manifest(1, 1)
@@ -181,8 +172,7 @@ final class SegmentFiles {
     long salt = saltGenerator.nextLong() + number;
     Segment segment;
     try {
-      byte[] header =
-          SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt, computeFingerprint(name)));
+      byte[] header = SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt, 0));
       file.writeBytes(0, header, 0, header.length);
       file.syncData();
       if (shouldZeroFill) {
@@ -201,28 +191,6 @@ final class SegmentFiles {
 
   void closeSegments() {
     closeAll(openSegments);
-  }
-
-  /** Returns whether {@code segment} is the file that this log wrote, and not a restored copy. */
-  boolean isOriginal(Segment segment) {
-    return hasOriginFile()
-        && segment.headerError == null
-        && readHeader(segment.path, segment.file).fingerprint()
-            == computeFingerprint(formatName(segment.number));
-  }
-
-  private boolean hasOriginFile() {
-    return directory.listFiles().contains(ORIGIN_NAME);
-  }
-
-  /** The segment's inode reveals a restore that skips unchanged files, such as the origin file. */
-  private int computeFingerprint(String segmentName) {
-    FileIdentity origin = directory.getFileIdentity(ORIGIN_NAME);
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeLong(origin.inodeNumber());
-    writer.writeLong(origin.changeTimeNanos());
-    writer.writeLong(directory.getFileIdentity(segmentName).inodeNumber());
-    return Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getSize());
   }
 
   private static SegmentHeader readHeader(String path, StorageFile file) {

@@ -43,7 +43,6 @@ public final class WriteAheadLog implements AutoCloseable {
   private final SegmentChain segments;
   private final GroupCommitter committer;
   private final LogScrubber scrubber;
-  private final boolean hasOriginalFiles;
 
   /**
    * Opens or creates a log. Blocks, may run on any thread, and calls neither the loop nor the
@@ -89,7 +88,6 @@ public final class WriteAheadLog implements AutoCloseable {
     Map<Integer, LogPosition> appliedPositions =
         selectAppliedPositions(host, recovery.getGapError());
 
-    hasOriginalFiles = !usedSegments.isEmpty() && files.isOriginal(usedSegments.getLast());
     recovery.syncLastBatch();
     files.finishRecovery(usedSegments);
     // A new segment has a new salt, so later writes cannot complete a torn batch.
@@ -256,14 +254,6 @@ public final class WriteAheadLog implements AutoCloseable {
   public void saveCheckState(byte[] checkState) {
     LogRecords.writeCheckState(committer.startRecord(), checkState);
     state.checkState = checkState;
-  }
-
-  /**
-   * Returns false if the log was empty or a restored copy when it was opened. The next batch makes
-   * the files the originals for later openings.
-   */
-  public boolean hasOriginalFiles() {
-    return hasOriginalFiles;
   }
 
   /** Returns the number of batches synced since the log was opened. */

@@ -150,8 +150,8 @@ class WriteAheadLogTest {
   @Test
   void detectsEveryMissingSegmentAndRebuildsAMissingManifest() {
     appendEntries(12, 200);
-    assertThat(listDataFiles(directory)).hasSizeGreaterThan(4);
-    for (String name : listDataFiles(directory)) {
+    assertThat(directory.listFiles()).hasSizeGreaterThan(4);
+    for (String name : directory.listFiles()) {
       InMemoryDirectory copy = directory.copyDirectory();
       copy.deleteFile(name);
       if (name.equals(SegmentFiles.MANIFEST_NAME)) {
@@ -196,20 +196,6 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void distinguishesOriginalFilesFromCopies() {
-    assertThat(log.hasOriginalFiles()).isFalse();
-    appendEntries(1, 10);
-    assertThat(openLog(directory.copyBlocks(), LogPosition.START).hasOriginalFiles()).isTrue();
-    InMemoryDirectory copy = directory.copyDirectory();
-    assertThat(openLog(copy, LogPosition.START).hasOriginalFiles()).isFalse();
-    assertThat(openLog(copy, LogPosition.START).hasOriginalFiles()).as("after opening").isFalse();
-  }
-
-  private static List<String> listDataFiles(StorageDirectory source) {
-    return source.listFiles().stream().filter(name -> !name.equals("origin")).toList();
-  }
-
-  @Test
   void truncatesOnlyFlushedEntriesAndKeepsTheHardState() {
     log.setIncarnation(3);
     log.saveCheckState(new byte[] {7});
@@ -230,7 +216,7 @@ class WriteAheadLogTest {
     assertThat(reopenedLog.getCheckState()).containsExactly(7);
     assertThat(reopenedLog.getWitnessedPosition(5).getPosition())
         .isEqualTo(new DurablePosition(1, 9));
-    assertThat(listDataFiles(directory)).hasSizeLessThanOrEqualTo(6);
+    assertThat(directory.listFiles()).hasSizeLessThanOrEqualTo(6);
 
     assertThatThrownBy(() -> openLog(directory, new LogPosition(5, 1)))
         .isInstanceOf(CorruptStorageException.class)
@@ -342,7 +328,7 @@ class WriteAheadLogTest {
       appendEntries(1, 200);
       log.reportFlushedIndex(GROUP_ID, index);
     }
-    assertThat(listDataFiles(localDirectory))
+    assertThat(localDirectory.listFiles())
         .hasSizeLessThanOrEqualTo(7)
         .doesNotContain(FIRST_SEGMENT);
     appendEntries(1, 17 << 20);

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.protocol.file.PrivateFiles;
-import io.intervalkv.storage.file.FileIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
@@ -16,10 +15,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -133,18 +130,6 @@ public final class LocalDirectory implements StorageDirectory {
       channel.force(true);
     } catch (IOException exception) {
       throw createFailure("sync", path, exception);
-    }
-  }
-
-  @Override
-  public FileIdentity getFileIdentity(String name) {
-    Path file = path.resolve(name);
-    try {
-      return new FileIdentity(
-          (Long) Files.getAttribute(file, "unix:ino"),
-          ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS));
-    } catch (IOException exception) {
-      throw createFailure("read the attributes of", file, exception);
     }
   }
 
