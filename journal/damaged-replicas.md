@@ -53,3 +53,9 @@ of the log is most of them. Entries have their own CRC-32C, and its linearity pr
 
 An install still deletes the receiver's old state before the new one is complete. That state is behind the leader's log, or damaged and kept in the
 replaced database. An unreadable sector of a log still fails each start.
+
+## Mistakes
+
+- An idle loop never released a damaged segment, because only a batch writes the next checkpoint. The simulator found it in 10 of 2,000 seeds.
+- The first scrub continued to the newest file, so a log that grew faster than 4 MiB/s kept it from ever returning to the state. A pass now
+  ends with the files that existed at its start.

@@ -2,10 +2,14 @@ package io.intervalkv.storage.wal;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPass;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageIoException;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ public final class LogScrubber {
   private final SegmentFiles files;
   private final BlockingExecutor executor;
   private final Runnable batchWriter;
+  private final ScrubPass pass = new ScrubPass();
 
   LogScrubber(
       SegmentChain chain, SegmentFiles files, BlockingExecutor executor, Runnable batchWriter) {
@@ -62,15 +67,14 @@ public final class LogScrubber {
 
   /** Verifies the next durable batches from {@code position}. */
   public void scrubFile(ScrubPosition position, Consumer<ScrubStep> callback) {
-    Segment segment =
-        chain.listSegments().stream()
-            .filter(each -> each.number >= position.fileNumber())
-            .findFirst()
-            .orElse(null);
-    if (segment == null) {
+    NavigableMap<Long, Segment> segmentsByNumber = new TreeMap<>();
+    chain.listSegments().forEach(each -> segmentsByNumber.put(each.number, each));
+    Map.Entry<Long, Segment> entry = pass.selectFile(segmentsByNumber, position);
+    if (entry == null) {
       callback.accept(ScrubStep.END);
       return;
     }
+    Segment segment = entry.getValue();
     long startOffset = position.getOffsetIn(segment.number);
     long durableOffset =
         Math.min(segment.getEndOffset(), segment.getFileOffset(chain.getDurableAddress()));

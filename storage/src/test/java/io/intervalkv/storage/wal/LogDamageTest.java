@@ -9,8 +9,10 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageFile;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -116,6 +118,18 @@ class LogDamageTest {
       appendUnrelatedBatch();
     }
     assertRepairedByFlush();
+  }
+
+  @Test
+  void scrubPassEndsAlthoughTheLogGrowsFaster() {
+    List<ScrubStep> steps = new ArrayList<>(List.of(new ScrubStep(0, ScrubPosition.START)));
+    for (int index = 1; steps.getLast().nextPosition() != null; index++) {
+      assertThat(index).as("step count").isLessThan(20);
+      log.getLogStore(9).appendEntry(createEntry(index, 1, SETTINGS.segmentBytes()));
+      scheduler.runUntilIdle();
+      log.getScrubber().scrubFile(steps.getLast().nextPosition(), steps::add);
+      scheduler.runUntilIdle();
+    }
   }
 
   private void assertRepairedByFlush() {

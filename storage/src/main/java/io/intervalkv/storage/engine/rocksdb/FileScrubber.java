@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPass;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageIoException;
@@ -36,6 +37,7 @@ final class FileScrubber {
   private final RocksDbEngine engine;
   private final RocksDB database;
   private final Path directory;
+  private final ScrubPass pass = new ScrubPass();
   private final ByteBuffer buffer = UncachedFile.allocateBuffer();
 
   /** Covers the current table up to {@link #tablePosition}. */
@@ -50,7 +52,7 @@ final class FileScrubber {
   }
 
   synchronized ScrubStep scrubFile(ScrubPosition position) throws RocksDBException {
-    Map.Entry<Long, Path> entry = listLiveFiles().ceilingEntry(position.fileNumber());
+    Map.Entry<Long, Path> entry = pass.selectFile(listLiveFiles(), position);
     if (entry == null) {
       verifyManifest();
       return ScrubStep.END;
