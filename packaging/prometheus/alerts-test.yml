@@ -270,3 +270,14 @@ tests:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
               summary: "The node has found damaged files. Read its log, and check its disk."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_restore_locked_replicas{job="intervalkv"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {alertname: IntervalKvRestoreLock, eval_time: 4m}
+      - alertname: IntervalKvRestoreLock
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "The cluster refuses applications until a restore is complete. Run 'intervalkv status'."

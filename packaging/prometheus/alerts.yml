@@ -52,6 +52,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
+      - alert: IntervalKvRestoreLock
+        expr: max by (job) (intervalkv_restore_locked_replicas) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster refuses applications until a restore is complete. Run 'intervalkv status'."
       - alert: IntervalKvPinOld
         expr: max by (job) (intervalkv_max_pin_age_seconds) > 3600
         labels: {severity: warning}

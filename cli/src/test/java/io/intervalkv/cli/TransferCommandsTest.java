@@ -16,20 +16,23 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
-import io.intervalkv.protocol.message.RestoreRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -109,11 +112,14 @@ class TransferCommandsTest {
         Database database = connect(target)) {
       Process process = startCommand(target, "restore", directory, LOW_RATE);
       try {
-        waitUntil(TIMEOUT, () -> isRestoreWriting(database));
+        waitUntil(TIMEOUT, () -> hasRestoredBatch(target));
       } finally {
         killProcess(process);
       }
-      assertThat(runSuccessfully(target, "status"))
+      long killMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      CommandResult status = runCommand(target, "status");
+      assertThat(status.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+      assertThat(status.getStdout())
           .contains("incomplete restore of " + directory, "refuses applications", "--resume");
       runCommand(target, "restore", directory).assertError(ExitCode.FAILURE, "--resume");
       runCommand(target, "export", directory.resolve("export"))
@@ -122,6 +128,10 @@ class TransferCommandsTest {
           .assertError(ExitCode.UNAVAILABLE, "until its restore is complete");
       runSuccessfully(target, "restore", directory, "--resume", "--unthrottled");
       assertRows(database, ROWS);
+      assertThat(database.beginSnapshotTransaction().getAllVersioned(List.copyOf(ROWS.keySet())))
+          .map(VersionedValue::writeVersion)
+          .as("the versions of the first batch, which the resumed run must not repeat")
+          .anyMatch(version -> version < killMicros);
       assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");
       assertThat(database.runTransaction(IDEMPOTENT, ResultCodec.STRING, _ -> "second result"))
           .isEqualTo("first result");
@@ -239,12 +249,13 @@ class TransferCommandsTest {
     assertThat(runSuccessfully(target, "status")).doesNotContain("incomplete");
   }
 
-  private static boolean isRestoreWriting(Database database) {
-    return database.getClusterStatus().nodes().stream()
-        .flatMap(report -> Stream.ofNullable(report.status()))
-        .flatMap(node -> node.replicas().stream())
-        .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
-        .anyMatch(lock -> lock.phase() == RestoreRecord.Phase.WRITING);
+  /** The lock hides the rows, so this reads the progress in the command's log. */
+  private static boolean hasRestoredBatch(LocalCluster target) throws IOException {
+    try (var logFiles = Files.newDirectoryStream(target.getDirectory(), "command*.log")) {
+      return Pattern.compile("restore: .*; [1-9]\\S* rows")
+          .matcher(Files.readString(logFiles.iterator().next()))
+          .find();
+    }
   }
 
   private static void assertRows(Database database, Map<Key, Value> expectedRows) {

@@ -95,6 +95,7 @@ final class NodeCollector {
       addTransactions(metrics, snapshot.metrics());
       addResources(metrics, snapshot.status());
       addDamage(metrics, snapshot.status());
+      addRestoreLocks(metrics, snapshot.status());
       addEvents(metrics, snapshot.status());
     }
     return metrics.createSnapshots();
@@ -263,6 +264,14 @@ final class NodeCollector {
         .forEach(
             (name, help) ->
                 metrics.addGauge(name, help, (double) status.counters().getOrDefault(name, 0L)));
+  }
+
+  private static void addRestoreLocks(MetricList metrics, NodeStatus status) {
+    metrics.addGauge(
+        "restore_locked_replicas",
+        "Replicas that refuse applications until a restore is complete.",
+        (double)
+            status.replicas().stream().filter(replica -> replica.restoreLock() != null).count());
   }
 
   private static void addDamage(MetricList metrics, NodeStatus status) {

@@ -40,6 +40,7 @@ final class ClusterDiagnosis {
     REPLICAS_UNHEALTHY(true),
     SHARDS_LEADERLESS(true),
     SHARDS_DEGRADED(true),
+    RESTORE_LOCK(true),
     NO_FAILURE_TOLERATED(false),
     FILES_DAMAGED(false),
     EMPTY_NODE_UNREACHABLE(false),
@@ -85,6 +86,7 @@ final class ClusterDiagnosis {
     ClusterDiagnosis diagnosis = new ClusterDiagnosis(status);
     status.nodes().forEach(diagnosis::checkNode);
     diagnosis.checkShards();
+    diagnosis.checkRestoreLock();
     diagnosis.checkPins();
     diagnosis.checkFailureTolerance();
     return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::kind)).toList();
@@ -211,6 +213,12 @@ final class ClusterDiagnosis {
           Kind.CONNECTION_LIMIT,
           node,
           "has %d of at most %d client connections".formatted(connectionCount, maxCount));
+    }
+  }
+
+  private void checkRestoreLock() {
+    if (IncompleteOperation.findRestoreLock(status).isPresent()) {
+      findings.add(new Finding(Kind.RESTORE_LOCK, null, "a restore has locked the cluster"));
     }
   }
 

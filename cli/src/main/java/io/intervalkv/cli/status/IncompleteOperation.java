@@ -16,18 +16,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A restore or an import that runs or was interrupted. */
+/** A restore or an import that runs or was interrupted. The role monitor gets an empty path. */
 record IncompleteOperation(String operation, String path, String advice) {
   /** Returns null if no restore has locked a shard, and the rows of the jobs cannot be read. */
   static @Nullable List<IncompleteOperation> listOperations(
       Database database, ClusterStatus status, boolean canReadRows) {
-    Optional<RestoreRecord> lock =
-        status.nodes().stream()
-            .flatMap(report -> Stream.ofNullable(report.status()))
-            .flatMap(node -> node.replicas().stream())
-            .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
-            .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
-            .max(Comparator.comparingLong(RestoreRecord::sequenceNumber));
+    Optional<RestoreRecord> lock = findRestoreLock(status);
     if (lock.isPresent()) {
       return List.of(convertLock(lock.get()));
     }
@@ -43,6 +37,15 @@ record IncompleteOperation(String operation, String path, String advice) {
     } catch (DatabaseUnavailableException exception) {
       return null;
     }
+  }
+
+  static Optional<RestoreRecord> findRestoreLock(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
+        .flatMap(node -> node.replicas().stream())
+        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+        .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
+        .max(Comparator.comparingLong(RestoreRecord::sequenceNumber));
   }
 
   private static IncompleteOperation convertLock(RestoreRecord lock) {
@@ -63,7 +66,7 @@ record IncompleteOperation(String operation, String path, String advice) {
   }
 
   String formatLine() {
-    return "incomplete %s of %s: %s".formatted(operation, path, advice);
+    return "incomplete %s%s: %s".formatted(operation, path.isEmpty() ? "" : " of " + path, advice);
   }
 
   static JsonArray createJson(List<IncompleteOperation> operations) {

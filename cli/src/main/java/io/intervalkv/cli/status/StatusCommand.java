@@ -57,7 +57,8 @@ public final class StatusCommand implements Callable<Integer> {
     long deadlineNanos = computeDeadlineNanos();
     try (Database database = connectBefore(deadlineNanos)) {
       status = StatusSampler.sampleStatus(database::getClusterStatus);
-      while (!status.isHealthy() && System.nanoTime() - deadlineNanos < 0) {
+      while (ServiceState.computeState(status) != ServiceState.HEALTHY
+          && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(POLL_INTERVAL);
         status = database.getClusterStatus();
       }
@@ -102,15 +103,19 @@ public final class StatusCommand implements Callable<Integer> {
               + " have a replica that is unreachable or at another applied index");
       return ExitCode.UNAVAILABLE;
     }
-    if (status.isServing() && (waitSeconds == null || status.isHealthy())) {
+    ServiceState state = ServiceState.computeState(status);
+    if (waitSeconds == null ? state.isServing() : state == ServiceState.HEALTHY) {
       return ExitCode.SUCCESS;
     }
     ErrorReporter.printError(
-        status.isServing()
-            ? "the cluster is not healthy after --wait=" + waitSeconds
-            : "the shards "
-                + IdList.abbreviateIds(status.getLeaderlessShardIds())
-                + " have no leader");
+        switch (state) {
+          case HEALTHY, DEGRADED -> "the cluster is not healthy after --wait=" + waitSeconds;
+          case LOCKED -> "the cluster refuses applications until its restore is complete";
+          case LEADERLESS ->
+              "the shards "
+                  + IdList.abbreviateIds(status.getLeaderlessShardIds())
+                  + " have no leader";
+        });
     return ExitCode.UNAVAILABLE;
   }
 

@@ -22,8 +22,9 @@ final class StatusJson {
     JsonObject fields = new JsonObject();
     fields.addProperty("cluster_id", HexFormat.of().toHexDigits(status.map().getClusterId()));
     fields.addProperty("epoch", status.map().getEpoch());
-    fields.addProperty("healthy", status.isHealthy());
-    fields.addProperty("serving", status.isServing());
+    ServiceState state = ServiceState.computeState(status);
+    fields.addProperty("healthy", state == ServiceState.HEALTHY);
+    fields.addProperty("serving", state.isServing());
     fields.addProperty("tolerated_failure_count", status.getToleratedFailureCount());
     fields.addProperty("tolerated_zone_failure_count", status.getToleratedZoneFailureCount());
     JsonArray problems = new JsonArray();

@@ -34,7 +34,7 @@ final class StatusText {
         "cluster %016x: %s, %d nodes, %d data shards"
             .formatted(
                 status.map().getClusterId(),
-                status.isHealthy() ? "healthy" : status.isServing() ? "degraded" : "not serving",
+                ServiceState.computeState(status).description,
                 status.nodes().size(),
                 status.map().getDataShards().size()));
     lines.add(

@@ -41,9 +41,7 @@ class MonitorRoleTest {
       authority.issueCertificate(
           getDirectory(role), CertificateRequest.createForRole(role, "localhost"));
     }
-    cluster =
-        EmbeddedCluster.start(
-            List.of(LoopbackPorts.findFreeRange(1)), 1, root, getDirectory(AccessRole.NODE));
+    cluster = startSingleNode();
   }
 
   @AfterAll
@@ -53,7 +51,7 @@ class MonitorRoleTest {
 
   @Test
   void readsTheStatusButNoRows() {
-    String connectString = getConnectString(AccessRole.MONITOR);
+    String connectString = getConnectString(cluster, AccessRole.MONITOR);
     assertThat(Commands.runClient(connectString, "status").assertSuccess()).contains(": healthy");
     for (String command : List.of("get a", "delete a", "export " + root.resolve("rows"))) {
       CommandResult result = Commands.runClient(connectString, command.split(" ", 2));
@@ -65,8 +63,8 @@ class MonitorRoleTest {
   @Test
   void namesContendedKeysOnlyToTheRoleClient() throws Exception {
     AtomicReference<ClusterStatus> status = new AtomicReference<>();
-    try (Database client = Database.connect(getConnectString(AccessRole.CLIENT));
-        Database monitor = Database.connect(getConnectString(AccessRole.MONITOR))) {
+    try (Database client = Database.connect(getConnectString(cluster, AccessRole.CLIENT));
+        Database monitor = Database.connect(getConnectString(cluster, AccessRole.MONITOR))) {
       ContendedCounter counter = new ContendedCounter(client, Key.of("truck\n\"7\""));
       waitUntil(
           Duration.ofMinutes(1),
@@ -83,15 +81,7 @@ class MonitorRoleTest {
     }
     assertThat(status.get().toString()).contains("truck");
 
-    NodeSnapshot snapshot =
-        new NodeSnapshot(
-            status.get().map(),
-            1,
-            status.get().nodes().getFirst().status(),
-            new TransactionMetrics());
-    try (MetricsEndpoints endpoints =
-        new MetricsEndpoints(
-            getDirectory(AccessRole.NODE), CompletableFuture.completedFuture(snapshot))) {
+    try (MetricsEndpoints endpoints = startEndpoints(status.get())) {
       assertThat(fetchMetrics(endpoints, AccessRole.CLIENT))
           .contains(
               "intervalkv_contended_key_conflicts{key=\"\\\"truck\\\\x0a\\\\x227\\\\x22\\\"\",shard=");
@@ -104,6 +94,39 @@ class MonitorRoleTest {
     }
   }
 
+  @Test
+  void showsARestoreLockWithoutItsBackup() throws Exception {
+    try (EmbeddedCluster lockedCluster = startSingleNode();
+        Database client = Database.connect(getConnectString(lockedCluster, AccessRole.CLIENT))) {
+      client.createRestoreRun().beginWriting("secret id", "/secret", false).join();
+      String connectString = getConnectString(lockedCluster, AccessRole.MONITOR);
+
+      CommandResult text = Commands.runClient(connectString, "status");
+      assertThat(text.getStdout()).contains(": locked by a restore").doesNotContain("secret");
+      assertThat(text.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+      assertThat(Commands.runClient(connectString, "status", "--json").getStdout())
+          .contains("\"healthy\":false", "\"serving\":false", "\"restore_lock\"")
+          .doesNotContain("secret");
+      try (MetricsEndpoints endpoints = startEndpoints(client.getClusterStatus())) {
+        assertThat(fetchMetrics(endpoints, AccessRole.MONITOR))
+            .contains("\nintervalkv_restore_locked_replicas 1");
+      }
+    }
+  }
+
+  private static EmbeddedCluster startSingleNode() throws Exception {
+    return EmbeddedCluster.start(
+        List.of(LoopbackPorts.findFreeRange(1)), 1, root, getDirectory(AccessRole.NODE));
+  }
+
+  private static MetricsEndpoints startEndpoints(ClusterStatus status) throws Exception {
+    NodeSnapshot snapshot =
+        new NodeSnapshot(
+            status.map(), 1, status.nodes().getFirst().status(), new TransactionMetrics());
+    return new MetricsEndpoints(
+        getDirectory(AccessRole.NODE), CompletableFuture.completedFuture(snapshot));
+  }
+
   private static String fetchMetrics(MetricsEndpoints endpoints, AccessRole role) {
     return endpoints.fetchOverHttps(TlsCredentials.readDirectory(getDirectory(role))).body();
   }
@@ -112,8 +135,8 @@ class MonitorRoleTest {
     return root.resolve(role.toString());
   }
 
-  private static String getConnectString(AccessRole role) {
-    return ConnectString.parse(cluster.getConnectString())
+  private static String getConnectString(EmbeddedCluster target, AccessRole role) {
+    return ConnectString.parse(target.getConnectString())
         .overrideTlsDirectory(getDirectory(role))
         .toString();
   }

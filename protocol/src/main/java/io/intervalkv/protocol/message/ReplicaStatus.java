@@ -58,7 +58,7 @@ public record ReplicaStatus(
         undecidedCount,
         maxUndecidedMillis,
         List.of(),
-        restoreLock);
+        restoreLock == null ? null : restoreLock.withoutOwnerAndBackup());
   }
 
   @Override

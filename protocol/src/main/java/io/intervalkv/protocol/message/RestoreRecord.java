@@ -52,6 +52,11 @@ public record RestoreRecord(
     return phase != Phase.NONE && phase != Phase.COMPLETE;
   }
 
+  /** Returns a copy that shows only the progress, and names no process and no backup. */
+  public RestoreRecord withoutOwnerAndBackup() {
+    return new RestoreRecord(sequenceNumber, phase, NO_RUN_ID, NO_RUN_ID, minVersion, "", "");
+  }
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(sequenceNumber);
