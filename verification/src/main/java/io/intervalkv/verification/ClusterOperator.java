@@ -65,10 +65,14 @@ final class ClusterOperator {
   }
 
   void waitUntil(String failureMessage, BooleanSupplier condition) {
-    if (!Polling.waitUntil(condition, STEP_TIMEOUT)) {
+    waitUntil(failureMessage, STEP_TIMEOUT, condition);
+  }
+
+  void waitUntil(String failureMessage, Duration timeout, BooleanSupplier condition) {
+    if (!Polling.waitUntil(condition, timeout)) {
       throw new NodeFailureException(
           "%s within %d s; status printed: %s"
-              .formatted(failureMessage, STEP_TIMEOUT.toSeconds(), runCommand("status").output()));
+              .formatted(failureMessage, timeout.toSeconds(), runCommand("status").output()));
     }
   }
 }

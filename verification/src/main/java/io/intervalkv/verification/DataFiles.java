@@ -1,6 +1,7 @@
 package io.intervalkv.verification;
 
 import io.intervalkv.protocol.file.FileTrees;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -49,17 +50,24 @@ final class DataFiles {
     }
   }
 
-  /** Returns the nonempty files under {@code directory} whose names match {@code namePattern}. */
-  static List<Path> listFiles(Path directory, String namePattern) {
-    return listPaths(directory).stream()
-        .filter(path -> path.getFileName().toString().matches(namePattern))
-        .filter(path -> path.toFile().length() > 0)
-        .toList();
+  /**
+   * Returns the nonempty files under {@code root} whose names match {@code namePattern}. Unlike
+   * {@link Files#walk}, it tolerates concurrent deletions, so the node may run.
+   */
+  static Stream<Path> listFiles(File root, String namePattern) {
+    File[] children = root.listFiles();
+    if (children != null) {
+      return Stream.of(children).flatMap(child -> listFiles(child, namePattern));
+    }
+    return root.getName().matches(namePattern) && root.length() > 0
+        ? Stream.of(root.toPath())
+        : Stream.empty();
   }
 
+  /** Flips a bit in the first half of the file, because a table ends with unchecked padding. */
   static void flipRandomBit(Path path, RandomGenerator random) {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      long offset = random.nextLong(file.length());
+      long offset = random.nextLong(file.length() / 2 + 1);
       file.seek(offset);
       int value = file.read();
       file.seek(offset);

@@ -4,8 +4,10 @@ import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.verification.load.Threads;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -15,6 +17,7 @@ import java.util.SplittableRandom;
  */
 final class DiskFaults {
   private static final String STATE_FILE_PATTERN = ".*\\.(sst|blob)";
+  private static final Duration SCRUB_TIMEOUT = Duration.ofMinutes(5);
 
   private final InstrumentedCluster cluster;
   private final ClusterOperator operator;
@@ -128,25 +131,32 @@ final class DiskFaults {
     sleepMillis(2000, 4000);
   }
 
-  /**
-   * Flips one bit of the applied state of each of {@code nodes}, and makes all of them read it.
-   *
-   * @return the count of flipped bits; a node that has not flushed yet has no file to damage
-   */
-  int damageStates(List<NodeProcess> nodes) {
-    int bitCount = 0;
+  /** Returns whether {@code node} has flushed any state, which {@link #damageStates} requires. */
+  static boolean hasStateFiles(NodeProcess node) {
+    return !listStateFiles(node).isEmpty();
+  }
+
+  /** Flips one bit in the state of each of {@code nodes}, and waits until they have repaired it. */
+  void damageStates(List<NodeProcess> nodes) {
+    List<Path> damagedFiles = new ArrayList<>();
     for (NodeProcess node : nodes) {
       node.kill();
-      List<Path> files = DataFiles.listFiles(node.getDataDirectory(), STATE_FILE_PATTERN);
-      if (!files.isEmpty()) {
-        DataFiles.flipRandomBit(files.get(random.nextInt(files.size())), random);
-        bitCount++;
-      }
+      List<Path> files = listStateFiles(node);
+      damagedFiles.add(files.get(random.nextInt(files.size())));
+      DataFiles.flipRandomBit(damagedFiles.getLast(), random);
     }
     nodes.forEach(NodeProcess::start);
     operator.waitUntilRepaired();
+    // Makes both nodes find their damage at the same time, if it is in a live row.
     operator.runCommand("status", "--verify-replicas");
-    return bitCount;
+    operator.waitUntil(
+        "the damaged files " + damagedFiles + " were not replaced",
+        SCRUB_TIMEOUT,
+        () -> damagedFiles.stream().allMatch(Files::notExists));
+  }
+
+  private static List<Path> listStateFiles(NodeProcess node) {
+    return DataFiles.listFiles(node.getDataDirectory().toFile(), STATE_FILE_PATTERN).toList();
   }
 
   private void restartWithSavedDirectory(NodeProcess node) {

@@ -127,6 +127,13 @@ final class FaultInjector {
     Collections.shuffle(replicas, random);
     NodeProcess node = replicas.getFirst();
     List<NodeProcess> majority = replicas.subList(0, replicas.size() / 2 + 1);
+    if (kind == FaultKind.DAMAGED_STATES_OF_MAJORITY
+        && !majority.stream().allMatch(DiskFaults::hasStateFiles)) {
+      if (!remainingKinds.isEmpty()) {
+        remainingKinds.addFirst(kind);
+      }
+      return;
+    }
     recordFault(
         kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList());
     switch (kind) {
@@ -168,8 +175,7 @@ final class FaultInjector {
       case REPLACED_NODE_RESUMES, CLONED_NODE_RESUMES ->
           diskFaults.resumeReplacedNode(
               node, replicas.get(1), replicas.get(2), kind == FaultKind.CLONED_NODE_RESUMES);
-      case DAMAGED_STATES_OF_MAJORITY ->
-          progress.accept("flipped " + diskFaults.damageStates(majority) + " bits");
+      case DAMAGED_STATES_OF_MAJORITY -> diskFaults.damageStates(majority);
     }
     operator.waitUntilRepaired();
   }
