@@ -8,9 +8,11 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.Request.Prepare;
 import io.intervalkv.protocol.message.Request.Read;
 import io.intervalkv.protocol.message.Request.UpdateIntents;
+import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.io.IOException;
@@ -249,7 +251,21 @@ class IntentTest extends ScriptedSessionFixture {
     slowRead.sendReply(new Reply.ReadReply(List.of(createRead(1, 9))));
     getResult(value);
     assertRenewalCount(1);
+
+    assertThat(scanFirstRow(third).claim()).isNotNull();
+    assertRenewalCount(1);
+    assertThat(scanFirstRow(third).claim()).isNull();
+    assertRenewalCount(0);
     assertThat(result).isNotDone();
+  }
+
+  private Request.Scan scanFirstRow(Transaction attempt) {
+    var page = attempt.scanAsync(ScanQuery.of(KEY_2).withLimit(1));
+    Call scan = takeCall(Request.Scan.class, 2);
+    ScannedRow row = new ScannedRow(KEY_2, 1, createRead(1, 9).value());
+    scan.sendReply(new Reply.ScanReply(List.of(row), KEY_2, 1, 9));
+    getResult(page);
+    return (Request.Scan) scan.getRequest();
   }
 
   /** Expects this many renewals on shard 1 within one renewal interval, and then no more. */

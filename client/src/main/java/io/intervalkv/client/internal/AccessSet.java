@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class AccessSet {
   private final Map<Key, KeyEntry> entriesByKey = new LinkedHashMap<>();
   private int pageCount;
+  private int distinctScanCount;
   private long sizeBytes;
   private boolean hasWrites;
   private boolean hasAdds;
@@ -75,10 +76,11 @@ final class AccessSet {
   }
 
   /** Counts all {@code pageRanges} toward the limits, or none of them if that exceeds a limit. */
-  synchronized void addPages(List<ScanRange> pageRanges) {
+  synchronized void addPages(List<ScanRange> pageRanges, boolean isRepetition) {
     reserveCapacity(
         pageRanges.size(), pageRanges.stream().mapToLong(ScanRange::getSizeBytes).sum());
     pageCount += pageRanges.size();
+    distinctScanCount += isRepetition ? 0 : 1;
   }
 
   /** Buffers a tagged value, which nobody may modify; null deletes the key. */
@@ -131,12 +133,12 @@ final class AccessSet {
   }
 
   /**
-   * Returns a count that grows with each scanned page, and with the first access, the first read
+   * Returns a count that grows with each scanned range, and with the first access, the first read
    * result and the first write of each key. Repeating an access leaves it unchanged. Must be called
    * on the loop.
    */
   synchronized int countSteps() {
-    int stepCount = pageCount;
+    int stepCount = distinctScanCount;
     for (KeyEntry entry : entriesByKey.values()) {
       stepCount += 1 + (entry.read == null ? 0 : 1) + (entry.write == null ? 0 : 1);
     }

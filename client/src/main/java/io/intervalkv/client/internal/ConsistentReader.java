@@ -253,6 +253,8 @@ final class ConsistentReader {
       return;
     }
     for (ScanCall scan : scans.stream().filter(candidate -> !candidate.isRequested).toList()) {
+      scan.isRepetition =
+          scans.stream().anyMatch(other -> other.isRequested && other.hasRangeOf(scan));
       scan.isRequested = true;
       sendScan(scan, scan.selectVersion(scans));
     }
@@ -261,7 +263,7 @@ final class ConsistentReader {
   private void sendScan(ScanCall scan, long atVersion) {
     RangeRead read = scan.createRead(scope, atVersion);
     IntentClaim claim =
-        atVersion == Request.Read.LATEST && intents.shouldClaimRanges()
+        atVersion == Request.Read.LATEST && !scan.isRepetition && intents.shouldClaimRanges()
             ? intents.createClaim(
                 read.shardId, /* isLongWait= */ false, ReadMode.ALWAYS, scope.deadlineNanos)
             : null;

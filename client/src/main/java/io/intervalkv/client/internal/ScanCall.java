@@ -21,6 +21,9 @@ final class ScanCall extends PendingCall<ScanPage> {
   private final AccessSet accesses;
   boolean isRequested;
 
+  /** Whether an earlier scan had the same range. Polling must not keep the attempt's intents. */
+  boolean isRepetition;
+
   /** The transaction's own writes in the range at the time of the call. */
   private Map<Key, BufferedWrite> writesByKey;
 
@@ -46,6 +49,11 @@ final class ScanCall extends PendingCall<ScanPage> {
 
   boolean isObserved() {
     return !observedPageRanges.isEmpty();
+  }
+
+  boolean hasRangeOf(ScanCall other) {
+    return query.range().containsRange(other.query.range())
+        && other.query.range().containsRange(query.range());
   }
 
   long getValidThrough() {
@@ -134,7 +142,7 @@ final class ScanCall extends PendingCall<ScanPage> {
     Map<Key, BufferedWrite> ownWrites = writesByKey;
     stored = null;
     writesByKey = Map.of();
-    accesses.addPages(rangeResult.pageRanges());
+    accesses.addPages(rangeResult.pageRanges(), isRepetition);
     observedPageRanges = rangeResult.pageRanges();
     observedRows = listVersions(rangeResult);
     coveredRange = rangeResult.getCoveredRange(query);
