@@ -96,6 +96,25 @@
     </resources>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Shares a class of the certificate tests, as client/pom.xml explains. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../certificates/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>io/intervalkv/cli/**/*.java</include>
+                <include>io/intervalkv/certificates/ExpiringSetup.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
       </plugin>
     </plugins>

@@ -58,6 +58,25 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- Shares a class of the certificate tests, as client/pom.xml explains. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../certificates/src/test/java</root>
+              </compileSourceRoots>
+              <testIncludes>
+                <include>io/intervalkv/gateway/**/*.java</include>
+                <include>io/intervalkv/certificates/ExpiringSetup.java</include>
+              </testIncludes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>

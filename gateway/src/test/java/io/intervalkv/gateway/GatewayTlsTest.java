@@ -11,17 +11,17 @@ import io.grpc.Channel;
 import io.grpc.netty.GrpcSslContexts;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
+import io.intervalkv.certificates.ExpiringSetup;
 import io.intervalkv.gateway.v1.Row;
+import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
-import io.intervalkv.transport.tls.Certificates;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -63,23 +63,16 @@ class GatewayTlsTest {
   void refusesAnExpiredCertificateOnOpenStreamsOpenConnectionsAndResumedSessions()
       throws Exception {
     assertThat(readRow(connect(createContext("client", "TLSv1.3"))).hasData()).isFalse();
-    Instant expiry =
-        Certificates.getExpiry(
-            authority.issueCertificate(
-                root.resolve("old"),
-                new CertificateRequest(
-                    AccessRole.CLIENT, "old", List.of(), Instant.now().plusSeconds(5))));
-    SslContext context = createContext("old", "TLSv1.3");
-    Channel channel = connect(context);
-    TestGateway.Stream stream = TestGateway.openStream(channel);
-    assertThat(stream.sendRequest(createRead("key")).hasRows()).isTrue();
-    Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
+    ExpiringSetup<Caller> setup = ExpiringSetup.runBeforeExpiry(this::startCaller);
+    Caller caller = setup.result();
+    setup.waitForExpiry();
 
-    String expectedText = "the certificate \"CN=old,OU=client\" expired at " + expiry;
-    assertThat(stream.sendRequest(createCommit(createPut("key", "a"))).getError().getMessage())
+    String expectedText = "the certificate \"CN=old,OU=client\" expired at " + setup.expiry();
+    assertThat(
+            caller.stream.sendRequest(createCommit(createPut("key", "a"))).getError().getMessage())
         .contains(expectedText);
     // A full handshake of the second channel would fail with UNAVAILABLE.
-    for (Channel refusedChannel : List.of(channel, connect(context))) {
+    for (Channel refusedChannel : List.of(caller.channel, connect(caller.context))) {
       assertThatThrownBy(() -> readRow(refusedChannel))
           .hasMessage("UNAUTHENTICATED: " + expectedText);
     }
@@ -110,6 +103,21 @@ class GatewayTlsTest {
         (SSLSocket) factory.createSocket(PortAllocator.HOST, gateway.server.getPort())) {
       assertThat(socket.getSession().getPeerCertificates()).containsExactly(renewed);
     }
+  }
+
+  private record Caller(SslContext context, Channel channel, TestGateway.Stream stream) {}
+
+  private Caller startCaller(Instant expiry) throws Exception {
+    String directoryName = "old-" + expiry.getEpochSecond();
+    authority.issueCertificate(
+        root.resolve(directoryName),
+        new CertificateRequest(AccessRole.CLIENT, "old", List.of(), expiry));
+    SslContext context = createContext(directoryName, "TLSv1.3");
+    Channel channel = connect(context);
+    TestGateway.Stream stream = TestGateway.openStream(channel);
+    var read = createRead("key").setOptions(TransactionOptions.newBuilder().setTimeoutMs(120_000));
+    assertThat(stream.sendRequest(read).hasRows()).isTrue();
+    return new Caller(context, channel, stream);
   }
 
   private static TestGateway startGateway(String directoryName) {

@@ -7,6 +7,7 @@ import static org.bouncycastle.asn1.x509.KeyPurposeId.id_kp_serverAuth;
 import static org.bouncycastle.asn1.x509.KeyUsage.digitalSignature;
 import static org.bouncycastle.asn1.x509.KeyUsage.keyAgreement;
 
+import io.intervalkv.certificates.ExpiringSetup;
 import io.intervalkv.cli.CommandResult;
 import io.intervalkv.cli.Commands;
 import io.intervalkv.cli.ExitCode;
@@ -100,17 +101,21 @@ class CertificateChainTest {
     try (MetricsEndpoints endpoints = startEndpoints(node)) {
       assertThat(endpoints.fetchOverHttps(TlsCredentials.readDirectory(node)).statusCode())
           .isEqualTo(200);
-      Instant expiry = Instant.now().plusSeconds(5);
-      TlsCredentials monitor =
-          TlsCredentials.readDirectory(
-              root.issueAuthority("CN=intermediate", expiry)
-                  .issueLeaf("monitor", nextYear, digitalSignature, id_kp_clientAuth)
-                  .writeDirectory(parent));
-      assertThat(endpoints.fetchOverHttps(monitor).statusCode()).isEqualTo(200);
-      Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
+      ExpiringSetup<TlsCredentials> setup =
+          ExpiringSetup.runBeforeExpiry(
+              expiry -> {
+                TlsCredentials monitor =
+                    TlsCredentials.readDirectory(
+                        root.issueAuthority("CN=intermediate", expiry)
+                            .issueLeaf("monitor", nextYear, digitalSignature, id_kp_clientAuth)
+                            .writeDirectory(parent));
+                assertThat(endpoints.fetchOverHttps(monitor).statusCode()).isEqualTo(200);
+                return monitor;
+              });
+      setup.waitForExpiry();
 
       // A full handshake would fail without a status code.
-      assertThat(endpoints.fetchOverHttps(monitor).statusCode()).isEqualTo(403);
+      assertThat(endpoints.fetchOverHttps(setup.result()).statusCode()).isEqualTo(403);
     }
   }
 
