@@ -2,7 +2,8 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
-import io.intervalkv.client.RestoreRun;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
@@ -24,7 +25,7 @@ public final class Restore {
     String backupId = reader.getManifest().computeBackupId();
     String path = WriteJob.formatPath(directory);
     boolean isResumeAllowed = settings.isResumeAllowed();
-    try (RestoreRun run = database.createRestoreRun()) {
+    try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       // Also before the verification, which can take long.
       Retries.awaitWithRetries(settings, () -> run.checkCluster(backupId, isResumeAllowed));
       reader.verifyFiles();
@@ -51,7 +52,7 @@ public final class Restore {
   /** Deletes the rows of the cluster's incomplete restore, and unlocks the cluster. */
   public static void abandonRestore(Database database, TransferSettings settings)
       throws IOException, InterruptedException {
-    try (RestoreRun run = database.createRestoreRun()) {
+    try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       RestoreRecord record = Retries.awaitWithRetries(settings, run::beginDeleting);
       if (record.phase() == Phase.DELETING) {
         RowDeletion.deleteAllRows(database, settings);

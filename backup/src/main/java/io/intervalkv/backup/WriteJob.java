@@ -1,10 +1,10 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.ReadView;
-import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -9,6 +9,7 @@ import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.testkit.EmbeddedCluster;
@@ -88,7 +89,10 @@ class RestoreTest extends ClusterFixture {
     assertThatThrownBy(() -> bookSlot(database)).isInstanceOf(CounterException.class);
     try (Database session = cluster.connect()) {
       String backupId = Manifest.readManifest(directory).computeBackupId();
-      session.createRestoreRun().beginWriting(backupId, "/backup", false).join();
+      ToolAccess.getAccess(session)
+          .createRestoreRun()
+          .beginWriting(backupId, "/backup", false)
+          .join();
     }
     assertThatThrownBy(() -> bookSlot(database))
         .isInstanceOf(UnsettledRequestException.class)
@@ -189,7 +193,10 @@ class RestoreTest extends ClusterFixture {
     try (Database session = cluster.connect()) {
       String backupId = Manifest.readManifest(backup).computeBackupId();
       RestoreRecord record =
-          session.createRestoreRun().beginWriting(backupId, "/backup", false).join();
+          ToolAccess.getAccess(session)
+              .createRestoreRun()
+              .beginWriting(backupId, "/backup", false)
+              .join();
       Restore.writeBlock(
           Restore.createWriter(session, STARTING, record),
           0,

@@ -1,10 +1,11 @@
 package io.intervalkv.client;
 
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.PinDetails;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * What the nodes reported at about one time.
  *
  * @param nodes one report for each node of {@code map}, in the same order
+ * @param pins the snapshot pins that the leaders have reported, oldest first
  */
-public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
+public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDetails> pins) {
   /** Has exactly one of {@code status} and {@code error}. */
-  public record NodeReport(NodeInfo node, @Nullable NodeStatus status, @Nullable String error) {}
+  public record NodeReport(NodeInfo node, @Nullable NodeDetails status, @Nullable String error) {}
 
   /**
    * The health of one shard.
@@ -73,7 +75,7 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
    *
    * @param role null if its node did not answer, or did not report the replica
    */
-  public record ReplicaHealth(NodeInfo node, ReplicaStatus.@Nullable Role role) {
+  public record ReplicaHealth(NodeInfo node, ReplicaDetails.@Nullable Role role) {
     public boolean isHealthy() {
       return role != null && role.isHealthy();
     }
@@ -81,14 +83,21 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
 
   public ClusterStatus {
     nodes = List.copyOf(nodes);
+    pins = List.copyOf(pins);
+  }
+
+  /** Creates the status of a cluster without pins. */
+  public ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
+    this(map, nodes, List.of());
   }
 
   /** Returns the health of the metadata shard, followed by that of each data shard. */
   public List<ShardHealth> getShardHealth() {
-    Map<Integer, Map<Integer, ReplicaStatus>> statusesByShardId = new HashMap<>();
+    Map<Integer, Map<Integer, ReplicaDetails>> statusesByShardId = new HashMap<>();
     for (NodeReport report : nodes) {
-      NodeStatus status = report.status();
-      for (ReplicaStatus replica : status == null ? List.<ReplicaStatus>of() : status.replicas()) {
+      NodeDetails status = report.status();
+      for (ReplicaDetails replica :
+          status == null ? List.<ReplicaDetails>of() : status.replicas()) {
         statusesByShardId
             .computeIfAbsent(replica.shardId(), shardId -> new HashMap<>())
             .put(report.node().nodeId(), replica);
@@ -102,17 +111,17 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes) {
   }
 
   private ShardHealth createShardHealth(
-      ShardInfo shard, Map<Integer, ReplicaStatus> statusesByNodeId) {
+      ShardInfo shard, Map<Integer, ReplicaDetails> statusesByNodeId) {
     OptionalInt leaderNodeId =
         statusesByNodeId.entrySet().stream()
-            .filter(entry -> entry.getValue().role() == ReplicaStatus.Role.LEADER)
+            .filter(entry -> entry.getValue().role() == ReplicaDetails.Role.LEADER)
             .max(Comparator.comparingLong(entry -> entry.getValue().term()))
             .map(entry -> OptionalInt.of(entry.getKey()))
             .orElse(OptionalInt.empty());
     List<ReplicaHealth> replicas = new ArrayList<>();
     for (int endpoint : shard.replicas()) {
       NodeInfo node = map.getHost(endpoint);
-      ReplicaStatus status = statusesByNodeId.get(node.nodeId());
+      ReplicaDetails status = statusesByNodeId.get(node.nodeId());
       replicas.add(new ReplicaHealth(node, status == null ? null : status.role()));
     }
     return new ShardHealth(shard.shardId(), leaderNodeId, replicas);

@@ -183,47 +183,38 @@ public interface Database extends AutoCloseable {
   /** Opens a snapshot that any session has pinned. Sends no request. */
   PinnedSnapshot openSnapshot(SnapshotToken token);
 
-  /** Asks all nodes for their status. A node that does not answer is reported with an error. */
-  ClusterStatus getClusterStatus();
+  /** Returns the operations for operators and monitoring, which use this session. */
+  Administration getAdministration();
 
-  CompletableFuture<ClusterStatus> getClusterStatusAsync();
+  /** Calls {@link Administration#getClusterStatus}. */
+  default ClusterStatus getClusterStatus() {
+    return getAdministration().getClusterStatus();
+  }
 
-  /**
-   * Starts or cancels the drain or the removal of a node. With TLS, only administrators may call
-   * it. Repeating a call has no further effect.
-   *
-   * @return the map after the change; the replicas move afterwards
-   * @throws DatabaseException if the cluster refuses the change
-   * @throws DatabaseUnavailableException after a timeout; the change may have been made
-   */
-  ClusterMap setNodeState(int nodeId, NodeState state);
+  /** Calls {@link Administration#getClusterStatusAsync}. */
+  default CompletableFuture<ClusterStatus> getClusterStatusAsync() {
+    return getAdministration().getClusterStatusAsync();
+  }
 
-  /**
-   * Lets the restarted replicas of a node vote although a member of their shards is unreachable. It
-   * affects only the replicas that wait now, ends with the node's process, and needs no leader of
-   * any shard. With TLS, only administrators may call it.
-   *
-   * <p>The caller asserts that the node's disk holds everything that the node has acknowledged, and
-   * that no other process has its id. <b>A false assertion can lose commits.</b>
-   *
-   * @throws DatabaseUnavailableException after a timeout; the disk may have been confirmed
-   */
-  void confirmDisk(int nodeId);
+  /** Calls {@link Administration#setNodeState}. */
+  default ClusterMap setNodeState(int nodeId, NodeState state) {
+    return getAdministration().setNodeState(nodeId, state);
+  }
 
-  /**
-   * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link
-   * #getOutcome}, it resolves none of them. With TLS it needs the administrator role.
-   */
-  UndecidedTransactions listUndecidedTransactions(Duration minAge);
+  /** Calls {@link Administration#listUndecidedTransactions}. */
+  default UndecidedTransactions listUndecidedTransactions(Duration minAge) {
+    return getAdministration().listUndecidedTransactions(minAge);
+  }
 
-  /** Returns the newest cluster map that this session has loaded. */
-  ClusterMap getClusterMap();
+  /** Calls {@link Administration#getClusterMap}. */
+  default ClusterMap getClusterMap() {
+    return getAdministration().getClusterMap();
+  }
 
-  /** Only for tools that restore a backup. Sends no request. */
-  RestoreRun createRestoreRun();
-
-  /** Returns the totals of the session's event loop; zeros if it has no real sockets. */
-  NetworkCounters getNetworkCounters();
+  /** Calls {@link Administration#getNetworkCounters}. */
+  default NetworkCounters getNetworkCounters() {
+    return getAdministration().getNetworkCounters();
+  }
 
   /** Delivers the decisions of finished commits, fails pending calls and closes the connections. */
   @Override

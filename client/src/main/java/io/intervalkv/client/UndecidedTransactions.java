@@ -1,7 +1,7 @@
 package io.intervalkv.client;
 
+import io.intervalkv.client.status.VoteDetails;
 import io.intervalkv.protocol.TransactionTag;
-import io.intervalkv.protocol.message.UndecidedVote;
 import java.util.List;
 import java.util.Map;
 
@@ -19,15 +19,15 @@ public record UndecidedTransactions(
    *
    * @param votesByShardId not empty
    */
-  public record Entry(TransactionId id, Map<Integer, UndecidedVote> votesByShardId) {
+  public record Entry(TransactionId id, Map<Integer, VoteDetails> votesByShardId) {
     public long getAgeMillis() {
-      return votesByShardId.values().stream().mapToLong(UndecidedVote::ageMillis).max().orElse(0);
+      return votesByShardId.values().stream().mapToLong(VoteDetails::ageMillis).max().orElse(0);
     }
 
     /** Returns the tag, unless every voting shard has changed its leader since. */
     public TransactionTag getTag() {
       return votesByShardId.values().stream()
-          .map(UndecidedVote::tag)
+          .map(VoteDetails::tag)
           .filter(tag -> !tag.isEmpty())
           .findFirst()
           .orElse(TransactionTag.NONE);

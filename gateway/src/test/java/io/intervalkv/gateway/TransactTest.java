@@ -10,8 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.SessionToken;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.gateway.v1.Add;
 import io.intervalkv.gateway.v1.Commit;
 import io.intervalkv.gateway.v1.Delete;
@@ -75,7 +76,7 @@ class TransactTest {
     try (EmbeddedCluster cluster = EmbeddedCluster.start();
         TestGateway connectedGateway = new TestGateway(cluster);
         Database restoreSession = cluster.connect();
-        RestoreRun run = restoreSession.createRestoreRun()) {
+        RestoreRun run = ToolAccess.getAccess(restoreSession).createRestoreRun()) {
       run.beginWriting("backup", "/backup", /* isResumeAllowed= */ false).join();
 
       assertThat(

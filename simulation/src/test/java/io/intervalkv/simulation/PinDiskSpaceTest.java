@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
-import io.intervalkv.protocol.message.PinStatus;
+import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
@@ -87,11 +87,8 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
   }
 
   private List<Long> listPinIds() {
-    return PinStatus.mergePins(
-            cluster.waitForResult(database.getClusterStatusAsync()).nodes().stream()
-                .flatMap(report -> report.status().pins().stream()))
-        .stream()
-        .map(PinStatus::pinId)
+    return cluster.waitForResult(database.getClusterStatusAsync()).pins().stream()
+        .map(PinDetails::pinId)
         .toList();
   }
 

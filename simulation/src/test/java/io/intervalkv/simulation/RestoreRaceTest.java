@@ -7,12 +7,13 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.RestoreInProgressException;
-import io.intervalkv.client.RestoreRefusedException;
-import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.tooling.RestoreRefusedException;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
@@ -33,7 +34,7 @@ class RestoreRaceTest extends ScriptedClusterFixture {
   private final SimulatedClient restoreClient = cluster.startClient();
   private final Database restoreSession =
       cluster.waitForResult(restoreClient.connect(DatabaseOptions.DEFAULT));
-  private final RestoreRun run = restoreSession.createRestoreRun();
+  private final RestoreRun run = ToolAccess.getAccess(restoreSession).createRestoreRun();
 
   @Test
   void refusesConnectedSessionUntilKilledRestoreIsResumedAndComplete() {
@@ -51,7 +52,7 @@ class RestoreRaceTest extends ScriptedClusterFixture {
     assertApplicationRefused();
 
     Database secondSession = connect();
-    RestoreRun secondRun = secondSession.createRestoreRun();
+    RestoreRun secondRun = ToolAccess.getAccess(secondSession).createRestoreRun();
     assertFailure(beginWriting(secondRun), RestoreRefusedException.class, "--resume");
     assertFailure(
         secondRun.beginWriting("other", "/backup", true),
@@ -123,7 +124,7 @@ class RestoreRaceTest extends ScriptedClusterFixture {
     FrameRule locks = holdPhase(Phase.CHECKING);
     CompletableFuture<RestoreRecord> start = beginWriting(run);
     waitForFrame(locks);
-    RestoreRun secondRun = connect().createRestoreRun();
+    RestoreRun secondRun = ToolAccess.getAccess(connect()).createRestoreRun();
     cluster.waitForResult(beginWriting(secondRun));
     cluster.waitForResult(secondRun.unlockCluster());
 
@@ -136,7 +137,7 @@ class RestoreRaceTest extends ScriptedClusterFixture {
   @Test
   void refusesWritesOfReplacedRunAlsoAfterCompletion() {
     cluster.waitForResult(beginWriting(run));
-    RestoreRun secondRun = connect().createRestoreRun();
+    RestoreRun secondRun = ToolAccess.getAccess(connect()).createRestoreRun();
     cluster.waitForResult(resumeWriting(secondRun));
 
     assertAborted(writeKey(restoreSession, keys.get(1)), AbortReason.RESTORE_IN_PROGRESS);
@@ -159,7 +160,10 @@ class RestoreRaceTest extends ScriptedClusterFixture {
     unlocks.remove();
     assertAborted(writeKey(database, keys.get(1)), AbortReason.RESTORE_IN_PROGRESS);
 
-    assertThat(cluster.waitForResult(connect().createRestoreRun().beginDeleting()).phase())
+    assertThat(
+            cluster
+                .waitForResult(ToolAccess.getAccess(connect()).createRestoreRun().beginDeleting())
+                .phase())
         .isEqualTo(Phase.COMPLETE);
 
     assertThat(readWriteVersionsInNewSession()).doesNotContain(0L);
@@ -175,7 +179,10 @@ class RestoreRaceTest extends ScriptedClusterFixture {
     waitForFrame(locks);
     assertThat(writeKey(database, keys.get(1))).isInstanceOf(CommitResult.Committed.class);
 
-    assertThat(cluster.waitForResult(connect().createRestoreRun().beginDeleting()).phase())
+    assertThat(
+            cluster
+                .waitForResult(ToolAccess.getAccess(connect()).createRestoreRun().beginDeleting())
+                .phase())
         .isEqualTo(Phase.NONE);
 
     locks.releaseFrames();

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOptions;
-import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -202,7 +203,7 @@ class RestoreUnderFaultsTest {
           .connect(DatabaseOptions.DEFAULT)
           .thenCompose(
               session -> {
-                RestoreRun run = session.createRestoreRun();
+                RestoreRun run = ToolAccess.getAccess(session).createRestoreRun();
                 return (isAbandoning
                         ? run.beginDeleting()
                         : run.beginWriting("id", "/backup", true))

@@ -5,12 +5,12 @@ import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ public final class ClusterMonitor implements StoreMonitor {
 
   private static final long POLL_INTERVAL_MILLIS = 1000;
 
-  /** How long a replica keeps reporting a vote in {@link ReplicaStatus#maxUndecidedMillis}. */
+  /** How long a replica keeps reporting a vote in {@link ReplicaDetails#maxUndecidedMillis}. */
   private static final long UNDECIDED_WINDOW_MILLIS = 5000;
 
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(100);
@@ -109,7 +109,7 @@ public final class ClusterMonitor implements StoreMonitor {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       ClusterStatus status = database.getClusterStatus();
       recordUndecidedTime(status);
-      for (ReplicaStatus leader : findLeaders(status)) {
+      for (ReplicaDetails leader : findLeaders(status)) {
         if (leader.undecidedCount() == 0 || leader.maxUndecidedMillis() < elapsedMillis) {
           pendingShardIds.remove(leader.shardId());
         }
@@ -154,7 +154,7 @@ public final class ClusterMonitor implements StoreMonitor {
     }
     lastSampleNumber = sampleNumber;
     for (NodeReport report : status.nodes()) {
-      NodeStatus node = report.status();
+      NodeDetails node = report.status();
       if (node != null) {
         counters.addSample(node.nodeId(), node.counters());
       }
@@ -163,7 +163,7 @@ public final class ClusterMonitor implements StoreMonitor {
 
   private synchronized void recordCollectorPauses(ClusterStatus status) {
     for (NodeReport report : status.nodes()) {
-      NodeStatus node = report.status();
+      NodeDetails node = report.status();
       if (node != null) {
         maxCollectorPauseMillis =
             Math.max(
@@ -174,16 +174,16 @@ public final class ClusterMonitor implements StoreMonitor {
   }
 
   private synchronized void recordUndecidedTime(ClusterStatus status) {
-    for (ReplicaStatus leader : findLeaders(status)) {
+    for (ReplicaDetails leader : findLeaders(status)) {
       maxUndecidedMillis = Math.max(maxUndecidedMillis, leader.maxUndecidedMillis());
     }
   }
 
   /** Omits a resumed or isolated node that has not learned of its successor yet. */
-  private static List<ReplicaStatus> findLeaders(ClusterStatus status) {
-    List<ReplicaStatus> leaders = new ArrayList<>();
+  private static List<ReplicaDetails> findLeaders(ClusterStatus status) {
+    List<ReplicaDetails> leaders = new ArrayList<>();
     for (NodeReport report : status.nodes()) {
-      NodeStatus node = report.status();
+      NodeDetails node = report.status();
       if (node != null) {
         leaders.addAll(node.replicas());
       }
@@ -192,7 +192,7 @@ public final class ClusterMonitor implements StoreMonitor {
     leaders.forEach(replica -> maxTerms.merge(replica.shardId(), replica.term(), Math::max));
     leaders.removeIf(
         replica ->
-            replica.role() != ReplicaStatus.Role.LEADER
+            replica.role() != ReplicaDetails.Role.LEADER
                 || replica.term() < maxTerms.getOrDefault(replica.shardId(), 0L));
     return leaders;
   }

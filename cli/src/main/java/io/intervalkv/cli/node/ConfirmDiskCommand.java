@@ -6,9 +6,9 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.status.NodeDetails;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
-import io.intervalkv.protocol.message.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -33,7 +33,7 @@ final class ConfirmDiskCommand implements Runnable {
       NodeInfo node = NodeChange.findNode(status.map(), nodeName);
       long replicaCount = countWaitingReplicas(status, node);
       if (replicaCount > 0) {
-        database.confirmDisk(node.nodeId());
+        database.getAdministration().confirmDisk(node.nodeId());
       }
       if (clientOptions.isJson) {
         JsonObject fields = new JsonObject();
@@ -58,7 +58,7 @@ final class ConfirmDiskCommand implements Runnable {
             .filter(other -> other.node().nodeId() == node.nodeId())
             .findFirst()
             .orElseThrow();
-    NodeStatus nodeStatus = report.status();
+    NodeDetails nodeStatus = report.status();
     if (nodeStatus == null) {
       throw new DatabaseUnavailableException(
           "node " + node.nodeId() + " is unreachable: " + report.error());

@@ -4,13 +4,13 @@ import io.intervalkv.cli.EnumNames;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.client.status.LoopDetails;
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
-import io.intervalkv.protocol.message.LoopStatus;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -95,7 +95,7 @@ final class ClusterDiagnosis {
   private void checkNode(NodeReport report) {
     NodeInfo node = report.node();
     // The key is empty for a replica that the node did not report.
-    Map<Optional<ReplicaStatus.Role>, List<Integer>> shardIdsByRole = new LinkedHashMap<>();
+    Map<Optional<ReplicaDetails.Role>, List<Integer>> shardIdsByRole = new LinkedHashMap<>();
     for (ShardHealth shard : shards) {
       shard.replicas().stream()
           .filter(replica -> replica.node().nodeId() == node.nodeId() && !replica.isHealthy())
@@ -114,7 +114,7 @@ final class ClusterDiagnosis {
                   EnumNames.formatName(node.state()),
                   status.map().listHostedShards(node.nodeId()).size()));
     }
-    NodeStatus nodeStatus = report.status();
+    NodeDetails nodeStatus = report.status();
     if (nodeStatus != null) {
       shardIdsByRole.forEach(
           (role, shardIds) ->
@@ -150,7 +150,7 @@ final class ClusterDiagnosis {
     }
   }
 
-  private static String describeRole(ReplicaStatus.Role role) {
+  private static String describeRole(ReplicaDetails.Role role) {
     return switch (role) {
       case CANDIDATE -> "knows no leader of";
       case RECOVERING -> "does not vote yet in";
@@ -160,8 +160,8 @@ final class ClusterDiagnosis {
     };
   }
 
-  private void checkLoops(NodeInfo node, List<LoopStatus> loops) {
-    if (loops.stream().anyMatch(LoopStatus::isStopping)) {
+  private void checkLoops(NodeInfo node, List<LoopDetails> loops) {
+    if (loops.stream().anyMatch(LoopDetails::isStopping)) {
       addFinding(Kind.NODE_STOPPING, node, "is handing over its leaderships");
     }
     List<Integer> peerIds =
@@ -178,13 +178,13 @@ final class ClusterDiagnosis {
     checkLimit(
         Kind.STORAGE_SLOW,
         node,
-        loops.stream().mapToLong(LoopStatus::storageDelayMicros),
+        loops.stream().mapToLong(LoopDetails::storageDelayMicros),
         SLOW_DELAY_MICROS,
         "waits %d ms for its disk on average");
     checkLimit(
         Kind.LOOP_SLOW,
         node,
-        loops.stream().mapToLong(LoopStatus::threadDelayMicros),
+        loops.stream().mapToLong(LoopDetails::threadDelayMicros),
         SLOW_DELAY_MICROS,
         "has an event loop that runs %d ms late on average");
     checkLimit(
@@ -223,7 +223,7 @@ final class ClusterDiagnosis {
   }
 
   private void checkPins() {
-    PinsCommand.listPins(status).stream()
+    status.pins().stream()
         .findFirst()
         .filter(oldest -> oldest.ageMillis() > MAX_PIN_AGE_MILLIS)
         .map(
@@ -282,7 +282,7 @@ final class ClusterDiagnosis {
                 replica ->
                     replica.undecidedCount() > 0
                         && replica.maxUndecidedMillis() > MAX_UNDECIDED_MILLIS)
-            .map(ReplicaStatus::shardId)
+            .map(ReplicaDetails::shardId)
             .toList());
     addFinding(
         Kind.REPLICAS_MOVING,

@@ -8,8 +8,8 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionOptions;
-import io.intervalkv.protocol.message.ReplicaStatus;
-import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.client.status.ReplicaDetails;
+import io.intervalkv.client.status.RestoreDetails;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +21,7 @@ record IncompleteOperation(String operation, String path, String advice) {
   /** Returns null if no restore has locked a shard, and the rows of the jobs cannot be read. */
   static @Nullable List<IncompleteOperation> listOperations(
       Database database, ClusterStatus status, boolean canReadRows) {
-    Optional<RestoreRecord> lock = findRestoreLock(status);
+    Optional<RestoreDetails> lock = findRestoreLock(status);
     if (lock.isPresent()) {
       return List.of(convertLock(lock.get()));
     }
@@ -39,21 +39,21 @@ record IncompleteOperation(String operation, String path, String advice) {
     }
   }
 
-  static Optional<RestoreRecord> findRestoreLock(ClusterStatus status) {
+  static Optional<RestoreDetails> findRestoreLock(ClusterStatus status) {
     return status.nodes().stream()
         .flatMap(report -> Stream.ofNullable(report.status()))
         .flatMap(node -> node.replicas().stream())
-        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+        .filter(replica -> replica.role() == ReplicaDetails.Role.LEADER)
         .flatMap(replica -> Stream.ofNullable(replica.restoreLock()))
-        .max(Comparator.comparingLong(RestoreRecord::sequenceNumber));
+        .max(Comparator.comparingLong(RestoreDetails::sequenceNumber));
   }
 
-  private static IncompleteOperation convertLock(RestoreRecord lock) {
+  private static IncompleteOperation convertLock(RestoreDetails lock) {
     return new IncompleteOperation(
         "restore",
         lock.path(),
         "the cluster refuses applications; if the command has ended, repeat it with "
-            + (lock.phase() == RestoreRecord.Phase.DELETING
+            + (lock.phase() == RestoreDetails.Phase.DELETING
                 ? "--abandon"
                 : "--resume, or delete its rows with --abandon"));
   }

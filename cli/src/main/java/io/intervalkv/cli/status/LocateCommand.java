@@ -12,9 +12,9 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.ReplicaHealth;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,7 +76,7 @@ public final class LocateCommand implements Callable<Integer> {
   }
 
   private static String formatRole(ReplicaHealth replica) {
-    ReplicaStatus.Role role = replica.role();
+    ReplicaDetails.Role role = replica.role();
     return role == null ? "unreachable" : EnumNames.formatName(role);
   }
 }

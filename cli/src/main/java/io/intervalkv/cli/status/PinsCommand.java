@@ -7,11 +7,10 @@ import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.SnapshotToken;
-import io.intervalkv.protocol.message.PinStatus;
+import io.intervalkv.client.status.PinDetails;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -34,7 +33,7 @@ public final class PinsCommand {
       try (Database database = clientOptions.connect()) {
         status = database.getClusterStatus();
       }
-      for (PinStatus pin : listPins(status)) {
+      for (PinDetails pin : status.pins()) {
         if (clientOptions.isJson) {
           ClientOptions.printJson(createPinJson(pin));
         } else {
@@ -77,7 +76,7 @@ public final class PinsCommand {
       try (Database database = clientOptions.connect()) {
         ClusterStatus status = database.getClusterStatus();
         if (listSilentShardIds(status).isEmpty()
-            && listPins(status).stream().noneMatch(pin -> pin.pinId() == pinId)) {
+            && status.pins().stream().noneMatch(pin -> pin.pinId() == pinId)) {
           ErrorReporter.printError("no shard has the pin " + pinIdText);
           return ExitCode.FAILURE;
         }
@@ -94,15 +93,7 @@ public final class PinsCommand {
     }
   }
 
-  /** Returns the pins that the leaders have reported, oldest first. */
-  static List<PinStatus> listPins(ClusterStatus status) {
-    return PinStatus.mergePins(
-        status.nodes().stream()
-            .flatMap(report -> Stream.ofNullable(report.status()))
-            .flatMap(node -> node.pins().stream()));
-  }
-
-  static JsonObject createPinJson(PinStatus pin) {
+  static JsonObject createPinJson(PinDetails pin) {
     JsonObject fields = new JsonObject();
     fields.addProperty("pin_id", HexFormat.of().toHexDigits(pin.pinId()));
     fields.addProperty("age_ms", pin.ageMillis());

@@ -10,11 +10,11 @@ import io.intervalkv.cli.FieldEscaper;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.status.KeyContention;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.PrintableText;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
-import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.time.Duration;
 import java.util.Comparator;
@@ -129,7 +129,7 @@ public final class StatusCommand implements Callable<Integer> {
   private void printText(ClusterStatus status) {
     StatusText.formatStatus(status, isVerbose)
         .forEach(line -> System.out.println(FieldEscaper.escapeText(line)));
-    for (ContendedKey contended : listContendedKeys(status)) {
+    for (KeyContention contended : listContendedKeys(status)) {
       System.out.printf(
           "contended key %s  %d conflicts%n",
           PrintableText.abbreviateKey(contended.key()), contended.conflictCount());
@@ -156,12 +156,12 @@ public final class StatusCommand implements Callable<Integer> {
     return System.nanoTime() + (long) (seconds * 1e9);
   }
 
-  private static List<ContendedKey> listContendedKeys(ClusterStatus status) {
+  private static List<KeyContention> listContendedKeys(ClusterStatus status) {
     return status.nodes().stream()
         .flatMap(report -> Stream.ofNullable(report.status()))
         .flatMap(node -> node.replicas().stream())
         .flatMap(replica -> replica.contendedKeys().stream())
-        .sorted(Comparator.comparingLong(ContendedKey::conflictCount).reversed())
+        .sorted(Comparator.comparingLong(KeyContention::conflictCount).reversed())
         .limit(MAX_CONTENDED_KEY_COUNT)
         .toList();
   }

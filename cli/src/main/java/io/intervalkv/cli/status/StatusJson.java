@@ -6,11 +6,11 @@ import io.intervalkv.cli.EnumNames;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.client.status.KeyContention;
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.protocol.message.ContendedKey;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -18,7 +18,7 @@ import java.util.List;
 final class StatusJson {
   private StatusJson() {}
 
-  static JsonObject createJson(ClusterStatus status, List<ContendedKey> mostContendedKeys) {
+  static JsonObject createJson(ClusterStatus status, List<KeyContention> mostContendedKeys) {
     JsonObject fields = new JsonObject();
     fields.addProperty("cluster_id", HexFormat.of().toHexDigits(status.map().getClusterId()));
     fields.addProperty("epoch", status.map().getEpoch());
@@ -43,7 +43,7 @@ final class StatusJson {
     status.getShardHealth().forEach(shard -> shards.add(createShardJson(shard)));
     fields.add("shards", shards);
     JsonArray pins = new JsonArray();
-    PinsCommand.listPins(status).forEach(pin -> pins.add(PinsCommand.createPinJson(pin)));
+    status.pins().forEach(pin -> pins.add(PinsCommand.createPinJson(pin)));
     fields.add("pins", pins);
     JsonArray contendedKeys = new JsonArray();
     mostContendedKeys.forEach(key -> contendedKeys.add(createContendedKeyJson(status, key)));
@@ -51,7 +51,7 @@ final class StatusJson {
     return fields;
   }
 
-  private static JsonObject createContendedKeyJson(ClusterStatus status, ContendedKey contended) {
+  private static JsonObject createContendedKeyJson(ClusterStatus status, KeyContention contended) {
     Key key = contended.key();
     JsonObject fields = new JsonObject();
     fields.addProperty("key", key.toString());
@@ -83,7 +83,7 @@ final class StatusJson {
 
   private static JsonObject createReportJson(NodeReport report) {
     JsonObject fields = createNodeJson(report.node());
-    NodeStatus status = report.status();
+    NodeDetails status = report.status();
     fields.addProperty("reachable", status != null);
     if (status == null) {
       fields.addProperty("error", report.error());
@@ -93,7 +93,7 @@ final class StatusJson {
     fields.addProperty("leader_count", status.countLeaders());
     fields.addProperty(
         "undecided_count",
-        status.replicas().stream().mapToLong(ReplicaStatus::undecidedCount).sum());
+        status.replicas().stream().mapToLong(ReplicaDetails::undecidedCount).sum());
     JsonObject counters = new JsonObject();
     status.counters().forEach(counters::addProperty);
     fields.add("counters", counters);

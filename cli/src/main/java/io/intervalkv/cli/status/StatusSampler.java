@@ -1,7 +1,7 @@
 package io.intervalkv.cli.status;
 
 import io.intervalkv.client.ClusterStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.client.status.ReplicaDetails;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
@@ -41,7 +41,7 @@ final class StatusSampler {
             shard ->
                 shard.leaderNodeId().isEmpty()
                     || shard.replicas().stream()
-                        .anyMatch(replica -> replica.role() == ReplicaStatus.Role.CANDIDATE))
+                        .anyMatch(replica -> replica.role() == ReplicaDetails.Role.CANDIDATE))
         .map(ClusterStatus.ShardHealth::shardId)
         .collect(Collectors.toSet());
   }

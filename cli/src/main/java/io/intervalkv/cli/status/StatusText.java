@@ -5,11 +5,11 @@ import io.intervalkv.cli.status.ClusterDiagnosis.Finding;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.CounterNames;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.PinStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ final class StatusText {
             (kind, findings) ->
                 addFindings(
                     lines, kind.isProblem ? "problem: " : "warning: ", findings, isVerbose));
-    List<PinStatus> pins = PinsCommand.listPins(status);
+    List<PinDetails> pins = status.pins();
     if (!pins.isEmpty()) {
       lines.add(
           "pin count %d, the oldest for %d s (see 'intervalkv pins list')"
@@ -95,7 +95,7 @@ final class StatusText {
     if (reportsByZone.size() <= MAX_LISTED_NODE_COUNT) {
       reportsByZone.forEach(
           (zone, reports) -> {
-            List<NodeStatus> statuses =
+            List<NodeDetails> statuses =
                 reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
             lines.add(
                 "zone %s  %d of %d nodes reachable, %s"
@@ -106,7 +106,7 @@ final class StatusText {
 
   private static String describeNode(NodeReport report) {
     NodeInfo node = report.node();
-    NodeStatus status = report.status();
+    NodeDetails status = report.status();
     return "node %d  %s  %s  %s%s"
         .formatted(
             node.nodeId(),
@@ -117,7 +117,7 @@ final class StatusText {
   }
 
   private static String describeScrub(NodeReport report) {
-    NodeStatus status = report.status();
+    NodeDetails status = report.status();
     long micros =
         status == null
             ? 0
@@ -127,11 +127,11 @@ final class StatusText {
         : ", scrubbed " + Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(micros));
   }
 
-  private static String describeReplicas(List<NodeStatus> statuses) {
+  private static String describeReplicas(List<NodeDetails> statuses) {
     return "%d replicas, %d leaders"
         .formatted(
             statuses.stream().mapToInt(status -> status.replicas().size()).sum(),
-            statuses.stream().mapToLong(NodeStatus::countLeaders).sum());
+            statuses.stream().mapToLong(NodeDetails::countLeaders).sum());
   }
 
   static String describeShard(ShardHealth shard) {

@@ -11,14 +11,23 @@ import io.intervalkv.cli.ContendedCounter;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.testkit.EmbeddedCluster;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.tls.TlsCredentials;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -98,7 +107,10 @@ class MonitorRoleTest {
   void showsARestoreLockWithoutItsBackup() throws Exception {
     try (EmbeddedCluster lockedCluster = startSingleNode();
         Database client = Database.connect(getConnectString(lockedCluster, AccessRole.CLIENT))) {
-      client.createRestoreRun().beginWriting("secret id", "/secret", false).join();
+      ToolAccess.getAccess(client)
+          .createRestoreRun()
+          .beginWriting("secret id", "/secret", false)
+          .join();
       String connectString = getConnectString(lockedCluster, AccessRole.MONITOR);
 
       CommandResult text = Commands.runClient(connectString, "status");
@@ -122,9 +134,46 @@ class MonitorRoleTest {
   private static MetricsEndpoints startEndpoints(ClusterStatus status) throws Exception {
     NodeSnapshot snapshot =
         new NodeSnapshot(
-            status.map(), 1, status.nodes().getFirst().status(), new TransactionMetrics());
+            status.map(), 1, fetchNodeStatus(status.map().getNode(1)), new TransactionMetrics());
     return new MetricsEndpoints(
         getDirectory(AccessRole.NODE), CompletableFuture.completedFuture(snapshot));
+  }
+
+  /** Returns the wire record that {@code node} sends to the role client. */
+  private static NodeStatus fetchNodeStatus(NodeInfo node) throws Exception {
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+    ShardRequester.ReplyHandler handler =
+        new ShardRequester.ReplyHandler() {
+          @Override
+          public void handleReply(Reply reply) {
+            result.complete(reply);
+          }
+
+          @Override
+          public void handleTimeout(String lastError) {
+            result.completeExceptionally(new AssertionError(lastError));
+          }
+        };
+    long timeoutNanos = Duration.ofMinutes(1).toNanos();
+    TlsDirectory tls = TlsDirectory.openIfPresent(getDirectory(AccessRole.CLIENT));
+    try (NettyEventLoop loop =
+        new NettyEventLoop("status", true, tls, result::completeExceptionally)) {
+      loop.execute(
+          () ->
+              ShardRouter.connect(
+                  loop,
+                  loop,
+                  new ConnectString(List.of(node.address())),
+                  timeoutNanos,
+                  router ->
+                      router.sendToNode(
+                          node.nodeId(),
+                          new Request.GetStatus(),
+                          loop.getMonotonicNanos() + timeoutNanos,
+                          handler),
+                  (_, details) -> handler.handleTimeout(details)));
+      return ((Reply.StatusReply) result.get()).status();
+    }
   }
 
   private static String fetchMetrics(MetricsEndpoints endpoints, AccessRole role) {

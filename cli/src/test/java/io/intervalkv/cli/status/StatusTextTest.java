@@ -3,6 +3,9 @@ package io.intervalkv.cli.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.status.LoopDetails;
+import io.intervalkv.client.status.NodeDetails;
+import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -11,9 +14,6 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.message.LoopStatus;
-import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class StatusTextTest {
   private static final int NODE_COUNT = 90;
   private static final int SHARD_COUNT = 300;
-  private static final LoopStatus HEALTHY_LOOP = new LoopStatus(1, false, 0, 0, 0, 0, List.of());
+  private static final LoopDetails HEALTHY_LOOP = new LoopDetails(1, false, 0, 0, 0, 0, List.of());
 
   private final List<NodeInfo> nodes =
       new ArrayList<>(
@@ -41,8 +41,8 @@ class StatusTextTest {
       new ArrayList<>(
           IntStream.rangeClosed(0, SHARD_COUNT).mapToObj(StatusTextTest::createShard).toList());
   private final Set<Integer> stoppedNodeIds = new HashSet<>();
-  private final Map<Integer, ReplicaStatus.Role> rolesByNodeId = new HashMap<>();
-  private final Map<Integer, LoopStatus> loopsByNodeId = new HashMap<>();
+  private final Map<Integer, ReplicaDetails.Role> rolesByNodeId = new HashMap<>();
+  private final Map<Integer, LoopDetails> loopsByNodeId = new HashMap<>();
 
   @Test
   void summarizesAHealthyClusterByZone() {
@@ -97,7 +97,7 @@ class StatusTextTest {
   void countsNoLaggingReplicaAndNoSharedZone() {
     nodes.set(1, new NodeInfo(2, new NodeAddress("db2", 7400), "zone1", 1));
     assertThat(formatLines()).contains("tolerated failure count 1, tolerated zone failure count 0");
-    rolesByNodeId.put(5, ReplicaStatus.Role.LAGGING);
+    rolesByNodeId.put(5, ReplicaDetails.Role.LAGGING);
     assertThat(formatLines())
         .contains("tolerated failure count 0, tolerated zone failure count 0")
         .anyMatch(
@@ -118,7 +118,7 @@ class StatusTextTest {
                     Endpoints.createEndpoint(3, 0), Endpoints.createEndpoint(6, 0), false)));
     nodes.add(new NodeInfo(200, new NodeAddress("old", 7400), "zone1", 1).withIsDown(true));
     stoppedNodeIds.add(200);
-    loopsByNodeId.put(7, new LoopStatus(1, false, 0, 40_000, 30_000, -3_000_000, List.of(8, 200)));
+    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 40_000, 30_000, -3_000_000, List.of(8, 200)));
 
     assertThat(createStatus().isHealthy()).isTrue();
     assertThat(ClusterDiagnosis.listFindings(createStatus()))
@@ -136,7 +136,7 @@ class StatusTextTest {
   @Test
   void samplesAgainDuringATransferButReportsAnOutage() throws InterruptedException {
     ClusterStatus healthy = createStatus();
-    rolesByNodeId.put(1, ReplicaStatus.Role.CANDIDATE);
+    rolesByNodeId.put(1, ReplicaDetails.Role.CANDIDATE);
     ClusterStatus leaderless = createStatus();
     assertThat(StatusSampler.sampleStatus(List.of(leaderless, healthy).iterator()::next))
         .isSameAs(healthy);
@@ -160,16 +160,16 @@ class StatusTextTest {
     if (stoppedNodeIds.contains(nodeId)) {
       return new ClusterStatus.NodeReport(node, null, "refused");
     }
-    List<ReplicaStatus> replicas = new ArrayList<>();
+    List<ReplicaDetails> replicas = new ArrayList<>();
     for (ShardInfo shard : shards) {
       int index = shard.listMembers().indexOf(Endpoints.createEndpoint(nodeId, 0));
-      ReplicaStatus.Role role =
+      ReplicaDetails.Role role =
           index == 0
-              ? ReplicaStatus.Role.LEADER
-              : index < 3 ? ReplicaStatus.Role.FOLLOWER : ReplicaStatus.Role.RECOVERING;
+              ? ReplicaDetails.Role.LEADER
+              : index < 3 ? ReplicaDetails.Role.FOLLOWER : ReplicaDetails.Role.RECOVERING;
       if (index >= 0) {
         replicas.add(
-            new ReplicaStatus(
+            new ReplicaDetails(
                 shard.shardId(),
                 rolesByNodeId.getOrDefault(nodeId, role),
                 1,
@@ -183,7 +183,7 @@ class StatusTextTest {
     }
     return new ClusterStatus.NodeReport(
         node,
-        new NodeStatus(
+        new NodeDetails(
             nodeId, List.of(loopsByNodeId.getOrDefault(nodeId, HEALTHY_LOOP)), replicas, Map.of()),
         null);
   }

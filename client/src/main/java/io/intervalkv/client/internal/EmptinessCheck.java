@@ -3,7 +3,7 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
-import io.intervalkv.client.RestoreRun;
+import io.intervalkv.client.tooling.RestoreRun;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;

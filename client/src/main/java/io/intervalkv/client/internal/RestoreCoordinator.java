@@ -2,8 +2,8 @@ package io.intervalkv.client.internal;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.intervalkv.client.RestoreRefusedException;
-import io.intervalkv.client.RestoreRun;
+import io.intervalkv.client.tooling.RestoreRefusedException;
+import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.util.concurrent.CompletableFuture;

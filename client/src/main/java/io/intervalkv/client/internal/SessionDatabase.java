@@ -1,13 +1,11 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.Administration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.IdempotencyKey;
-import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.PinnedSnapshot;
-import io.intervalkv.client.RestoreRun;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.SnapshotFreshness;
@@ -17,10 +15,6 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
-import io.intervalkv.client.UndecidedTransactions;
-import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.NodeState;
-import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Implements the public methods of a session. */
 final class SessionDatabase implements Database {
   private final Session session;
+  private final Administration administration;
 
   SessionDatabase(Session session) {
     this.session = session;
+    this.administration = new SessionAdministration(session);
   }
 
   @Override
@@ -185,65 +181,8 @@ final class SessionDatabase implements Database {
   }
 
   @Override
-  public ClusterStatus getClusterStatus() {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(getClusterStatusAsync());
-  }
-
-  @Override
-  public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
-    CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> new StatusQuery(session, result).sendRequests());
-    return ClientFuture.wrapCall(session, result);
-  }
-
-  @Override
-  public ClusterMap setNodeState(int nodeId, NodeState state) {
-    session.checkBlockingAllowed();
-    Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
-    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> new NodeStateCall(session, result).sendRequest(request));
-    return Futures.awaitResult(result);
-  }
-
-  @Override
-  public void confirmDisk(int nodeId) {
-    session.checkBlockingAllowed();
-    if (!getClusterMap().hasNode(nodeId)) {
-      throw new IllegalArgumentException("the cluster has no node " + nodeId);
-    }
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    session.submitOperation(
-        result, () -> new DiskConfirmation(nodeId, result).sendRequest(session));
-    Futures.awaitResult(result);
-  }
-
-  @Override
-  public UndecidedTransactions listUndecidedTransactions(Duration minAge) {
-    if (minAge.isNegative()) {
-      throw new IllegalArgumentException("minAge=" + minAge + " is negative");
-    }
-    session.checkBlockingAllowed();
-    long minAgeMillis = minAge.toMillis();
-    CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
-    session.submitOperation(
-        result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
-    return Futures.awaitResult(result);
-  }
-
-  @Override
-  public RestoreRun createRestoreRun() {
-    return new RestoreCoordinator(session);
-  }
-
-  @Override
-  public ClusterMap getClusterMap() {
-    return session.getPublishedMap();
-  }
-
-  @Override
-  public NetworkCounters getNetworkCounters() {
-    return session.getNetworkCounters();
+  public Administration getAdministration() {
+    return administration;
   }
 
   void closeAfterMismatch(String message) {

@@ -2,8 +2,10 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
+import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -19,6 +21,7 @@ final class StatusQuery {
   private final Session session;
   private final CompletableFuture<ClusterStatus> result;
   private final Map<Integer, NodeReport> reportsByNodeId = new HashMap<>();
+  private final List<PinStatus> reportedPins = new ArrayList<>();
   private int pendingCount;
 
   StatusQuery(Session session, CompletableFuture<ClusterStatus> result) {
@@ -44,10 +47,13 @@ final class StatusQuery {
           new ShardRequester.ReplyHandler() {
             @Override
             public void handleReply(Reply reply) {
-              addReport(
-                  reply instanceof Reply.StatusReply statusReply
-                      ? new NodeReport(node, statusReply.status(), null)
-                      : new NodeReport(node, null, Replies.describeUnexpected(reply)));
+              if (reply instanceof Reply.StatusReply statusReply) {
+                reportedPins.addAll(statusReply.status().pins());
+                addReport(
+                    new NodeReport(node, StatusConverter.convertNode(statusReply.status()), null));
+              } else {
+                addReport(new NodeReport(node, null, Replies.describeUnexpected(reply)));
+              }
             }
 
             @Override
@@ -74,6 +80,10 @@ final class StatusQuery {
       NodeReport report = Objects.requireNonNull(reportsByNodeId.get(node.nodeId()));
       reports.add(new NodeReport(node, report.status(), report.error()));
     }
-    result.complete(new ClusterStatus(map, reports));
+    List<PinDetails> pins =
+        PinStatus.mergePins(reportedPins.stream()).stream()
+            .map(StatusConverter::convertPin)
+            .toList();
+    result.complete(new ClusterStatus(map, reports, pins));
   }
 }

@@ -2,6 +2,7 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.UndecidedTransactions;
+import io.intervalkv.client.status.VoteDetails;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class UndecidedQuery {
   private final Session session;
   private final CompletableFuture<UndecidedTransactions> result;
-  private final Map<AttemptId, Map<Integer, UndecidedVote>> votesById = new LinkedHashMap<>();
+  private final Map<AttemptId, Map<Integer, VoteDetails>> votesById = new LinkedHashMap<>();
   private final Map<Integer, String> errorsByShardId = new TreeMap<>();
   private int omittedVoteCount;
   private int pendingCount;
@@ -71,7 +72,9 @@ final class UndecidedQuery {
       if (reply instanceof Reply.UndecidedReply undecided) {
         omittedVoteCount += undecided.omittedCount();
         for (UndecidedVote vote : undecided.votes()) {
-          votesById.computeIfAbsent(vote.id(), id -> new TreeMap<>()).put(shardId, vote);
+          votesById
+              .computeIfAbsent(vote.id(), id -> new TreeMap<>())
+              .put(shardId, StatusConverter.convertVote(vote));
         }
         finishShard();
       } else {

@@ -38,10 +38,6 @@ public record NodeStatus(
         nodeId, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
   }
 
-  public long countLeaders() {
-    return replicas.stream().filter(replica -> replica.role() == ReplicaStatus.Role.LEADER).count();
-  }
-
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(nodeId);

@@ -1,5 +1,6 @@
-package io.intervalkv.client;
+package io.intervalkv.client.tooling;
 
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import java.util.concurrent.CompletableFuture;

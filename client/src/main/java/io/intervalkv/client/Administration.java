@@ -1,0 +1,48 @@
+package io.intervalkv.client;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Inspects and changes a cluster through one session. See {@link Database#getAdministration}. */
+public interface Administration {
+  /** Asks all nodes for their status. A node that does not answer is reported with an error. */
+  ClusterStatus getClusterStatus();
+
+  CompletableFuture<ClusterStatus> getClusterStatusAsync();
+
+  /**
+   * Starts or cancels the drain or the removal of a node. With TLS, only administrators may call
+   * it. Repeating a call has no further effect.
+   *
+   * @return the map after the change; the replicas move afterwards
+   * @throws DatabaseException if the cluster refuses the change
+   * @throws DatabaseUnavailableException after a timeout; the change may have been made
+   */
+  ClusterMap setNodeState(int nodeId, NodeState state);
+
+  /**
+   * Lets the restarted replicas of a node vote although a member of their shards is unreachable. It
+   * affects only the replicas that wait now, ends with the node's process, and needs no leader of
+   * any shard. With TLS, only administrators may call it.
+   *
+   * <p>The caller asserts that the node's disk holds everything that the node has acknowledged, and
+   * that no other process has its id. <b>A false assertion can lose commits.</b>
+   *
+   * @throws DatabaseUnavailableException after a timeout; the disk may have been confirmed
+   */
+  void confirmDisk(int nodeId);
+
+  /**
+   * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link
+   * Database#getOutcome}, it resolves none of them. With TLS it needs the administrator role.
+   */
+  UndecidedTransactions listUndecidedTransactions(Duration minAge);
+
+  /** Returns the newest cluster map that this session has loaded. */
+  ClusterMap getClusterMap();
+
+  /** Returns the totals of the session's event loop; zeros if it has no real sockets. */
+  NetworkCounters getNetworkCounters();
+}

@@ -1,0 +1,84 @@
+package io.intervalkv.client.internal;
+
+import io.intervalkv.client.Administration;
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.UndecidedTransactions;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Implements the administrative methods of a session. */
+final class SessionAdministration implements Administration, ToolAccess {
+  private final Session session;
+
+  SessionAdministration(Session session) {
+    this.session = session;
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(getClusterStatusAsync());
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
+    CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
+    session.submitOperation(result, () -> new StatusQuery(session, result).sendRequests());
+    return ClientFuture.wrapCall(session, result);
+  }
+
+  @Override
+  public ClusterMap setNodeState(int nodeId, NodeState state) {
+    session.checkBlockingAllowed();
+    Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
+    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+    session.submitOperation(result, () -> new NodeStateCall(session, result).sendRequest(request));
+    return Futures.awaitResult(result);
+  }
+
+  @Override
+  public void confirmDisk(int nodeId) {
+    session.checkBlockingAllowed();
+    if (!getClusterMap().hasNode(nodeId)) {
+      throw new IllegalArgumentException("the cluster has no node " + nodeId);
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    session.submitOperation(
+        result, () -> new DiskConfirmation(nodeId, result).sendRequest(session));
+    Futures.awaitResult(result);
+  }
+
+  @Override
+  public UndecidedTransactions listUndecidedTransactions(Duration minAge) {
+    if (minAge.isNegative()) {
+      throw new IllegalArgumentException("minAge=" + minAge + " is negative");
+    }
+    session.checkBlockingAllowed();
+    long minAgeMillis = minAge.toMillis();
+    CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
+    session.submitOperation(
+        result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
+    return Futures.awaitResult(result);
+  }
+
+  @Override
+  public RestoreRun createRestoreRun() {
+    return new RestoreCoordinator(session);
+  }
+
+  @Override
+  public ClusterMap getClusterMap() {
+    return session.getPublishedMap();
+  }
+
+  @Override
+  public NetworkCounters getNetworkCounters() {
+    return session.getNetworkCounters();
+  }
+}

@@ -1,0 +1,23 @@
+package io.intervalkv.client.status;
+
+import java.util.List;
+
+/**
+ * The state of one started event loop.
+ *
+ * @param mapEpoch the epoch of its cluster map
+ * @param isStopping whether the node hands over its leaderships before a shutdown
+ * @param busyMicros the total time for which the loop has not been waiting for work
+ * @param storageDelayMicros the recent mean wait for its log and its state store
+ * @param threadDelayMicros the recent mean wait for its thread, which is busy or stalled
+ * @param clockOffsetMicros the node's wall clock minus the cluster time
+ * @param unresponsiveNodeIds the nodes that share a shard with this loop, and do not answer it
+ */
+public record LoopDetails(
+    long mapEpoch,
+    boolean isStopping,
+    long busyMicros,
+    long storageDelayMicros,
+    long threadDelayMicros,
+    long clockOffsetMicros,
+    List<Integer> unresponsiveNodeIds) {}

@@ -1,0 +1,45 @@
+package io.intervalkv.client.status;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replica.
+ *
+ * @param undecidedCount votes in the applied log that have no decision
+ * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
+ *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
+ * @param contendedKeys the most contended keys, in descending order; empty unless it is the leader
+ * @param restoreLock null unless a restore locks the shard
+ */
+public record ReplicaDetails(
+    int shardId,
+    Role role,
+    long term,
+    long commitIndex,
+    long appliedIndex,
+    int undecidedCount,
+    long maxUndecidedMillis,
+    List<KeyContention> contendedKeys,
+    @Nullable RestoreDetails restoreLock) {
+  /** What a replica contributes to its shard. */
+  public enum Role {
+    /** Serves requests. */
+    LEADER,
+    /** Votes, and is in contact with a leader. */
+    FOLLOWER,
+    /** Votes, but knows no serving leader. */
+    CANDIDATE,
+    /** Does not vote until it has caught up. */
+    RECOVERING,
+    /** Votes and knows a leader, but is seconds behind it, or has not caught up since its start. */
+    LAGGING,
+    /** Has met a checksum error in its state, and serves nothing until that is repaired. */
+    DAMAGED;
+
+    /** Returns whether the replica could take part in a commit at once. */
+    public boolean isHealthy() {
+      return this == LEADER || this == FOLLOWER;
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.intervalkv.client.tooling;
+
+import io.intervalkv.client.Database;
+
+/** The operations of a session that expose wire records, and that applications must not call. */
+public interface ToolAccess {
+  /** Returns the access to {@code database}, which must be a session of this library. */
+  static ToolAccess getAccess(Database database) {
+    if (database.getAdministration() instanceof ToolAccess access) {
+      return access;
+    }
+    throw new IllegalArgumentException(
+        "database has the unsupported class " + database.getClass().getName());
+  }
+
+  /** Sends no request. */
+  RestoreRun createRestoreRun();
+}
