@@ -57,3 +57,9 @@ Both waits are guesses, not tuned. A seed that is slower than that can only caus
 It used to give `--join` to all nodes once the cluster had formed. Without that, and with flags that name no other node, 31 of 2,500 seeds failed,
 because the final check required each non-member to stop. An empty non-member that lists no running member has no source for that fact, so
 the check now exempts exactly that case; members get no exemption. The new fault also no longer hits nodes that have not joined yet. Seeds 1 to 2,000 then passed.
+
+## Review
+
+A mismatch that arrived after `connect` had returned was only logged, so a pause of 100 ms decided whether a client refused or served.
+The session now closes with `ClusterMismatchException`, and a gateway exits. With a real second cluster under SIGSTOP, a session failed if that cluster
+resumed within 1.5 s after `connect`, and not after 3.5 s, when the connection attempt had ended. Only `cluster-id` protects against a cluster that does not answer.

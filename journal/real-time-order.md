@@ -76,3 +76,8 @@ of 4 ms; at 0.2 ms it fails. `verify` for 30 s with the 8 ms delay found 24 `REA
 Measured wall clocks would be unsound after a jump, when the cluster time stays ahead of them. So `verify` bounds the cluster times. That cannot
 notice a cluster time that is wrong although the wall clocks agree; a stated skew does, and a temporary cluster states 0. The median gap that was checked:
 0.6 ms stated, 17 ms measured with equal clocks on a busy machine, and 33 ms with offsets up to 65 ms, one jump of 1 h, and 45 s on all nodes and back. All three passed.
+
+## Review
+
+Closing a session ran its delayed tasks at once, and so acknowledged versions early. Waiting in `close` would block for up to the skew bound. The calls now fail
+like any other pending call, and a commit reports an unknown outcome.

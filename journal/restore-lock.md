@@ -55,3 +55,10 @@ So the directories get the mode 0700. A directory with the sticky bit is left al
 
 Backup files beyond the 512 that stay open are synced after each page, through the descriptor that wrote it. Manifests and checkpoints had
 the same defect: they were closed, opened again and then synced. The log, `AtomicFile` and certificates already sync through the writing descriptor.
+
+## Review
+
+- An idempotent request that failed on the new, empty cluster left a fence row. No user can delete it, so every restore was refused. The emptiness check now ignores fences; the backup's row replaces one.
+- `status` called a locked cluster healthy. It now exits with 4. `/ready` is unchanged, because the restore itself may connect through a load balancer.
+- A restore stays with the role `client`. `RestoreRun` locks only after an emptiness check, and deletes only from `WRITING`, which needs a second one under the lock. A program that
+  sends its own records could lock a live cluster, but that role can also delete every row. Releasing another session's pin makes its backup fail, and never wrong.

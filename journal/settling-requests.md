@@ -49,3 +49,13 @@ The third attempt renewed its intents from a timer, whatever its body did. It no
 every call would let a polling loop hold its keys. Counting a pending read would let one unavailable shard block keys on the others. The renewed lease
 changed from 130 to 400 ms, depending on the round trip, to 250 ms: with the renewal interval of 50 ms, that is the documented 300 ms. A body that computes for longer
 than that between two accesses can lose every conflict.
+
+## Review
+
+A second reader found three counterexamples.
+
+| Case | Before | Now |
+|---|---|---|
+| A repetition on a closed session, as after a `close` that made the first call's outcome unknown | `IllegalStateException`, which means "has not committed" | `UnsettledRequestException`. A retry loop without a deadline now never ends on that session; a wrong answer is worse |
+| The decoder of a stored result throws | Its own exception, for a committed request | The same exception as the cause of an `UnsettledRequestException` |
+| A third attempt polls one range every 30 ms for 3 s | Each scan counted as progress, and a writer waited 3,512 ms. Behind a sleeping body it waited 310 ms, its own commit included | A repeated range neither claims nor renews |
