@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param damagedOffsets the offsets of the damaged records in the batch
  */
 record DamagedBatch(BatchFormat.Batch batch, Set<Long> damagedOffsets) {
+  /** The size of the largest shard id as a varint. It follows the type byte of a record. */
+  private static final int MAX_GROUP_ID_BYTES = 3;
+
   /** Returns null unless the checksums prove that nothing but entries is damaged. Blocks. */
   static @Nullable DamagedBatch readBatch(Segment segment, long fileOffset) {
     SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
@@ -51,7 +54,27 @@ record DamagedBatch(BatchFormat.Batch batch, Set<Long> damagedOffsets) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int storedChecksum = buffer.getInt(start + checkedBytes);
     int difference = storedChecksum ^ Checksums.computeCrc32c(bytes, start, checkedBytes);
-    buffer.putInt(start + checkedBytes, storedChecksum ^ Integer.reverseBytes(difference));
+    if (difference != 0 && !restoreGroupId(bytes, start, checkedBytes, storedChecksum)) {
+      buffer.putInt(start + checkedBytes, storedChecksum ^ Integer.reverseBytes(difference));
+    }
     return difference != 0;
+  }
+
+  /**
+   * Corrects the record and returns true if one byte of its group id is its only damage. The loss
+   * would otherwise be attributed to another group, which may have the same position.
+   */
+  private static boolean restoreGroupId(
+      byte[] bytes, int start, int checkedBytes, int storedChecksum) {
+    for (int offset = start + 1; offset <= start + MAX_GROUP_ID_BYTES; offset++) {
+      // The last increment restores the stored byte.
+      for (int incrementCount = 0; incrementCount < 1 << Byte.SIZE; incrementCount++) {
+        bytes[offset]++;
+        if (Checksums.computeCrc32c(bytes, start, checkedBytes) == storedChecksum) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

@@ -55,6 +55,10 @@ final class GroupLog {
     return index > baseIndex && index <= lastIndex + 1;
   }
 
+  boolean canAppendAt(long index, long previousTerm) {
+    return canAppendAt(index) && getTerm(index - 1) == previousTerm;
+  }
+
   /** Returns the term at {@code index}, which is the base index or that of a stored entry. */
   long getTerm(long index) {
     return index == lastIndex

@@ -44,6 +44,18 @@ final class GroupLogStore implements RaftLogStore {
     int start = writer.getSize();
     LogRecords.writeEntry(writer, groupId, entry, group.getTerm(entry.index() - 1));
     group.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
+    repeatHardStateIfNewer(writer, entry.term());
+  }
+
+  /**
+   * Recovery keeps a group whose log continues after a damaged batch, which may have held the hard
+   * state. A position of the current term implies that term, and rules out a second vote in it. A
+   * position of an earlier term does not.
+   */
+  private void repeatHardStateIfNewer(BinaryWriter writer, long positionTerm) {
+    if (group.hardState.term() > positionTerm) {
+      LogRecords.writeHardState(writer, groupId, group.hardState);
+    }
   }
 
   @Override
@@ -54,8 +66,10 @@ final class GroupLogStore implements RaftLogStore {
 
   @Override
   public void resetLog(LogPosition position) {
-    LogRecords.writeReset(startRecord(), groupId, position);
+    BinaryWriter writer = startRecord();
+    LogRecords.writeReset(writer, groupId, position);
     group.resetTo(position);
+    repeatHardStateIfNewer(writer, position.term());
   }
 
   @Override

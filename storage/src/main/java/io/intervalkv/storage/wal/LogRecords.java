@@ -187,8 +187,10 @@ final class LogRecords {
     int recordSize = (int) (endAddress - reader.getRemainingBytes() - address);
     if (!filter.isIntact(address, recordSize)) {
       GroupLog damagedGroup = state.groups.get(groupId);
-      // An unknown id may itself be damaged.
-      (damagedGroup == null ? state.groups.values() : List.of(damagedGroup))
+      // The id may itself be damaged, unless the record's position belongs to that group.
+      (damagedGroup != null && damagedGroup.canAppendAt(index, previousTerm)
+              ? List.of(damagedGroup)
+              : state.groups.values())
           .forEach(group -> group.isEndKnown = false);
       return;
     }
@@ -197,7 +199,7 @@ final class LogRecords {
     }
     GroupLog group = state.getOrCreateGroup(groupId);
     group.isEndKnown = true;
-    if (!group.canAppendAt(index) || group.getTerm(index - 1) != previousTerm) {
+    if (!group.canAppendAt(index, previousTerm)) {
       // The preceding entry was in a recycled segment, or is damaged.
       group.resetTo(new LogPosition(index - 1, previousTerm));
     }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,7 @@ class LogDamageTest {
   private static final List<Integer> GROUP_IDS = List.of(1, 2, 3);
   private static final int ENTRY_COUNT = 8;
   private static final int PAYLOAD_BYTES = 60;
+  private static final int ENTRY_HEADER_BYTES = 7;
   private static final HardState HARD_STATE = new HardState(1, 2);
 
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -87,6 +89,42 @@ class LogDamageTest {
             createEntries(2).subList((int) entry.index(), ENTRY_COUNT));
       }
     }
+  }
+
+  /** The damaged id is that of group 3, whose later entry shows that it has lost nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsGroupWhoseLastEntryHasADamagedGroupId(boolean isIndexDamaged) {
+    LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
+    appendBatch(2, entry);
+    appendBatch(3, createEntry(ENTRY_COUNT + 1, 3, PAYLOAD_BYTES));
+    byte[] idAndIndex = {3, (byte) (isIndexDamaged ? 99 : entry.index())};
+    overwriteRecord(entry, 1, idAndIndex);
+
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).isEqualTo(isIndexDamaged ? Set.of(1, 2) : Set.of(2));
+  }
+
+  /** A follower that catches up stores entries and snapshots of terms before its current one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsHardStateOfSkippedBatchIfTheLogContinuesInAnEarlierTerm(boolean isReset) {
+    HardState hardState = new HardState(7, 3, 7);
+    log.getLogStore(2).saveHardState(hardState);
+    LogEntry skippedEntry = createEntry(ENTRY_COUNT + 1, 1, PAYLOAD_BYTES);
+    appendBatch(1, skippedEntry);
+    if (isReset) {
+      log.getLogStore(2).resetLog(new LogPosition(ENTRY_COUNT, 2));
+      scheduler.runUntilIdle();
+    } else {
+      appendBatch(2, createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES));
+    }
+    byte[] unknownRecordType = {99};
+    overwriteRecord(skippedEntry, 0, unknownRecordType);
+
+    reopenLog(directory, ENTRY_COUNT);
+    assertThat(lostGroupIds).containsExactly(1, 3);
+    assertThat(log.takeRecoveredLog(2).hardState()).isEqualTo(hardState);
   }
 
   @Test
@@ -159,6 +197,11 @@ class LogDamageTest {
     scheduler.runUntilIdle();
   }
 
+  private void appendBatch(int groupId, LogEntry entry) {
+    log.getLogStore(groupId).appendEntry(entry);
+    scheduler.runUntilIdle();
+  }
+
   private void assertComplete(int groupId) {
     assertSameEntries(log.takeRecoveredLog(groupId).entries(), createEntries(groupId));
   }
@@ -180,10 +223,25 @@ class LogDamageTest {
   }
 
   private void corruptPayload(InMemoryDirectory target, LogEntry entry) {
+    findPayload(entry, (name, offset) -> target.corruptByte(name, offset + entry.index()));
+  }
+
+  private void overwriteRecord(LogEntry entry, int recordOffset, byte[] bytes) {
+    findPayload(
+        entry,
+        (name, offset) -> {
+          try (StorageFile file = directory.openFile(name)) {
+            file.writeBytes(offset - ENTRY_HEADER_BYTES + recordOffset, bytes, 0, bytes.length);
+          }
+        });
+  }
+
+  /** Passes the file name and the offset of the payload of {@code entry} to {@code action}. */
+  private void findPayload(LogEntry entry, ObjIntConsumer<String> action) {
     for (String name : directory.listFiles()) {
       int offset = readFile(name).indexOf(new String(entry.payload(), StandardCharsets.ISO_8859_1));
       if (offset >= 0) {
-        target.corruptByte(name, offset + entry.index());
+        action.accept(name, offset);
       }
     }
   }
