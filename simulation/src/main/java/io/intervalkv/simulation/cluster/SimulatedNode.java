@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.formation.NodeReplacedException;
@@ -60,6 +61,7 @@ public final class SimulatedNode {
   private final Set<Integer> damagedShardIds = new TreeSet<>();
   private boolean isLost;
   private boolean isRemoved;
+  private int removedNodeId;
   private boolean isReplaced;
 
   /** Whether a second disk with this node's id is in use. */
@@ -117,6 +119,14 @@ public final class SimulatedNode {
   /** Returns whether the last process has stopped because the node was removed. */
   public boolean isRemoved() {
     return isRemoved;
+  }
+
+  /**
+   * Returns whether {@code member}, which has this machine's address, never runs again: the machine
+   * is lost, or has stopped on the volume of an earlier, removed member.
+   */
+  public boolean isMemberLost(NodeInfo member) {
+    return isLost || (isRemoved && removedNodeId != member.nodeId());
   }
 
   /** Returns whether the last process has stopped because another one was admitted. */
@@ -387,6 +397,8 @@ public final class SimulatedNode {
     } else {
       trace.recordEvent("node.stopped_after_removal", machine);
       isRemoved = true;
+      removedNodeId =
+          NodeRecordFile.readIntactRecord(disk.nodeDirectory()).map(NodeRecord::nodeId).orElse(0);
     }
   }
 
