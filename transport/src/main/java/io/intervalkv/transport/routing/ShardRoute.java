@@ -157,6 +157,9 @@ final class ShardRoute implements ShardCapacity {
     if (silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
+    if (requests.isEmpty()) {
+      nextScanNanos = Long.MAX_VALUE;
+    }
     requests.addLast(request);
     pendingBytes += request.sizeBytes;
     nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
@@ -258,6 +261,16 @@ final class ShardRoute implements ShardCapacity {
       lastSearchNanos = 0;
       searchIfDue(nowNanos);
     }
+  }
+
+  /** Returns the time before which a sweep has nothing to do; 0 while the leader is unknown. */
+  long getSweepDueNanos() {
+    if (requests.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return leader == null
+        ? 0
+        : Math.min(nextScanNanos, silenceStartNanos + getExpectedDelayNanos());
   }
 
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * one event loop. {@link ShardRoute} describes how it finds a leader.
  */
 public final class ShardRouter implements ShardRequester {
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -42,6 +41,7 @@ public final class ShardRouter implements ShardRequester {
   private final SaturationMeter saturation;
   private final LatencyEstimator latency = new LatencyEstimator();
   private final RequestTable requests = new RequestTable();
+  private final SweepTimer sweepTimer;
   private final ChannelPool channels;
   private final ClusterMapRefresher refresher;
   private final Map<Integer, ShardRoute> routesByNodeId = new LinkedHashMap<>();
@@ -52,7 +52,6 @@ public final class ShardRouter implements ShardRequester {
   private @Nullable SeedComparison seedComparison;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
-  private boolean isSweepScheduled;
   private boolean isClosed;
 
   /**
@@ -73,6 +72,7 @@ public final class ShardRouter implements ShardRequester {
     this.loop = loop;
     this.map = map;
     this.sourceEndpoint = sourceEndpoint;
+    this.sweepTimer = new SweepTimer(loop, this::sweepRoutes);
     this.channels = new ChannelPool(loop, connector, sourceEndpoint, new ChannelListener());
     this.refresher = new ClusterMapRefresher(loop, connector, this, seeds, sourceEndpoint);
     this.clock = new ServerClock(loop);
@@ -139,6 +139,7 @@ public final class ShardRouter implements ShardRequester {
         }
       }
     }
+    scheduleSweeps(nowNanos);
     refresher.handleMapChange();
     mapListener.accept(map);
   }
@@ -256,7 +257,7 @@ public final class ShardRouter implements ShardRequester {
 
   private void failRequest(ReplyHandler handler, String error) {
     // The delay keeps a caller that repeats its request from spinning.
-    loop.schedule(SWEEP_INTERVAL_NANOS, () -> handler.handleTimeout(error));
+    loop.schedule(SweepTimer.MIN_DELAY_NANOS, () -> handler.handleTimeout(error));
   }
 
   private static String describeAbsentNode(int nodeId) {
@@ -283,19 +284,18 @@ public final class ShardRouter implements ShardRequester {
             deadlineNanos,
             handler);
     requests.addRequest(pending);
-    route.addRequest(pending, loop.getMonotonicNanos());
-    scheduleSweep();
+    long nowNanos = loop.getMonotonicNanos();
+    route.addRequest(pending, nowNanos);
+    sweepTimer.scheduleSweep(route, nowNanos);
   }
 
-  private void scheduleSweep() {
-    if (!isSweepScheduled && !requests.isEmpty()) {
-      isSweepScheduled = true;
-      loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepRoutes);
+  private void scheduleSweeps(long nowNanos) {
+    for (ShardRoute route : routes) {
+      sweepTimer.scheduleSweep(route, nowNanos);
     }
   }
 
   private void sweepRoutes() {
-    isSweepScheduled = false;
     long nowNanos = loop.getMonotonicNanos();
     List<PendingRequest> expiredRequests = new ArrayList<>();
     for (ShardRoute route : routes) {
@@ -315,7 +315,7 @@ public final class ShardRouter implements ShardRequester {
         request.route.resetSilence();
       }
     }
-    scheduleSweep();
+    scheduleSweeps(loop.getMonotonicNanos());
   }
 
   /** The replicas may have moved, and their former nodes may be gone. */
@@ -399,6 +399,7 @@ public final class ShardRouter implements ShardRequester {
       }
       if (reply instanceof Reply.Failure failure
           && retryRequest(request, channel, failure, frame.mapEpoch(), nowNanos)) {
+        sweepTimer.scheduleSweep(request.route, nowNanos);
         return;
       }
       PendingRequest.Copy copy = request.findCopy(channel);
@@ -409,7 +410,11 @@ public final class ShardRouter implements ShardRequester {
       }
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);
+      sweepTimer.scheduleSweep(request.route, nowNanos);
       request.handler.handleReply(reply);
+      if (requests.isEmpty()) {
+        sweepTimer.cancel();
+      }
     }
 
     @Override
@@ -418,6 +423,7 @@ public final class ShardRouter implements ShardRequester {
       for (ShardRoute route : routes) {
         route.handleClose(channel, nowNanos);
       }
+      scheduleSweeps(nowNanos);
     }
 
     /** Returns false if repeating the request cannot cure {@code failure}. */

@@ -43,6 +43,18 @@ class ShardRouterTest {
   }
 
   @Test
+  void runsNoTimerForARequestThatIsAnsweredInTime() {
+    sendRequests(1);
+    loop.advanceMillis(2);
+    long initialRunCount = loop.getRunCount();
+    loop.advanceMillis(13);
+    cluster.calls.get(0).sendReply(SUCCESS);
+    loop.advanceMillis(1000);
+    assertThat(replies).hasSize(1);
+    assertThat(loop.getRunCount() - initialRunCount).as("the delivery of the reply").isOne();
+  }
+
+  @Test
   void followsAHintOnceAndRemembersTheLeader() {
     cluster.script = call -> answerWithLeader(call, 3);
     sendRequests(10);

@@ -21,6 +21,7 @@ public final class ManualEventLoop implements EventLoop {
   private long nowNanos = 1_000;
   private long wallClockOffsetMicros = WALL_CLOCK_ORIGIN_MICROS;
   private long nextSequence;
+  private long runCount;
 
   public ManualEventLoop() {
     this(1);
@@ -44,6 +45,7 @@ public final class ManualEventLoop implements EventLoop {
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
       nowNanos = task.dueNanos();
+      runCount++;
       task.action().run();
     }
     nowNanos = endNanos;
@@ -51,6 +53,11 @@ public final class ManualEventLoop implements EventLoop {
 
   public long getNanosAfterMillis(long millis) {
     return nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** Returns the number of tasks and timers that have run. */
+  public long getRunCount() {
+    return runCount;
   }
 
   public int getTaskCount() {
