@@ -35,6 +35,8 @@ public final class WorkerMain {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> exitWithError(error));
+    // With more carriers, the scheduler wakes spare ones whenever a blocking call returns.
+    System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "1");
     new WorkerMain(Path.of(arguments[0])).runWorker();
   }
 
