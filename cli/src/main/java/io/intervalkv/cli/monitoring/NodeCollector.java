@@ -32,6 +32,8 @@ final class NodeCollector {
   private static final Set<String> EXCLUDED_COUNTERS =
       Set.of(
           CounterNames.CPU_MICROS,
+          CounterNames.ALLOCATED_BYTES,
+          CounterNames.MAX_COLLECTOR_PAUSE_MILLIS,
           CounterNames.DAMAGED_STORES,
           CounterNames.SCRUBBED_BYTES,
           CounterNames.SCRUB_COMPLETION_MICROS,
