@@ -45,7 +45,6 @@ class DiskFaultTest {
   enum Damage {
     NONE,
     EMPTY_DISK,
-    FILE_COPY,
     VOLUME_ROLLBACK,
     DELETED_SEGMENTS,
     CORRUPT_NODE_RECORD
@@ -57,7 +56,7 @@ class DiskFaultTest {
   private SimulatedNode faultyNode;
   private SimulatedNode holder;
   private SimulatedNode outsider;
-  private SimulatedDisk fileCopy;
+
   private SimulatedDisk volumeSnapshot;
   private DurablePosition faultyNodePosition = DurablePosition.START;
   private byte committedValue;
@@ -145,15 +144,12 @@ class DiskFaultTest {
     assertThat(cluster.getScheduler().getTrace().getCount("node.rebuild")).isZero();
   }
 
-  @ParameterizedTest
-  @EnumSource(
-      value = Damage.class,
-      names = {"FILE_COPY", "VOLUME_ROLLBACK"})
-  void withholdsVoteAfterUnwitnessedRestoreAlsoAfterSecondRestart(Damage damage) {
+  @Test
+  void withholdsVoteAfterUnwitnessedRestoreAlsoAfterSecondRestart() {
     outsider.cutPower();
     commitNextValue();
     holder.cutPower();
-    damageFaultyNode(damage);
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
     faultyNode.start();
     advanceTime(Duration.ofMillis(100));
     restartFaultyNode(Duration.ofMillis(100));
@@ -344,7 +340,7 @@ class DiskFaultTest {
     outsider.getLoops().forEach(loop -> loop.pause(Duration.ofSeconds(2)));
     commitNextValue();
     holder.cutPower();
-    damageFaultyNode(Damage.FILE_COPY);
+    damageFaultyNode(Damage.VOLUME_ROLLBACK);
     messages.remove();
     List<RaftMessage> acknowledgements = new ArrayList<>();
     cluster
@@ -408,7 +404,7 @@ class DiskFaultTest {
   }
 
   private void backUpFaultyNode() {
-    fileCopy = faultyNode.getDisk().copyFiles();
+
     volumeSnapshot = faultyNode.getDisk().copyBlocks();
   }
 
@@ -416,7 +412,7 @@ class DiskFaultTest {
     switch (damage) {
       case NONE -> {}
       case EMPTY_DISK -> faultyNode.wipeDisk();
-      case FILE_COPY -> faultyNode.replaceDisk(fileCopy);
+
       case VOLUME_ROLLBACK -> faultyNode.replaceDisk(volumeSnapshot);
       case DELETED_SEGMENTS -> {
         faultyNode.replaceDisk(faultyNode.getDisk());

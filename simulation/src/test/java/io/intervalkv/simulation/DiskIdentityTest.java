@@ -87,8 +87,29 @@ class DiskIdentityTest {
     cluster.waitUntil("the admission", duplicate::isRecovered);
   }
 
+  /** Node 3 has the highest id, so its peers open the connections. */
   @Test
-  void servesFromIntactVolumesAfterTwoNodesRanWithoutThem() {
+  void stopsReplacedProcessToWhichNoPeerConnects() {
+    Partition partition = replaceIsolatedMachine(getNode(3));
+    cluster.getNetwork().removePartition(partition);
+    cluster.waitUntil("the first process to stop", getNode(3)::isReplaced);
+  }
+
+  @Test
+  void reconnectsSessionFromReplacedMachineThatNoPeerReaches() {
+    Database database =
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    verifyAndChangeValue(database);
+    SimulatedNode original = cluster.findLeader(1).orElseThrow();
+    replaceIsolatedMachine(original);
+    cluster.waitUntil("the replacement to lead", () -> cluster.findLeader(1).isEmpty());
+
+    verifyAndChangeValue(database);
+    assertThat(original.isRunning()).isTrue();
+  }
+
+  @Test
+  void servesFromIntactVolumesAfterTwoNodesRanWithoutThem() { advanceTime(OBSERVATION_PERIOD);
     getNode(3).kill();
     verifyAndChangeValue();
     Map<SimulatedNode, SimulatedDisk> volumes = new LinkedHashMap<>();
@@ -140,6 +161,17 @@ class DiskIdentityTest {
       cluster.waitUntilHealthy();
       verifyAndChangeValue();
     }
+  }
+
+  private Partition replaceIsolatedMachine(SimulatedNode original) {
+    Partition partition =
+        separateNodes(
+            List.of(original),
+            cluster.getNodes().stream().filter(node -> !node.equals(original)).toList());
+    SimulatedNode duplicate = startDuplicate(original, /* isClone= */ false);
+    cluster.getNetwork().withdrawAddress(original.getMachine());
+    cluster.waitUntil("the admission", duplicate::isRecovered);
+    return partition;
   }
 
   private void startFiveReplicas() {
@@ -198,8 +230,11 @@ class DiskIdentityTest {
 
   /** Uses a new session, which has no token that would hide a lost commit behind a timeout. */
   private void verifyAndChangeValue() {
-    Database database =
-        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    verifyAndChangeValue(
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)));
+  }
+
+  private void verifyAndChangeValue(Database database) {
     byte expectedValue = lastValue++;
     byte[] value =
         cluster.waitForResult(

@@ -290,7 +290,7 @@ class MembershipTest {
   @Test
   void stopsRemovedNodeWhoseMapListsNoRemainingNode() {
     List<SimulatedNode> founders = List.copyOf(cluster.getNodes());
-    SimulatedDisk backup = leader.getDisk().copyFiles();
+    SimulatedDisk backup = leader.getDisk().copyBlocks();
     founders.forEach(_ -> addNode());
     founders.forEach(node -> setNodeState(node, NodeState.REMOVING));
     PlacementConvergence.waitForConvergence(cluster);
@@ -423,7 +423,7 @@ class MembershipTest {
     SimulatedNode lagging = followers.getLast();
     SimulatedNode target = addNode();
     lagging.cutPower();
-    SimulatedDisk backup = leader.getDisk().copyFiles();
+    SimulatedDisk backup = leader.getDisk().copyBlocks();
     setNodeState(source, NodeState.DRAINING);
     cluster.waitUntil("the move", () -> getMap().listHostedShards(findNodeId(source)).isEmpty());
     verifyAndChangeValue();
@@ -460,7 +460,7 @@ class MembershipTest {
     setNodeState(target, NodeState.ACTIVE);
     PlacementConvergence.waitForConvergence(cluster);
     assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).contains(leader);
-    InMemoryDirectory oldRecord = leader.getDisk().nodeDirectory().copyDirectory();
+    InMemoryDirectory oldRecord = leader.getDisk().nodeDirectory().copyBlocks();
     FrameRule maps = holdMapsTo(reporters);
     long oldCommitIndex =
         leader.getReplicas().stream()
@@ -495,7 +495,7 @@ class MembershipTest {
     leader.getMachine().setDiskLatencyNanos(Duration.ofSeconds(10).toNanos());
     // A write that has started ends at the normal latency.
     scheduler.advanceTime(Duration.ofMillis(20));
-    SimulatedDisk backup = leader.getDisk().copyFiles();
+    SimulatedDisk backup = leader.getDisk().copyBlocks();
     cluster.waitUntil("the move", () -> cluster.getServerEventCount("move_joint_exits") == 3);
     scheduler.advanceTime(Duration.ofMillis(10));
     FrameRule reporterFrames = holdPeerFramesTo(reporters);

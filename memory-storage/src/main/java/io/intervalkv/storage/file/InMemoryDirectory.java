@@ -71,19 +71,10 @@ public final class InMemoryDirectory implements StorageDirectory {
   }
 
   /** Returns an independent, fully durable copy of the visible files, as a backup would hold. */
-  public InMemoryDirectory copyDirectory() {
-    return copyFiles(_ -> random.nextLong());
-  }
-
-  /** Like {@link #copyDirectory}, but the files keep their identities, as in a volume snapshot. */
   public InMemoryDirectory copyBlocks() {
-    return copyFiles(InMemoryInode::getNumber);
-  }
-
-  private InMemoryDirectory copyFiles(ToLongFunction<InMemoryInode> inodeNumbers) {
     InMemoryDirectory copy = new InMemoryDirectory(random.nextLong());
     files.forEach(
-        (name, inode) -> copy.files.put(name, inode.copyInode(inodeNumbers.applyAsLong(inode))));
+        (name, inode) -> copy.files.put(name, inode.copyInode()));
     copy.durableFiles.putAll(copy.files);
     return copy;
   }
@@ -121,7 +112,7 @@ public final class InMemoryDirectory implements StorageDirectory {
   @Override
   public StorageFile createFile(String name) {
     checkFault(Operation.ALLOCATE, name, () -> {});
-    InMemoryInode inode = new InMemoryInode(random.nextLong());
+    InMemoryInode inode = new InMemoryInode();
     changeName(new NameChange(inode, name));
     return new OpenFile(name, inode);
   }

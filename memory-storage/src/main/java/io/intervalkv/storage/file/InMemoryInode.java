@@ -40,15 +40,7 @@ final class InMemoryInode {
   private final Content durable = new Content();
   private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
 
-  private final long number;
-
-  InMemoryInode(long number) {
-    this.number = number;
-  }
-
-  long getNumber() {
-    return number;
-  }
+  
 
   int getSizeBytes() {
     return cached.size;
@@ -104,8 +96,8 @@ final class InMemoryInode {
   }
 
   /** Returns a file whose durable content is what a reader of this file sees. */
-  InMemoryInode copyInode(long copyNumber) {
-    InMemoryInode copy = new InMemoryInode(copyNumber);
+  InMemoryInode copyInode() {
+    InMemoryInode copy = new InMemoryInode();
     copy.cached.copyFrom(cached);
     copy.durable.copyFrom(cached);
     return copy;

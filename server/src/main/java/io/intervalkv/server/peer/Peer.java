@@ -47,6 +47,7 @@ public final class Peer {
   private final PeerChannel control;
   private final PeerChannel replication;
   private final HeartbeatBatch heartbeats;
+  private final AdmissionInquiry inquiry;
   private final ReplicationProbe replicationProbe = new ReplicationProbe();
   private long incarnation;
   private long refusedIncarnation;
@@ -72,6 +73,7 @@ public final class Peer {
     this.settings = settings;
     this.endpoint = endpoint;
     this.delays = new DelayEstimator(settings);
+    this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
 
     this.control = createChannel(Handshake.Purpose.CONTROL);
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
@@ -120,7 +122,10 @@ public final class Peer {
             return isAdmitted;
           }
         };
-    return new PeerChannel(loop, monitor.createDialer(endpoint, purpose), listener);
+    return new PeerChannel(
+        loop,
+        monitor.isDialerOf(endpoint) ? monitor.createDialer(endpoint, purpose) : null,
+        listener);
   }
 
   public int getEndpoint() {
@@ -172,7 +177,7 @@ public final class Peer {
       return;
     }
     nextRefusalNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
-    contender.send(monitor.createRefusal(this));
+    contender.send(monitor.createAdmissionReport(this));
     refusalCount = contenderIncarnation == refusedIncarnation ? refusalCount + 1 : 1;
     refusedIncarnation = contenderIncarnation;
     // The first refusal may concern a process that has restarted after a power loss.
@@ -281,6 +286,9 @@ public final class Peer {
   }
 
   ConnectionListener acceptConnection(Handshake.Purpose purpose, Connection connection) {
+    if (monitor.isDialerOf(endpoint)) {
+      return inquiry.acceptInquiry(connection, () -> monitor.createAdmissionReport(this));
+    }
     PeerChannel channel = purpose == Handshake.Purpose.CONTROL ? control : replication;
     nextKeepaliveNanos = 0;
     return isProcessAlive()
@@ -292,6 +300,7 @@ public final class Peer {
   void disconnect() {
     control.disconnect();
     replication.disconnect();
+    inquiry.close();
     control.closeContender();
     replication.closeContender();
     isReachable = false;
@@ -313,6 +322,11 @@ public final class Peer {
     long timeoutNanos = settings.connectionTimeout().toNanos();
     control.tick(nowNanos, intervalNanos, timeoutNanos);
     replication.tick(nowNanos, intervalNanos, REPLICATION_TIMEOUT_MULTIPLIER * timeoutNanos);
+    if (!monitor.isDialerOf(endpoint) && inquiry.isInquiryDue(isProcessAlive(), nowNanos)) {
+      inquiry.sendInquiry(
+          monitor.createDialer(endpoint, Handshake.Purpose.CONTROL),
+          report -> monitor.deliverFrame(this, report));
+    }
     heartbeats.startBatch(mayUseReplication && control.isEstablished());
     if (isKeepaliveDue) {
       nextKeepaliveNanos =

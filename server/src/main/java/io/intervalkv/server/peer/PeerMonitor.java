@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The peers of one loop: their connections, their round trips and their wall clocks. */
 public final class PeerMonitor {
@@ -27,7 +26,7 @@ public final class PeerMonitor {
 
   private final int localEndpoint;
   private final BiConsumer<Peer, PeerFrame> frameHandler;
-  private final Function<Peer, PeerFrame> refusalFactory;
+  private final Function<Peer, PeerFrame> reportFactory;
   private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peersByEndpoint = new HashMap<>();
@@ -48,7 +47,7 @@ public final class PeerMonitor {
   private boolean isReplicationThrottled;
 
   /**
-   * @param refusalFactory creates the frame for a second process that claims to be a connected peer
+   * @param reportFactory reports the committed admissions to a process that may have been replaced
    */
   public PeerMonitor(
       EventLoop loop,
@@ -59,14 +58,14 @@ public final class PeerMonitor {
       ClusterClock clock,
       TickTimer tickTimer,
       BiConsumer<Peer, PeerFrame> frameHandler,
-      Function<Peer, PeerFrame> refusalFactory) {
+      Function<Peer, PeerFrame> reportFactory) {
     this.loop = loop;
     this.connector = connector;
     this.settings = settings;
     this.map = map;
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
-    this.refusalFactory = refusalFactory;
+    this.reportFactory = reportFactory;
     this.health = new LoopHealth(settings.tickInterval().toNanos());
     this.clock = clock;
     this.tickTimer = tickTimer;
@@ -150,7 +149,6 @@ public final class PeerMonitor {
     Peer peer = peersByEndpoint.get(handshake.sourceEndpoint());
     if (peer == null
         || !activePeers.contains(peer)
-        || handshake.sourceEndpoint() > localEndpoint
         || handshake.clusterId() != map.getClusterId()) {
       throw new ConnectionRefusedException(
           "%s expects no connection from %s"
@@ -232,20 +230,22 @@ public final class PeerMonitor {
     return runningNanosAtTick + Math.min(loop.getMonotonicNanos() - lastTickNanos, tickNanos);
   }
 
-  /** Returns how to connect to {@code endpoint}, or null if that endpoint connects to this one. */
-  @Nullable Function<ConnectionListener, Connection> createDialer(
-      int endpoint, Handshake.Purpose purpose) {
-    if (endpoint < localEndpoint) {
-      return null;
-    }
+  /**
+   * Returns whether this loop opens the control and replication connections to {@code endpoint}.
+   */
+  boolean isDialerOf(int endpoint) {
+    return localEndpoint < endpoint;
+  }
+
+  Function<ConnectionListener, Connection> createDialer(int endpoint, Handshake.Purpose purpose) {
 
     Handshake handshake = new Handshake(purpose, map.getClusterId(), localEndpoint, endpoint);
     // Only active peers dial, and the map lists their nodes.
     return listener -> connector.connect(map.getHost(endpoint).address(), handshake, listener);
   }
 
-  PeerFrame createRefusal(Peer peer) {
-    return refusalFactory.apply(peer);
+  PeerFrame createAdmissionReport(Peer peer) {
+    return reportFactory.apply(peer);
   }
 
   void deliverFrame(Peer sender, PeerFrame frame) {

@@ -215,7 +215,7 @@ public final class ReplicaDriver implements RequestTarget {
     }
     switch (frame) {
       case PeerFrame.RaftFrame raftFrame
-          when mover.isVoteRequestObsolete(shard, raftFrame.message()) ->
+          when ReplicaMover.isVoteRequestObsolete(shard, raft.getMemberId(), raftFrame.message()) ->
           environment.countEvent("obsolete_vote_requests");
       case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
       case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);

@@ -91,10 +91,10 @@ final class ReplicaMover {
    * Returns whether {@code message} requests the vote of an earlier, deleted replica on the target
    * of a move. The new one is empty, and would complete a unanimous quorum of former voters.
    */
-  boolean isVoteRequestObsolete(ShardInfo shard, RaftMessage message) {
+  static boolean isVoteRequestObsolete(ShardInfo shard, int receiverId, RaftMessage message) {
     ReplicaMove move = shard.move();
     return move != null
-        && move.target() == raft.getMemberId()
+        && move.target() == receiverId
         && message instanceof RaftMessage.VoteRequest request
         && request.generation() < getStartGeneration(shard, move);
   }

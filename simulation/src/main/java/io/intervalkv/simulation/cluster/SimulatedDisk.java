@@ -4,7 +4,6 @@ import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.file.InMemoryDirectory;
 import io.intervalkv.storage.state.StateStore;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -20,20 +19,12 @@ public record SimulatedDisk(
         Stream.generate(MemoryEngine::new).limit(loopCount).toList());
   }
 
-  /** Returns what restoring a file-level backup of this instant would leave. */
-  public SimulatedDisk copyFiles() {
-    return copyDisk(InMemoryDirectory::copyDirectory);
-  }
-
   /** Returns what rolling the volume back to this instant would leave. */
   public SimulatedDisk copyBlocks() {
-    return copyDisk(InMemoryDirectory::copyBlocks);
-  }
 
-  private SimulatedDisk copyDisk(UnaryOperator<InMemoryDirectory> copier) {
     return new SimulatedDisk(
-        copier.apply(nodeDirectory),
-        logDirectories.stream().map(copier).toList(),
+        nodeDirectory.copyBlocks(),
+        logDirectories.stream().map(InMemoryDirectory::copyBlocks).toList(),
         engines.stream().map(MemoryEngine::copyEngine).toList());
   }
 

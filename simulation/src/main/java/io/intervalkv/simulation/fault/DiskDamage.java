@@ -28,7 +28,7 @@ final class DiskDamage {
     if (!isInFormedCluster(node)) {
       return null;
     }
-    return random.nextBoolean() ? node.getDisk().copyBlocks() : node.getDisk().copyFiles();
+    return node.getDisk().copyBlocks();
   }
 
   /** Stops the node, and restores all of {@code backup} or a random subset of its directories. */

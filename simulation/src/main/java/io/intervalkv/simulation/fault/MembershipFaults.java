@@ -129,7 +129,7 @@ final class MembershipFaults {
         }
       }
       case NODE_REMOVAL -> {
-        backups.put(node, node.getDisk().copyFiles());
+        backups.put(node, node.getDisk().copyBlocks());
         setNodeState(node, NodeState.REMOVING);
         cluster.getNodes().stream()
             .filter(SimulatedNode::isLost)

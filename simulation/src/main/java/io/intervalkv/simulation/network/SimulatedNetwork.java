@@ -133,6 +133,17 @@ public final class SimulatedNetwork {
         .forEach(SimulatedConnection::reset);
   }
 
+  /** Makes the address of {@code machine} resolve only to other machines from now on. */
+  public void withdrawAddress(Machine machine) {
+    listeners
+        .values()
+        .forEach(
+            candidates ->
+                candidates.removeIf(
+                    listener ->
+                        candidates.size() > 1 && listener.process.getMachine().equals(machine)));
+  }
+
   /** An address that two machines claim resolves to either, as it does with cached DNS records. */
   private @Nullable Listener resolveAddress(NodeAddress address) {
     List<Listener> candidates = listeners.get(address);

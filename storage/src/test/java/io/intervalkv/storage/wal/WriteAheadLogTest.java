@@ -98,7 +98,7 @@ class WriteAheadLogTest {
     int detectedCount = 0;
     for (String name : directory.listFiles()) {
       for (int offset = 0; offset < readFile(name).length; offset++) {
-        InMemoryDirectory copy = directory.copyDirectory();
+        InMemoryDirectory copy = directory.copyBlocks();
         copy.corruptByte(name, offset);
         try {
           // Damage in unused space or in the last batch loses no entry.
@@ -117,7 +117,7 @@ class WriteAheadLogTest {
       appendEntry(100);
       scheduler.runSyncs();
     }
-    InMemoryDirectory copy = directory.copyDirectory();
+    InMemoryDirectory copy = directory.copyBlocks();
     copy.corruptByte(FIRST_SEGMENT, readFile(FIRST_SEGMENT).length - 20);
     assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries.subList(0, 1));
 
@@ -152,7 +152,7 @@ class WriteAheadLogTest {
     appendEntries(12, 200);
     assertThat(directory.listFiles()).hasSizeGreaterThan(4);
     for (String name : directory.listFiles()) {
-      InMemoryDirectory copy = directory.copyDirectory();
+      InMemoryDirectory copy = directory.copyBlocks();
       copy.deleteFile(name);
       if (name.equals(SegmentFiles.MANIFEST_NAME)) {
         assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries);
@@ -193,6 +193,15 @@ class WriteAheadLogTest {
                 .getWitnessedPosition(5)
                 .getPosition())
         .isEqualTo(new DurablePosition(2, 1));
+  }
+
+  @Test
+  void recoversVoteFloor() {
+    HardState state = new HardState(9, 2, 7);
+    log.getLogStore(77).saveHardState(state);
+    appendEntries(1, 10);
+    assertThat(openLog(directory.copyBlocks(), LogPosition.START).takeRecoveredLog(77).hardState())
+        .isEqualTo(state);
   }
 
   @Test
@@ -288,7 +297,7 @@ class WriteAheadLogTest {
   @Test
   void reportsALowerPositionOnAnOldDisk() {
     appendEntries(2, 10);
-    InMemoryDirectory oldDirectory = directory.copyDirectory();
+    InMemoryDirectory oldDirectory = directory.copyBlocks();
     log.getLogStore(GROUP_ID).saveHardState(new HardState(2, 1));
     scheduler.runUntilIdle();
     DurablePosition position =

@@ -34,7 +34,7 @@ final class RequestChannel {
   private final NodeAddress address;
   private final Handshake handshake;
   private final Listener listener;
-  private final EndpointCongestion congestion = new EndpointCongestion();
+  private final EndpointCongestion congestion = new EndpointCongestion(); private final LeaderContradiction contradiction = new LeaderContradiction();
   private @Nullable Connection connection;
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -96,7 +96,9 @@ final class RequestChannel {
     return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
   }
 
-  boolean isBackingOff(long nowNanos) {
+  void recordLeaderHint(long nowNanos) { contradiction.recordHint(nowNanos); }
+
+boolean isBackingOff(long nowNanos) {
     return connection == null && nowNanos < reconnectNanos;
   }
 
@@ -170,6 +172,7 @@ final class RequestChannel {
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);
+if (contradiction.recordReply(reply.reply())) { close(); listener.handleClose(RequestChannel.this); }
     }
 
     @Override
