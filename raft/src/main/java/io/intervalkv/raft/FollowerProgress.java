@@ -18,6 +18,9 @@ final class FollowerProgress {
   /** The acknowledged index that counts toward a commit. Only a trusted process raises it. */
   private long quorumIndex;
 
+  /** The index of the member's latest admission after the first entry of the term, or 0. */
+  private long admissionIndex;
+
   private long lastResponseNanos;
   private long lastQuorumResponseNanos;
   private boolean isRecovering;
@@ -46,8 +49,13 @@ final class FollowerProgress {
     return reportedIndex;
   }
 
-  /** Forgets the acknowledgements of the process that a new admission replaces. */
-  void startRecovery() {
+  long getAdmissionIndex() {
+    return admissionIndex;
+  }
+
+  /** Forgets the acknowledgements of the process that the entry at {@code index} replaces. */
+  void recordAdmission(long index) {
+    admissionIndex = index;
     quorumIndex = 0;
     stream.resetMatchIndex();
   }

@@ -206,16 +206,24 @@ final class Leader {
           "memberId=%d acknowledged matchIndex=%d beyond lastIndex=%d"
               .formatted(senderId, matchIndex, log.getLastIndex()));
     }
-    // An admission changes no voter, so it need not wait for the commit of an earlier change.
-    Membership membership = log.getMembership().admitProcess(senderId, credential);
-    if (!membership.equals(log.getMembership())) {
-      appendMembership(membership);
-      follower.startRecovery();
+    // Only such an index shows that the sender has outlived its member's latest admission. A
+    // delayed response of an ended process would otherwise take the vote from its successor.
+    if (matchIndex >= Math.max(termStartIndex, follower.getAdmissionIndex())
+        || log.getMembership().findAdmission(senderId) == null) {
+      admitProcess(follower, credential);
     }
     follower.recordResponse(credential, matchIndex);
     follower.stream.recordMatch(matchIndex);
     context.flushScheduler.run();
     return follower;
+  }
+
+  /** An admission changes no voter, so it need not wait for the commit of an earlier change. */
+  private void admitProcess(FollowerProgress follower, Credential credential) {
+    Membership membership = log.getMembership().admitProcess(follower.memberId, credential);
+    if (!membership.equals(log.getMembership())) {
+      follower.recordAdmission(appendMembership(membership));
+    }
   }
 
   private long appendNoOp() {

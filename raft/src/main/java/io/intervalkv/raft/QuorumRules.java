@@ -73,7 +73,7 @@ final class QuorumRules {
   private static boolean isCompatible(@Nullable Admission admission, Credential credential) {
     return switch (credential) {
       case Credential.Admitted admitted ->
-          admission != null && admission.incarnation() == admitted.incarnation();
+          admission == null || admission.incarnation() == admitted.incarnation();
       case Credential.Recovering recovering ->
           recovering.mayBeCurrent()
               && (admission == null || admission.diskId() == recovering.diskId());

@@ -59,6 +59,32 @@ class RecoveryModeTest {
   }
 
   @Test
+  void doesNotReplaceProcessOnDelayedResponseOfItsPredecessor() {
+    cluster.sentEnvelopes.clear();
+    SimulatedMember predecessor = cluster.restartMember(follower);
+    cluster.waitUntil(() -> !predecessor.replica.isRecovering());
+    List<SimulatedCluster.Envelope> envelopes = List.copyOf(cluster.sentEnvelopes);
+    SimulatedMember successor = cluster.restartMember(predecessor);
+    cluster.waitUntil(() -> !successor.replica.isRecovering());
+
+    envelopes.forEach(cluster::sendMessage);
+    cluster.runFor(500);
+    assertThat(successor.notifications).doesNotContain("replaced");
+  }
+
+  @Test
+  void admitsEmptyDiskOnlyOnceItHoldsEntriesOfTheTerm() {
+    blockAppendsTo(follower);
+    SimulatedMember empty = wipeFollower();
+    cluster.runFor(500);
+    assertThat(leader.replica.getMembership().findAdmission(follower.id).diskId())
+        .isEqualTo(follower.disk.diskId);
+
+    cluster.dropFilter = _ -> false;
+    cluster.waitUntil(() -> !empty.replica.isRecovering());
+  }
+
+  @Test
   void recoversWithHigherTermThanTheLeader() {
     SimulatedDisk disk = cluster.createEmptyDisk(follower.id);
     disk.hardState = new HardState(50, follower.id);
