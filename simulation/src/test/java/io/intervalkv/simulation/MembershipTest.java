@@ -24,7 +24,7 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
-import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;

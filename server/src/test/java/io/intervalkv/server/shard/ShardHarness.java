@@ -35,7 +35,7 @@ import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.shard.leader.DataShard;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.Responder;
-import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.StateExecutors;

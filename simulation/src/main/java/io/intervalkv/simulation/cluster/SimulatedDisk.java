@@ -1,7 +1,7 @@
 package io.intervalkv.simulation.cluster;
 
-import io.intervalkv.storage.engine.MemoryEngine;
-import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.memory.InMemoryDirectory;
+import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.state.StateStore;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -18,7 +18,7 @@ import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
-import io.intervalkv.storage.file.InMemoryDirectory;
+import io.intervalkv.storage.memory.InMemoryDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

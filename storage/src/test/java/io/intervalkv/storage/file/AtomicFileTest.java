@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.storage.file.InMemoryDirectory.Fault;
 import io.intervalkv.storage.file.local.LocalDirectory;
+import io.intervalkv.storage.memory.InMemoryDirectory;
+import io.intervalkv.storage.memory.InMemoryDirectory.Fault;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
-import io.intervalkv.storage.engine.MemoryEngine;
+import io.intervalkv.storage.memory.MemoryEngine;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,9 +3,9 @@ package io.intervalkv.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.HashRange;
-import io.intervalkv.storage.engine.MemoryEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
+import io.intervalkv.storage.memory.MemoryEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

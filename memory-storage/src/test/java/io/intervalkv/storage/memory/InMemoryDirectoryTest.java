@@ -1,9 +1,11 @@
-package io.intervalkv.storage.file;
+package io.intervalkv.storage.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.storage.file.InMemoryDirectory.Fault;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.memory.InMemoryDirectory.Fault;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;

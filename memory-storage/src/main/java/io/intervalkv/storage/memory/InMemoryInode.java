@@ -1,4 +1,4 @@
-package io.intervalkv.storage.file;
+package io.intervalkv.storage.memory;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,8 +39,6 @@ final class InMemoryInode {
   private final Content cached = new Content();
   private final Content durable = new Content();
   private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
-
-  
 
   int getSizeBytes() {
     return cached.size;

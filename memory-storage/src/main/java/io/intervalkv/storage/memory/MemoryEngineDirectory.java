@@ -1,4 +1,7 @@
-package io.intervalkv.storage.engine;
+package io.intervalkv.storage.memory;
+
+import io.intervalkv.storage.engine.EngineDirectory;
+import io.intervalkv.storage.engine.StorageEngine;
 
 /** Simulates replacements by exchanging the content of one {@link MemoryEngine}. */
 public final class MemoryEngineDirectory implements EngineDirectory {

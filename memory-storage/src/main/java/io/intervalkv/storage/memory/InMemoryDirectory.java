@@ -1,11 +1,13 @@
-package io.intervalkv.storage.file;
+package io.intervalkv.storage.memory;
 
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +75,7 @@ public final class InMemoryDirectory implements StorageDirectory {
   /** Returns an independent, fully durable copy of the visible files, as a backup would hold. */
   public InMemoryDirectory copyBlocks() {
     InMemoryDirectory copy = new InMemoryDirectory(random.nextLong());
-    files.forEach(
-        (name, inode) -> copy.files.put(name, inode.copyInode()));
+    files.forEach((name, inode) -> copy.files.put(name, inode.copyInode()));
     copy.durableFiles.putAll(copy.files);
     return copy;
   }

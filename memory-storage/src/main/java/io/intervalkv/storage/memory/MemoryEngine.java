@@ -1,5 +1,13 @@
-package io.intervalkv.storage.engine;
+package io.intervalkv.storage.memory;
 
+import io.intervalkv.storage.engine.CacheMissException;
+import io.intervalkv.storage.engine.DiskSpace;
+import io.intervalkv.storage.engine.EngineBatch;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineSnapshot;
+import io.intervalkv.storage.engine.EngineWriter;
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
