@@ -59,3 +59,4 @@ replaced database. An unreadable sector of a log still fails each start.
 - An idle loop never released a damaged segment, because only a batch writes the next checkpoint. The simulator found it in 10 of 2,000 seeds.
 - The first scrub continued to the newest file, so a log that grew faster than 4 MiB/s kept it from ever returning to the state. A pass now
   ends with the files that existed at its start.
+- Scrub steps ran on the loop's ticks, which are rare on an idle loop. One seed in 3,000 left damage unfound for a minute. They now have a timer.

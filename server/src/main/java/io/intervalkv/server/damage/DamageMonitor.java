@@ -119,7 +119,7 @@ public final class DamageMonitor {
       record.saveFile(() -> {});
     }
     hasLostLog = hasLostLog && !areReplicasComplete.getAsBoolean();
-    scrubber.tick(nowNanos);
+
     // A running check may delete the replaced databases.
     if (!isCheckRunning) {
       rewrite.startIfRequired();

@@ -22,10 +22,9 @@ final class Scrubber {
   private final Target state;
   private final Target log;
   private final long bytesPerSecond;
-  private long nextStepNanos;
+
   private long nextSaveNanos;
   private long verifiedBytes;
-  private boolean isStepRunning;
 
   Scrubber(EventLoop loop, LoopRecord record, Target state, Target log, long bytesPerSecond) {
     this.loop = loop;
@@ -33,33 +32,30 @@ final class Scrubber {
     this.state = state;
     this.log = log;
     this.bytesPerSecond = bytesPerSecond;
-    nextStepNanos = loop.getMonotonicNanos() + START_DELAY_NANOS;
-    nextSaveNanos = nextStepNanos + SAVE_INTERVAL_NANOS;
+    nextSaveNanos = loop.getMonotonicNanos() + SAVE_INTERVAL_NANOS;
+    loop.schedule(START_DELAY_NANOS, this::startStep);
   }
 
   long getVerifiedBytes() {
     return verifiedBytes;
   }
 
-  void tick(long nowNanos) {
-    if (!isStepRunning && nowNanos >= nextStepNanos) {
-      isStepRunning = true;
-      ScrubProgress progress = record.scrubProgress;
-      (progress.isInLog() ? log : state).scrubFile(progress.position(), this::finishStep);
-    }
+  private void startStep() {
+    ScrubProgress progress = record.scrubProgress;
+    (progress.isInLog() ? log : state).scrubFile(progress.position(), this::finishStep);
   }
 
   private void finishStep(ScrubStep step) {
-    isStepRunning = false;
+
     verifiedBytes += step.verifiedBytes();
     boolean isPassComplete = record.scrubProgress.isInLog() && step.nextPosition() == null;
     record.scrubProgress = record.scrubProgress.advanceBy(step, loop.getWallClockMicros());
     long nowNanos = loop.getMonotonicNanos();
-    nextStepNanos =
-        nowNanos
-            + (isPassComplete
-                ? PASS_DELAY_NANOS
-                : TimeUnit.SECONDS.toNanos(step.verifiedBytes()) / bytesPerSecond);
+    loop.schedule(
+        isPassComplete
+            ? PASS_DELAY_NANOS
+            : TimeUnit.SECONDS.toNanos(step.verifiedBytes()) / bytesPerSecond,
+        this::startStep);
     if (isPassComplete || nowNanos >= nextSaveNanos) {
       nextSaveNanos = nowNanos + SAVE_INTERVAL_NANOS;
       record.saveFile(() -> {});
