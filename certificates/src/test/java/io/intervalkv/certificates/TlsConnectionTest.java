@@ -52,6 +52,7 @@ class TlsConnectionTest {
   private CertificateAuthority authority;
   private TlsDirectory node;
   private TlsDirectory client;
+  private int socketCount;
 
   @BeforeEach
   void createCertificates() throws Exception {
@@ -83,11 +84,11 @@ class TlsConnectionTest {
     NettyEventLoop loop = startLoop(client);
     List<BlockingQueue<String>> results = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
-      results.add(sendFrame(loop, address, "a"));
+      results.add(sendOnNewSocket(loop, address, "a"));
     }
     for (BlockingQueue<String> result : results) {
       assertThat(result.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
-      sendFrame(loop, address, "b");
+      sendOnNewSocket(loop, address, "b");
     }
     loop.close();
     loop.awaitTermination();
@@ -108,7 +109,7 @@ class TlsConnectionTest {
     for (TlsDirectory blockedSide : List.of(client, node)) {
       BlockingQueue<String> blockedResult;
       synchronized (blockedSide) {
-        blockedResult = sendFrame(loop, address, "b");
+        blockedResult = sendOnNewSocket(loop, address, "b");
         assertThat(blockedResult.poll(200, TimeUnit.MILLISECONDS)).isNull();
         loop.execute(() -> connection.send(writer -> writer.writeString("c")));
         assertThat(recorder.events.poll(30, TimeUnit.SECONDS)).isEqualTo("c");
@@ -316,11 +317,28 @@ class TlsConnectionTest {
 
   private static BlockingQueue<String> sendFrame(
       NettyEventLoop loop, NodeAddress address, String text) {
+    return sendFrame(loop, address, createHandshake(1), text);
+  }
+
+  /** Names a new source node, which gets a socket of its own. */
+  private BlockingQueue<String> sendOnNewSocket(
+      NettyEventLoop loop, NodeAddress address, String text) {
+    return sendFrame(
+        loop,
+        address,
+        new Handshake(
+            Handshake.Purpose.REQUESTS,
+            0,
+            Endpoints.createEndpoint(++socketCount, 0),
+            Endpoints.NONE),
+        text);
+  }
+
+  private static BlockingQueue<String> sendFrame(
+      NettyEventLoop loop, NodeAddress address, Handshake handshake, String text) {
     Recorder recorder = new Recorder();
     loop.execute(
-        () ->
-            loop.connect(address, createHandshake(1), recorder)
-                .send(writer -> writer.writeString(text)));
+        () -> loop.connect(address, handshake, recorder).send(writer -> writer.writeString(text)));
     return recorder.events;
   }
 

@@ -194,7 +194,9 @@ class ClientCommandsTest {
           .contains("IntervalKV protocol");
       assertThat(exchangeBytes(node, handshake, HexFormat.of().parseHex("7fffffff")))
           .contains("frame size");
-      assertThat(exchangeBytes(node, handshake, HexFormat.of().parseHex("0000000401010163")))
+      String openChunk = "00000017" + "00" + "00000001" + "00".repeat(18);
+      String dataChunk = "0000000d" + "01" + "00000001" + "0000000401010163";
+      assertThat(exchangeBytes(node, handshake, HexFormat.of().parseHex(openChunk + dataChunk)))
           .contains("unknown request type 99");
     }
     runClient("put", "after malformed input", "1").assertSuccess();
@@ -327,14 +329,13 @@ class ClientCommandsTest {
   private static String exchangeBytes(NodeProcess node, byte[]... messages) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.getAddress().port())) {
       socket.setSoTimeout(30_000);
-      for (int index = 0; index < messages.length; index++) {
-        socket.getOutputStream().write(messages[index]);
+      byte[] reply = {};
+      for (byte[] message : messages) {
+        socket.getOutputStream().write(message);
         int payloadBytes = ByteBuffer.wrap(socket.getInputStream().readNBytes(4)).getShort(2);
-        if (index < messages.length - 1) {
-          socket.getInputStream().skipNBytes(payloadBytes);
-        }
+        reply = socket.getInputStream().readNBytes(payloadBytes);
       }
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      return new String(reply, StandardCharsets.UTF_8);
     }
   }
 

@@ -4,7 +4,8 @@ import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
- * A bidirectional stream of frames, confined to one event loop. Users must tolerate lost,
+ * A bidirectional stream of frames, confined to one event loop. It shares a socket with the other
+ * connections between the two processes, but has its own flow control. Users must tolerate lost,
  * duplicated and reordered frames: reconnects cause all three, and the simulator injects them.
  */
 public interface Connection {
@@ -18,10 +19,16 @@ public interface Connection {
   long getQueuedBytes();
 
   /** Returns the other side, or the session on whose behalf a proxy has connected. */
-  default RequestOrigin getOrigin() {
-    return RequestOrigin.createUnauthenticated(0);
-  }
+  RequestOrigin getOrigin();
 
   /** Closes the connection. The local listener is not notified. */
   void close();
+
+  /**
+   * Like {@link #close}, with the arguments for the other side's {@link
+   * ConnectionListener#handleClose}.
+   */
+  default void closeWithReason(String reason, boolean isRefused) {
+    close();
+  }
 }

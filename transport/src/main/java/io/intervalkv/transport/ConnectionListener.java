@@ -1,6 +1,7 @@
 package io.intervalkv.transport;
 
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
 
 /** Receives a connection's events on its event loop, never during a call to the connection. */
 public interface ConnectionListener {
@@ -20,5 +21,20 @@ public interface ConnectionListener {
   /** Replaces {@link #handleClose} if a certificate was rejected or only one side uses TLS. */
   default void handleAuthenticationFailure(String reason) {
     handleClose(reason, false);
+  }
+
+  /**
+   * Returns whether a received frame is unanswered. Other replies then wait briefly to share its
+   * packet.
+   */
+  default boolean hasPendingReply() {
+    return false;
+  }
+
+  /**
+   * Returns whether the other side must pause its frames. The transport asks again periodically.
+   */
+  default boolean isBacklogged() {
+    return false;
   }
 }

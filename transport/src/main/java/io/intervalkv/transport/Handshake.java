@@ -1,5 +1,9 @@
 package io.intervalkv.transport;
 
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.RequestOrigin;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the connecting side declares. The transport adds and negotiates the protocol version.
  *
@@ -8,19 +12,28 @@ package io.intervalkv.transport;
  * @param targetEndpoint selects the event loop that owns the accepted connection; {@link
  *     Endpoints#NONE} selects loop 0 of whichever node listens at the address
  * @param isAdministrative whether the sender asks for a connection from the administrators' reserve
+ * @param assertedOrigin the session on whose behalf a proxy connects
  */
 public record Handshake(
     Purpose purpose,
     long clusterId,
     int sourceEndpoint,
     int targetEndpoint,
-    boolean isAdministrative) {
+    boolean isAdministrative,
+    @Nullable RequestOrigin assertedOrigin) {
   public Handshake(Purpose purpose, long clusterId, int sourceEndpoint, int targetEndpoint) {
-    this(purpose, clusterId, sourceEndpoint, targetEndpoint, false);
+    this(purpose, clusterId, sourceEndpoint, targetEndpoint, false, null);
   }
 
   public Handshake toAdministrative() {
-    return new Handshake(purpose, clusterId, sourceEndpoint, targetEndpoint, true);
+    return new Handshake(purpose, clusterId, sourceEndpoint, targetEndpoint, true, assertedOrigin);
+  }
+
+  /** Returns whether a client sends its own requests, which is all that a proxy accepts. */
+  public boolean isFromSession() {
+    return purpose == Purpose.REQUESTS
+        && sourceEndpoint == Endpoints.NONE
+        && assertedOrigin == null;
   }
 
   /** Determines the frame types. The ordinals are part of the wire format. */

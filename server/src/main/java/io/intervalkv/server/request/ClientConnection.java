@@ -29,6 +29,7 @@ final class ClientConnection implements ConnectionListener {
   private final RequestDispatcher dispatcher;
   private final Connection connection;
   private final long connectionId;
+  private int pendingReplyCount;
   private boolean isClosed;
 
   ClientConnection(RequestDispatcher dispatcher, Connection connection, long connectionId) {
@@ -49,6 +50,9 @@ final class ClientConnection implements ConnectionListener {
   public void handleFrame(BinaryReader frame) {
     int frameBytes = frame.getRemainingBytes();
     RequestFrame request = RequestFrame.decode(frame);
+    if (request.request().hasReply()) {
+      pendingReplyCount++;
+    }
     AccessRole requiredRole = AccessPolicy.getRequiredRole(request.request());
     AccessRole role = getOrigin(request).role();
     if (role.includesRole(requiredRole)) {
@@ -56,6 +60,11 @@ final class ClientConnection implements ConnectionListener {
     } else {
       denyRequest(request, requiredRole, role);
     }
+  }
+
+  @Override
+  public boolean hasPendingReply() {
+    return pendingReplyCount > 0;
   }
 
   RequestOrigin getOrigin(RequestFrame frame) {
@@ -106,6 +115,7 @@ final class ClientConnection implements ConnectionListener {
   }
 
   private void sendReply(long requestId, Reply reply, long nowNanos) {
+    pendingReplyCount--;
     if (isClosed) {
       return;
     }

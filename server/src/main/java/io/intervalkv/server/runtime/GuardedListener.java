@@ -29,4 +29,9 @@ final class GuardedListener implements ConnectionListener {
       delegate.handleClose(reason, isRefused);
     }
   }
+
+  @Override
+  public boolean hasPendingReply() {
+    return delegate.hasPendingReply();
+  }
 }

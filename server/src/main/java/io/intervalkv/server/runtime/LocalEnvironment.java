@@ -15,6 +15,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.ConnectionLimits;
+import io.intervalkv.transport.netty.LoopGroup;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyServer;
 import io.intervalkv.transport.tls.TlsDirectory;
@@ -39,6 +40,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private final DataDirectory directory;
   private final StopSignal stopSignal;
   private final List<LoopResources> loops = new ArrayList<>();
+  private final LoopGroup loopGroup = new LoopGroup();
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
   private final List<ThreadExecutor> executors = new ArrayList<>();
   private volatile @Nullable NettyServer server;
@@ -59,7 +61,8 @@ final class LocalEnvironment implements NodeEnvironment {
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
   void addLoop(ReplaceableEngine engine) {
     String name = "loop-" + loops.size();
-    NettyEventLoop nettyLoop = new NettyEventLoop(name, false, tls, stopSignal::reportFailure);
+    NettyEventLoop nettyLoop =
+        new NettyEventLoop(loopGroup, name, false, tls, stopSignal::reportFailure);
     nettyLoops.add(nettyLoop);
     EventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
     StateExecutors stateExecutors =

@@ -122,7 +122,8 @@ final class SimulatedConnection implements Connection {
     sendsBeforeHandshake.clear();
   }
 
-  void closeWithReason(String reason, boolean isRefused) {
+  @Override
+  public void closeWithReason(String reason, boolean isRefused) {
     if (!isClosed && peer != null && getMachine().isPowered()) {
       getCurrentPacket().closeNotice = new CloseNotice(reason, isRefused);
     }

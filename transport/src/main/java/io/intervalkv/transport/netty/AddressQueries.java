@@ -2,68 +2,87 @@ package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.transport.Acceptor;
-import io.intervalkv.transport.netty.WireFormat.ControlType;
-import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Sends and answers the queries of one loop's {@link HostResolver}. Confined to the loop. */
-@SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
+/**
+ * Runs the {@link HostResolver} of a {@link LoopGroup} on one of its loops, and sends and answers
+ * its queries. The methods may be called on any thread.
+ */
 final class AddressQueries {
   private final NettyEventLoop loop;
-  private final Map<Channel, String> hostsByChannel = new LinkedHashMap<>();
-  private final Set<Channel> unansweredChannels = new HashSet<>();
+  private final HostResolver resolver;
+  private final Map<SocketOutput, String> hostsBySocket = new ConcurrentHashMap<>();
+  private final Set<SocketOutput> unansweredSockets = ConcurrentHashMap.newKeySet();
 
   AddressQueries(NettyEventLoop loop) {
     this.loop = loop;
+    this.resolver = new HostResolver(loop, InetAddress::getAllByName, this::sendQuery);
   }
 
-  /** Adds a channel whose handshake the node at {@code address} has accepted. */
-  void addChannel(Channel channel, NodeAddress address) {
-    hostsByChannel.put(channel, address.host());
-    channel.closeFuture().addListener(ignored -> hostsByChannel.remove(channel));
+  /** Runs {@code callback} on the resolver's loop. */
+  void resolveAddress(NodeAddress address, Consumer<Optional<InetAddress>> callback) {
+    loop.execute(() -> resolver.resolveAddress(address, callback));
+  }
+
+  void reportFailure(NodeAddress address, @Nullable InetAddress ipAddress) {
+    loop.execute(() -> resolver.reportFailure(address, ipAddress));
+  }
+
+  /** Adds a socket whose handshake the node at {@code address} has accepted. */
+  void addSocket(SocketOutput socket, NodeAddress address) {
+    hostsBySocket.put(socket, address.host());
+  }
+
+  void removeSocket(SocketOutput socket) {
+    hostsBySocket.remove(socket);
   }
 
   /** Asks a random connected node on another host. */
-  void sendQuery(NodeAddress address) {
-    List<Channel> channels =
-        hostsByChannel.keySet().stream()
-            .filter(channel -> !address.host().equals(hostsByChannel.get(channel)))
+  private void sendQuery(NodeAddress address) {
+    List<SocketOutput> sockets =
+        hostsBySocket.keySet().stream()
+            .filter(socket -> !address.host().equals(hostsBySocket.get(socket)))
             .toList();
-    if (!channels.isEmpty()) {
-      channels
-          .get(loop.getRandom().nextInt(channels.size()))
-          .writeAndFlush(WireFormat.encodeControlFrame(ControlType.ADDRESS_QUERY, address));
+    if (!sockets.isEmpty()) {
+      sockets
+          .get(loop.getRandom().nextInt(sockets.size()))
+          .writeControlFrame(
+              WireFormat.encodeControlFrame(WireFormat.ControlType.ADDRESS_QUERY, address));
     }
   }
 
-  /** Resolves only the names of members, and one at a time for each channel. */
-  void handleQuery(BinaryReader frame, Channel channel, Acceptor acceptor) {
-    NodeAddress address = NodeAddress.decode(frame);
-    if (!acceptor.isMemberAddress(address) || !unansweredChannels.add(channel)) {
-      return;
+  /** Resolves the name of a member, one at a time for each socket. */
+  void handleQuery(NodeAddress address, SocketOutput socket) {
+    if (unansweredSockets.add(socket)) {
+      resolveAddress(
+          address,
+          result -> {
+            unansweredSockets.remove(socket);
+            result
+                .map(NetUtil::toAddressString)
+                .ifPresent(text -> sendReply(socket, address, text));
+          });
     }
-    loop.hostResolver.resolveAddress(
-        address,
-        result -> {
-          unansweredChannels.remove(channel);
-          result.map(NetUtil::toAddressString).ifPresent(text -> sendReply(channel, address, text));
-        });
   }
 
   void handleReply(BinaryReader frame) {
-    loop.hostResolver.addReportedAddress(NodeAddress.decode(frame), frame.readString());
+    NodeAddress address = NodeAddress.decode(frame);
+    String ipAddress = frame.readString();
+    loop.execute(() -> resolver.addReportedAddress(address, ipAddress));
   }
 
-  private static void sendReply(Channel channel, NodeAddress address, String ipAddress) {
-    channel.writeAndFlush(
+  private static void sendReply(SocketOutput socket, NodeAddress address, String ipAddress) {
+    socket.writeControlFrame(
         WireFormat.encodeControlFrame(
-            ControlType.ADDRESS_REPLY,
+            WireFormat.ControlType.ADDRESS_REPLY,
             writer -> {
               address.encode(writer);
               writer.writeString(ipAddress);

@@ -22,6 +22,12 @@ final class ConnectionBudget {
     HANDSHAKE
   }
 
+  /** Of each kind. A connection takes a tenth of the heap of a socket, and no descriptor. */
+  static final int MIN_CONNECTION_LIMIT = 32_768;
+
+  private static final int CONNECTIONS_PER_SOCKET = 8;
+
+  private final Map<Kind, Integer> connectionCountsByKind = new EnumMap<>(Kind.class);
   private final ConnectionLimits limits;
   private final Map<Kind, Set<Channel>> channelsByKind = new EnumMap<>(Kind.class);
   private long refusalCount;
@@ -69,6 +75,26 @@ final class ConnectionBudget {
         .formatted(limits.sharedCount());
   }
 
+  /**
+   * Counts a connection within a socket of {@code kind}, and returns null, or returns why it is
+   * refused.
+   */
+  synchronized @Nullable String admitConnection(Kind kind) {
+    long maxCount =
+        Math.max(MIN_CONNECTION_LIMIT, (long) CONNECTIONS_PER_SOCKET * limits.sharedCount());
+    if (connectionCountsByKind.getOrDefault(kind, 0) >= maxCount) {
+      refusalCount++;
+      return "the listener is at its limit of %d streams within client connections; close unused sessions"
+          .formatted(maxCount);
+    }
+    connectionCountsByKind.merge(kind, 1, Integer::sum);
+    return null;
+  }
+
+  synchronized void removeConnection(Kind kind) {
+    connectionCountsByKind.merge(kind, -1, Integer::sum);
+  }
+
   static String describeEviction() {
     return "the node has too many unfinished handshakes";
   }
@@ -103,7 +129,7 @@ final class ConnectionBudget {
     return Objects.requireNonNull(channelsByKind.get(kind));
   }
 
-  private static Kind classifyHandshake(Handshake handshake, AccessRole peerRole) {
+  static Kind classifyHandshake(Handshake handshake, AccessRole peerRole) {
     if (peerRole == AccessRole.NODE && handshake.purpose() != Handshake.Purpose.REQUESTS) {
       return Kind.PEER;
     }

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +18,18 @@ final class FrameDecoder {
 
   void appendBytes(ByteBuf input) {
     int inputBytes = input.readableBytes();
+    ensureRemaining(inputBytes);
+    input.readBytes(buffer.array(), end, inputBytes);
+    end += inputBytes;
+  }
+
+  void appendBytes(byte[] input, int offset, int length) {
+    ensureRemaining(length);
+    System.arraycopy(input, offset, buffer.array(), end, length);
+    end += length;
+  }
+
+  private void ensureRemaining(int inputBytes) {
     if (buffer.capacity() - end < inputBytes) {
       int requiredBytes = end - start + inputBytes;
       ByteBuffer target =
@@ -27,8 +38,6 @@ final class FrameDecoder {
               : ByteBuffer.allocate(computeCapacity(requiredBytes));
       moveBytes(target);
     }
-    input.readBytes(buffer.array(), end, inputBytes);
-    end += inputBytes;
   }
 
   /** Doubles, but not far beyond the end of a large frame. */
@@ -44,6 +53,16 @@ final class FrameDecoder {
     return buffer.getInt(start) & ~WireFormat.CONTROL_FLAG;
   }
 
+  /** Returns the bytes of the next frame that have not arrived, given that its header has. */
+  int getMissingBytes() {
+    return WireFormat.HEADER_BYTES + getPayloadBytes() - (end - start);
+  }
+
+  /** Returns the array to which the positions of a frame's reader refer. */
+  byte[] getArray() {
+    return buffer.array();
+  }
+
   boolean hasHeader() {
     return end - start >= WireFormat.HEADER_BYTES;
   }
@@ -54,9 +73,8 @@ final class FrameDecoder {
   }
 
   /** Consumes the next frame, whose header has arrived. Returns null if it is incomplete. */
-  @Nullable BinaryReader pollFrame() {
+  @Nullable BinaryReader pollFrame(int maxBytes) {
     int payloadBytes = getPayloadBytes();
-    int maxBytes = isControlFrame() ? WireFormat.MAX_CONTROL_BYTES : Limits.MAX_FRAME_BYTES;
     if (payloadBytes > maxBytes) {
       throw new MalformedDataException(
           "frame size in bytes is " + payloadBytes + ", but the limit is " + maxBytes);

@@ -1,35 +1,34 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.AccessRole;
-import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.netty.WireFormat.ControlType;
+import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.Future;
+import java.security.SecureRandom;
 import java.security.cert.CertificateException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the handshake of an accepted channel, and moves the channel to the selected loop. */
+/** Reads the handshake of an accepted channel, and moves the channel to the loop that reads it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeReader.class);
+  private static final SecureRandom SESSION_ID_SOURCE = new SecureRandom();
 
   private final SocketChannel channel;
   private final String peerName;
-  private final List<NettyEventLoop> loops;
-  private final List<? extends Acceptor> acceptors;
-  private final ConnectionBudget budget;
+  private final ListenerContext listener;
   private final BiConsumer<String, String> refusalLog;
   private final boolean isTlsRequired;
   private final Future<?> timer;
@@ -44,18 +43,12 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
    * @param refusalLog receives the other side's address and the reason
    */
   HandshakeReader(
-      SocketChannel channel,
-      List<NettyEventLoop> loops,
-      List<? extends Acceptor> acceptors,
-      ConnectionBudget budget,
-      BiConsumer<String, String> refusalLog) {
+      SocketChannel channel, ListenerContext listener, BiConsumer<String, String> refusalLog) {
     this.channel = channel;
     this.peerName = String.valueOf(channel.remoteAddress());
-    this.loops = loops;
-    this.acceptors = acceptors;
-    this.budget = budget;
+    this.listener = listener;
     this.refusalLog = refusalLog;
-    this.isTlsRequired = loops.get(0).tlsHandshaker != null;
+    this.isTlsRequired = listener.isTlsRequired();
     this.timer =
         channel
             .eventLoop()
@@ -90,8 +83,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
       WireFormat.Negotiation request =
           WireFormat.decodeHandshake(new BinaryReader(input, 0, inputBytes));
       if (request != null) {
-        moveChannel(
-            request, tlsHandler == null ? AccessRole.NODE : tlsHandler.authenticatePeer(channel));
+        moveChannel(request, identifyPeer(tlsHandler));
       }
     } catch (MalformedDataException exception) {
       refuseConnection(ControlType.REFUSED, "invalid handshake: " + exception.getMessage());
@@ -129,28 +121,31 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void moveChannel(WireFormat.Negotiation request, AccessRole peerRole) {
-    int loopIndex = Endpoints.getLoopIndex(request.handshake().targetEndpoint());
-    if (loopIndex >= loops.size()) {
-      refuseConnection(
-          ControlType.REFUSED,
-          "loopIndex=" + loopIndex + " is not below loopCount=" + loops.size());
-      return;
+  private RequestOrigin identifyPeer(@Nullable TlsHandler tlsHandler)
+      throws SSLPeerUnverifiedException, CertificateException {
+    long sessionId = SESSION_ID_SOURCE.nextLong();
+    if (tlsHandler == null) {
+      return RequestOrigin.createUnauthenticated(sessionId);
     }
-    String refusal = budget.admitChannel(channel, request.handshake(), peerRole);
+    TlsIdentity peer = tlsHandler.authenticatePeer(channel);
+    return new RequestOrigin(sessionId, peer.principal(), peer.role());
+  }
+
+  private void moveChannel(WireFormat.Negotiation request, RequestOrigin origin) {
+    String refusal = listener.budget().admitChannel(channel, request.handshake(), origin.role());
     if (refusal != null) {
       refuseConnection(ControlType.REFUSED, refusal);
       return;
     }
     timer.cancel(false);
-    NettyEventLoop loop = loops.get(loopIndex);
+    NettyEventLoop loop = LoopGroup.selectOwner(listener.loops());
     channel.pipeline().remove(this);
     Sockets.moveChannel(
         channel,
         loop,
         () ->
-            new NettyConnection(loop, peerName, peerRole)
-                .acceptChannel(channel, request, acceptors.get(loopIndex)));
+            new AcceptedSocket(loop, peerName, request.handshake(), origin, listener)
+                .acceptChannel(channel, request.version()));
   }
 
   private void refuseConnection(ControlType type, String reason) {

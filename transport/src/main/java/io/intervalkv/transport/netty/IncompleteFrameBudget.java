@@ -10,38 +10,49 @@ import java.util.Map;
 final class IncompleteFrameBudget {
   static final long BUDGET_BYTES = 32 << 20;
 
-  /** Starts with the connection that has received nothing for the longest time. */
-  private final Map<NettyConnection, Integer> bytesByConnection = new LinkedHashMap<>();
+  /** A socket or a connection. */
+  interface Input {
+    /** Returns the capacity of the input buffer beyond a grant of the {@link LargeFrameBudget}. */
+    int getUngrantedInputBytes();
+
+    void trimInput();
+
+    /** Closes the input, and logs and sends {@code reason}. */
+    void failBothSides(String reason);
+  }
+
+  /** Starts with the input that has received nothing for the longest time. */
+  private final Map<Input, Integer> bytesByInput = new LinkedHashMap<>();
 
   private long totalBytes;
 
-  /** Reports that a read of {@code connection} has ended inside a frame. */
-  void addConnection(NettyConnection connection) {
-    removeConnection(connection);
-    int inputBytes = connection.getUngrantedInputBytes();
-    bytesByConnection.put(connection, inputBytes);
+  /** Reports that a read of {@code input} has ended inside a frame. */
+  void addInput(Input input) {
+    removeInput(input);
+    int inputBytes = input.getUngrantedInputBytes();
+    bytesByInput.put(input, inputBytes);
     totalBytes += inputBytes;
     if (totalBytes > BUDGET_BYTES) {
-      bytesByConnection.replaceAll(this::trimInput);
+      bytesByInput.replaceAll(this::trimInput);
     }
     while (totalBytes > BUDGET_BYTES) {
-      NettyConnection oldest = bytesByConnection.keySet().iterator().next();
-      removeConnection(oldest);
+      Input oldest = bytesByInput.keySet().iterator().next();
+      removeInput(oldest);
       oldest.failBothSides(
           "the incomplete frames of all clients exceed the limit of " + BUDGET_BYTES + " bytes");
     }
   }
 
-  void removeConnection(NettyConnection connection) {
-    Integer inputBytes = bytesByConnection.remove(connection);
+  void removeInput(Input input) {
+    Integer inputBytes = bytesByInput.remove(input);
     totalBytes -= inputBytes == null ? 0 : inputBytes;
   }
 
-  private int trimInput(NettyConnection connection, int previousBytes) {
+  private int trimInput(Input input, int previousBytes) {
     if (previousBytes > 0) {
-      connection.trimInput();
+      input.trimInput();
     }
-    int inputBytes = connection.getUngrantedInputBytes();
+    int inputBytes = input.getUngrantedInputBytes();
     totalBytes += inputBytes - previousBytes;
     return inputBytes;
   }

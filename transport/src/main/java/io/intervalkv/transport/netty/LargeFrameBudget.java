@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the memory of the large frames that the clients of one loop are sending at a time. The
- * other connections are not read, so their frames wait in the senders. Confined to the loop.
+ * other connections get no credit, so their frames wait in the senders. Confined to the loop.
  */
 final class LargeFrameBudget {
   /** Exceeds the largest frame. */
@@ -87,7 +87,7 @@ final class LargeFrameBudget {
         waitingFrames.isEmpty() ? List.of() : List.copyOf(silentConnections);
     silentConnections.clear();
     for (NettyConnection connection : connections) {
-      connection.failWithReason(
+      connection.failBothSides(
           "no further bytes of a large frame while other connections wait for memory");
     }
     isCheckScheduled = false;

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
@@ -14,15 +13,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that runs tasks, timers and socket I/O. Each iteration handles socket input, then due
- * timers, then tasks, and then writes each connection's frames with one socket write.
+ * timers, then tasks, and then passes the connections' frames to the {@link WriteScheduler}.
  *
  * <p>The clocks, the counters, {@link #execute} and {@link #close} may be used on any thread.
  */
@@ -46,15 +44,19 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final Set<MultiplexedSocket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<NettyConnection> connections = new LinkedHashSet<>();
   private final AtomicLong socketWriteCount = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
-  final AddressQueries addressQueries = new AddressQueries(this);
-  final HostResolver hostResolver =
-      new HostResolver(this, InetAddress::getAllByName, addressQueries::sendQuery);
+  final ChunkHandoff handoff = new ChunkHandoff();
+
+  /** The memory of the batches from other loops that this one has not handled yet. */
+  final AtomicLong handedOffBytes = new AtomicLong();
+
+  final LoopGroup group;
+  final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
   final @Nullable TlsHandshaker tlsHandshaker;
   private final IoLoop ioLoop;
@@ -72,12 +74,22 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     this(threadName, isDaemon, null, fatalErrorHandler);
   }
 
+  /** Creates a loop that shares no socket with another one. */
+  public NettyEventLoop(
+      String threadName,
+      boolean isDaemon,
+      @Nullable TlsDirectory tls,
+      Consumer<Throwable> fatalErrorHandler) {
+    this(new LoopGroup(), threadName, isDaemon, tls, fatalErrorHandler);
+  }
+
   /**
    * @param tls if not null, all opened and accepted connections use mutual TLS
    * @param fatalErrorHandler receives, on the loop's thread, whatever a task, a timer, an acceptor
    *     or a listener throws; the loop continues if the handler returns
    */
   public NettyEventLoop(
+      LoopGroup group,
       String threadName,
       boolean isDaemon,
       @Nullable TlsDirectory tls,
@@ -85,6 +97,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     this.tlsHandshaker = tls == null ? null : new TlsHandshaker(threadName + "-tls", tls);
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = new IoLoop(threadName, isDaemon);
+    this.group = group;
+    this.writeScheduler = new WriteScheduler(this, group);
+    group.addLoop(this);
   }
 
   @Override
@@ -135,9 +150,10 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @Override
   public Connection connect(NodeAddress address, Handshake handshake, ConnectionListener listener) {
-    NettyConnection connection = new NettyConnection(this, address.toString(), AccessRole.NODE);
-    connection.startConnecting(
-        address, isAdministrative ? handshake.toAdministrative() : handshake, listener);
+    NettyConnection connection =
+        group.createConnection(
+            this, address, isAdministrative ? handshake.toAdministrative() : handshake);
+    connection.startConnecting(listener);
     return connection;
   }
 
@@ -177,6 +193,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
             tlsHandshaker.close(() -> execute(this::stopIfDrained));
           }
           List.copyOf(connections).forEach(NettyConnection::close);
+          List.copyOf(sockets).forEach(MultiplexedSocket::close);
           stopIfDrained();
         });
     if (!isLoopThread()) {
@@ -203,18 +220,27 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   void removeConnection(NettyConnection connection) {
     connections.remove(connection);
+  }
+
+  int getSocketCount() {
+    return sockets.size();
+  }
+
+  void addSocket(MultiplexedSocket socket) {
+    sockets.add(socket);
+  }
+
+  void removeSocket(MultiplexedSocket socket) {
+    sockets.remove(socket);
     stopIfDrained();
   }
 
-  /** Records that the present iteration has stopped waiting for input. */
-  void startBusyPeriod() {
+  /** Records that the present iteration has stopped waiting for input, and returns when it did. */
+  long startBusyPeriod() {
     if (busyStartNanos == 0) {
       busyStartNanos = getMonotonicNanos();
     }
-  }
-
-  void requestFlush(NettyConnection connection) {
-    unflushedConnections.add(connection);
+    return busyStartNanos;
   }
 
   void recordSocketWrite(int byteCount) {
@@ -228,9 +254,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @SuppressWarnings("FutureReturnValueIgnored") // close() waits for the termination future.
   private void stopIfDrained() {
-    if (isClosing
-        && connections.isEmpty()
-        && (tlsHandshaker == null || tlsHandshaker.isTerminated())) {
+    if (isClosing && sockets.isEmpty() && (tlsHandshaker == null || tlsHandshaker.isTerminated())) {
       ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
   }
@@ -251,7 +275,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
-      startBusyPeriod();
+      long iterationStartNanos = startBusyPeriod();
+      handoff.submitBatches();
       long startNanos = ticker().nanoTime();
       for (Runnable timer; (timer = pollScheduledTask(startNanos)) != null; ) {
         timer.run();
@@ -267,11 +292,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       }
       int writeCount = 0;
       if (pacer == null || pacer.isWriteDue()) {
-        for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
-          connection.flushFrames();
-          writeCount++;
-        }
-      } else if (!unflushedConnections.isEmpty()) {
+        writeCount = writeScheduler.flushConnections();
+      } else if (writeScheduler.hasUnflushedOutput()) {
         // A queued task keeps the next iteration from waiting for input.
         execute(() -> {});
       }
@@ -281,6 +303,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       if (pacer != null) {
         pacer.finishIteration(writeCount);
       }
+      writeScheduler.pauseUntilNextPoll(getMonotonicNanos() - iterationStartNanos);
       return true;
     }
   }

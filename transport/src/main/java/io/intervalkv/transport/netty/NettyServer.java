@@ -56,16 +56,23 @@ public final class NettyServer implements AutoCloseable {
       throw new IllegalArgumentException(
           "expected one acceptor for each of " + loops.size() + " loops, got " + acceptors.size());
     }
+    return bindAddress(
+        address,
+        new ListenerContext(
+            loops, acceptors, new ConnectionBudget(limits), loops.get(0).tlsHandshaker != null, 0));
+  }
+
+  static NettyServer bindAddress(NodeAddress address, ListenerContext listener)
+      throws BindException {
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
     if (socketAddress.isUnresolved()) {
       throw new BindException("cannot listen on " + address + ": unknown host name");
     }
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
-    ConnectionBudget budget = new ConnectionBudget(limits);
-    ChannelDistributor distributor = new ChannelDistributor(loops, acceptors, budget);
+    ChannelDistributor distributor = new ChannelDistributor(listener);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loops.get(0).getIoLoop())
+            .group(listener.loops().get(0).getIoLoop())
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(distributor)
@@ -78,7 +85,7 @@ public final class NettyServer implements AutoCloseable {
       exception.initCause(binding.cause());
       throw exception;
     }
-    return new NettyServer(binding.channel(), budget);
+    return new NettyServer(binding.channel(), listener.budget());
   }
 
   /** Returns the used part of {@link ConnectionLimits#sharedCount}. */
@@ -109,17 +116,14 @@ public final class NettyServer implements AutoCloseable {
   /** Sets up accepted channels. With TLS, it distributes them over the handshake threads. */
   private static final class ChannelDistributor extends ChannelInboundHandlerAdapter {
     private final List<NettyEventLoop> loops;
-    private final List<? extends Acceptor> acceptors;
+    private final ListenerContext listener;
     private final Semaphore handshakePermits;
-    private final ConnectionBudget budget;
     private final RateLimitedLog refusalLog = new RateLimitedLog(LOGGER);
     private int loopIndex;
 
-    ChannelDistributor(
-        List<NettyEventLoop> loops, List<? extends Acceptor> acceptors, ConnectionBudget budget) {
-      this.budget = budget;
-      this.loops = loops;
-      this.acceptors = acceptors;
+    ChannelDistributor(ListenerContext listener) {
+      this.listener = listener;
+      this.loops = listener.loops();
       this.handshakePermits =
           new Semaphore(TlsDetector.MAX_HANDSHAKE_COUNT_PER_THREAD * loops.size());
     }
@@ -127,7 +131,7 @@ public final class NettyServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       SocketChannel channel = (SocketChannel) message;
-      Channel evicted = budget.addHandshake(channel);
+      Channel evicted = listener.budget().addHandshake(channel);
       if (evicted != null) {
         logRefusal(String.valueOf(evicted.remoteAddress()), ConnectionBudget.describeEviction());
         // Its thread may be busy, and its descriptor is in use until then.
@@ -136,7 +140,7 @@ public final class NettyServer implements AutoCloseable {
       }
       loopIndex = (loopIndex + 1) % loops.size();
       TlsHandshaker handshaker = loops.get(loopIndex).tlsHandshaker;
-      if (handshaker == null) {
+      if (handshaker == null || !listener.isTlsRequired()) {
         context.fireChannelRead(message);
         return;
       }
@@ -150,9 +154,7 @@ public final class NettyServer implements AutoCloseable {
         protected void initChannel(SocketChannel channel) {
           channel
               .pipeline()
-              .addLast(
-                  new HandshakeReader(
-                      channel, loops, acceptors, budget, ChannelDistributor.this::logRefusal));
+              .addLast(new HandshakeReader(channel, listener, ChannelDistributor.this::logRefusal));
         }
       };
     }

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsIdentity;
@@ -38,10 +37,10 @@ final class TlsHandler extends SslHandler {
   }
 
   /**
-   * Returns the role of the other side, and makes {@code channel} fail by the expiry of its chain.
-   * Called once, after the handshake.
+   * Returns the identity of the other side, and makes {@code channel} fail by the expiry of its
+   * chain. Called once, after the handshake.
    */
-  AccessRole authenticatePeer(Channel channel)
+  TlsIdentity authenticatePeer(Channel channel)
       throws SSLPeerUnverifiedException, CertificateException {
     TlsIdentity peer = credentials.authenticatePeer(engine().getSession());
     long delayMillis = Duration.between(Instant.now(), peer.getExpiry()).toMillis();
@@ -53,7 +52,7 @@ final class TlsHandler extends SslHandler {
             .eventLoop()
             .schedule(() -> failChannel(channel, peer), delayMillis, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(ignored -> timer.cancel(false));
-    return peer.role();
+    return peer;
   }
 
   private static void failChannel(Channel channel, TlsIdentity peer) {

@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
+import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -59,20 +61,20 @@ final class TlsHandshaker {
 
   /**
    * Connects the unregistered {@code channel}. Then, on {@code loop}, it either fails {@code
-   * connection}, or runs {@code completion} with the channel registered there.
+   * socket}, or runs {@code completion} with the channel registered there.
    */
   void connectChannel(
       SocketChannel channel,
       InetSocketAddress address,
       NettyEventLoop loop,
-      NettyConnection connection,
-      Runnable completion) {
+      OpenedSocket socket,
+      Consumer<TlsIdentity> completion) {
     registerChannel(
         channel,
         new ChannelInitializer<SocketChannel>() {
           @Override
           protected void initChannel(SocketChannel registered) {
-            new OutboundHandshake(channel, loop, connection, completion).startConnecting(address);
+            new OutboundHandshake(channel, loop, socket, completion).startConnecting(address);
           }
         });
   }
@@ -112,18 +114,18 @@ final class TlsHandshaker {
   private final class OutboundHandshake extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final NettyEventLoop loop;
-    private final NettyConnection connection;
-    private final Runnable completion;
+    private final OpenedSocket socket;
+    private final Consumer<TlsIdentity> completion;
     private final Future<?> timer;
 
     OutboundHandshake(
         SocketChannel channel,
         NettyEventLoop loop,
-        NettyConnection connection,
-        Runnable completion) {
+        OpenedSocket socket,
+        Consumer<TlsIdentity> completion) {
       this.channel = channel;
       this.loop = loop;
-      this.connection = connection;
+      this.socket = socket;
       this.completion = completion;
       this.timer =
           ioLoop.schedule(
@@ -158,8 +160,9 @@ final class TlsHandshaker {
         failConnection(result.cause());
         return;
       }
+      TlsIdentity peer;
       try {
-        context.pipeline().get(TlsHandler.class).authenticatePeer(channel);
+        peer = context.pipeline().get(TlsHandler.class).authenticatePeer(channel);
       } catch (SSLPeerUnverifiedException | CertificateException exception) {
         failConnection(exception);
         return;
@@ -172,9 +175,9 @@ final class TlsHandshaker {
           () -> {
             if (channel.isActive()) {
               channel.pipeline().remove(this);
-              completion.run();
+              completion.accept(peer);
             } else {
-              connection.failWithReason("connection closed by the other side");
+              socket.failWithReason("connection closed by the other side");
             }
           });
     }
@@ -189,9 +192,9 @@ final class TlsHandshaker {
       loop.execute(
           () -> {
             if (error instanceof ClosedChannelException) {
-              connection.failWithReason("connection closed during the TLS handshake");
+              socket.failWithReason("connection closed during the TLS handshake");
             } else {
-              connection.failWithError(error);
+              socket.failWithError(error);
             }
           });
       channel.close();

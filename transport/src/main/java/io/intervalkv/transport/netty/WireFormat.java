@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a connection, inside TLS if that is configured. The connecting side sends a
  * fixed-size handshake and waits for a control frame that accepts or refuses it. After that both
  * sides send frames: a 4-byte header with the payload size, and the payload. The header's sign bit
- * marks a control frame, whose payload is a type byte and the negotiated version or a reason.
+ * marks a control frame, whose payload is a type byte and the negotiated version or a reason. All
+ * other frames have the {@link ChunkFormat}. The handshake is that of the first connection, and
+ * selects the {@link ConnectionBudget.Kind}.
  */
 @SuppressWarnings("EnumOrdinal") // The ordinals are part of the wire format.
 public final class WireFormat {
@@ -63,12 +66,26 @@ public final class WireFormat {
     writer.writeInt(MAGIC);
     writer.writeInt(MIN_VERSION);
     writer.writeInt(MAX_VERSION);
+    encodeFields(handshake, writer);
+    return Unpooled.wrappedBuffer(writer.toByteArray());
+  }
+
+  /** Writes the body of a {@link ChunkFormat.Type#OPEN} chunk. */
+  static void encodeOpening(Handshake handshake, BinaryWriter writer) {
+    encodeFields(handshake, writer);
+    writer.writeNullable(handshake.assertedOrigin());
+  }
+
+  static Handshake decodeOpening(BinaryReader reader) {
+    return decodeFields(reader, /* hasOrigin= */ true);
+  }
+
+  private static void encodeFields(Handshake handshake, BinaryWriter writer) {
     writer.writeByte(
         handshake.purpose().ordinal() | (handshake.isAdministrative() ? ADMINISTRATIVE_FLAG : 0));
     writer.writeLong(handshake.clusterId());
     writer.writeInt(handshake.sourceEndpoint());
     writer.writeInt(handshake.targetEndpoint());
-    return Unpooled.wrappedBuffer(writer.toByteArray());
   }
 
   /** Returns null if the input is a proper prefix of a handshake. */
@@ -92,6 +109,10 @@ public final class WireFormat {
     if (inputBytes < HANDSHAKE_BYTES) {
       return null;
     }
+    return new Negotiation(decodeFields(reader, /* hasOrigin= */ false), version);
+  }
+
+  private static Handshake decodeFields(BinaryReader reader, boolean hasOrigin) {
     int purposeByte = reader.readByte() & 0xFF;
     int purposeIndex = purposeByte & ~ADMINISTRATIVE_FLAG;
     if (purposeIndex >= Handshake.Purpose.values().length) {
@@ -103,16 +124,22 @@ public final class WireFormat {
             reader.readLong(),
             reader.readInt(),
             reader.readInt(),
-            purposeIndex != purposeByte);
+            purposeIndex != purposeByte,
+            hasOrigin ? reader.readNullable(RequestOrigin::decode) : null);
     reader.requireEnd();
     if (handshake.sourceEndpoint() < 0 || handshake.targetEndpoint() < 0) {
       throw new MalformedDataException("negative endpoint in " + handshake);
     }
-    return new Negotiation(handshake, version);
+    return handshake;
   }
 
-  static ByteBuf encodeAcceptance(int version) {
-    return encodeControlFrame(ControlType.ACCEPTED, writer -> writer.writeInt(version));
+  static ByteBuf encodeAcceptance(int version, long proxiedClusterId) {
+    return encodeControlFrame(
+        ControlType.ACCEPTED,
+        writer -> {
+          writer.writeInt(version);
+          writer.writeLong(proxiedClusterId);
+        });
   }
 
   static ByteBuf encodeReason(ControlType type, String reason) {

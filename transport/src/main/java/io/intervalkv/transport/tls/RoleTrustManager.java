@@ -62,9 +62,9 @@ final class RoleTrustManager implements X509TrustManager {
       throws CertificateException {
     checkServerUsage(chain, authType);
     AccessRole role = identifyHolder(List.of(chain)).role();
-    if (role != AccessRole.NODE) {
+    if (role != AccessRole.NODE && role != AccessRole.PROXY) {
       throw new CertificateException(
-          "%s has the role %s; expected node"
+          "%s has the role %s; expected node or proxy"
               .formatted(Certificates.describeSubject(chain[0]), role));
     }
   }
@@ -101,7 +101,9 @@ final class RoleTrustManager implements X509TrustManager {
       throw describePathError(chain, Objects.requireNonNull(lastError));
     }
     return new TlsIdentity(
-        Certificates.getRole(chain.get(0)), Collections.max(firstExpiringByPath, EXPIRY_ORDER));
+        chain.get(0).getSubjectX500Principal().getName(),
+        Certificates.getRole(chain.get(0)),
+        Collections.max(firstExpiringByPath, EXPIRY_ORDER));
   }
 
   /** Returns {@code authority}, and the elements of {@code chain} that link the first one to it. */

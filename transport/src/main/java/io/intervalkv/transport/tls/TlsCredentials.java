@@ -42,7 +42,7 @@ public final class TlsCredentials {
             chain, PemFiles.readPrivateKey(directory.resolve(PemFiles.KEY_FILE_NAME), chain[0]));
     trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
     identity = trustManager.identifyHolder(List.of(chain));
-    if (identity.role() == AccessRole.NODE) {
+    if (identity.role() == AccessRole.NODE || identity.role() == AccessRole.PROXY) {
       trustManager.checkServerUsage(chain, AUTHENTICATION_TYPE);
     }
     context = SSLContext.getInstance(PROTOCOL);

@@ -8,9 +8,11 @@ import java.time.Instant;
 /**
  * What a validated certificate chain grants, and until when.
  *
+ * @param principal the subject of the holder's certificate
  * @param firstExpiringCertificate the holder's certificate, an intermediate one or the authority's
  */
-public record TlsIdentity(AccessRole role, X509Certificate firstExpiringCertificate) {
+public record TlsIdentity(
+    String principal, AccessRole role, X509Certificate firstExpiringCertificate) {
   public Instant getExpiry() {
     return Certificates.getExpiry(firstExpiringCertificate);
   }

@@ -8,13 +8,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
-import io.intervalkv.transport.netty.WireFormat.ControlType;
-import io.netty.buffer.ByteBufUtil;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -28,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ConnectionResourcesTest {
   private static final String HOST = "127.0.0.1";
-  private static final String ACCEPTED = "accepted";
+  private static final String ACCEPTED = RawConnection.ACCEPTED;
   private static final int NODE_ENDPOINT = Endpoints.createEndpoint(2, 0);
   private static final Handshake APPLICATION =
       new Handshake(Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE);
@@ -41,12 +35,12 @@ class ConnectionResourcesTest {
   private final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
   private final NettyEventLoop loop = new NettyEventLoop("test", true, fatalErrors::add);
   private final List<NettyConnection> connections = new ArrayList<>();
-  private final List<Socket> sockets = new ArrayList<>();
+  private final List<RawConnection> sockets = new ArrayList<>();
   private NettyServer server;
 
   @AfterEach
   void stopServer() throws IOException {
-    for (Socket socket : sockets) {
+    for (RawConnection socket : sockets) {
       socket.close();
     }
     server.close();
@@ -58,10 +52,10 @@ class ConnectionResourcesTest {
   void keepsNoBufferForAnIdleConnection() throws Exception {
     startServer(ConnectionLimits.DEFAULT);
     for (int frameBytes : new int[] {1, 33_000, 132_000, 1_000_000}) {
-      Socket socket = openSocket();
-      assertThat(sendHandshake(socket, APPLICATION)).isEqualTo(ACCEPTED);
-      sendFrame(socket, frameBytes, frameBytes);
-      socket.getInputStream().skipNBytes(WireFormat.HEADER_BYTES + frameBytes);
+      RawConnection socket = openSocket();
+      assertThat(socket.sendHandshake(APPLICATION)).isEqualTo(ACCEPTED);
+      socket.sendFrame(frameBytes, frameBytes);
+      socket.awaitBytes(WireFormat.HEADER_BYTES + frameBytes);
     }
     assertThat(sumInputBytes()).isZero();
   }
@@ -71,16 +65,17 @@ class ConnectionResourcesTest {
     startServer(ConnectionLimits.DEFAULT);
     int frameBytes = 250_000;
     while (sockets.size() < IncompleteFrameBudget.BUDGET_BYTES / frameBytes + 20) {
-      Socket socket = openSocket();
-      assertThat(sendHandshake(socket, APPLICATION)).isEqualTo(ACCEPTED);
-      sendFrame(socket, frameBytes, frameBytes - 1);
+      RawConnection socket = openSocket();
+      assertThat(socket.sendHandshake(APPLICATION)).isEqualTo(ACCEPTED);
+      socket.sendFrame(frameBytes, frameBytes - 1);
     }
-    assertThat(readControlFrame(sockets.get(0))).contains("incomplete frames of all clients");
+    assertThat(sockets.get(0).awaitCloseReason()).contains("incomplete frames of all clients");
     assertThat(sumInputBytes()).isLessThanOrEqualTo(IncompleteFrameBudget.BUDGET_BYTES);
 
-    Socket newest = sockets.get(sockets.size() - 1);
-    newest.getOutputStream().write(0);
-    assertThat(new DataInputStream(newest.getInputStream()).readInt()).isEqualTo(frameBytes);
+    RawConnection newest = sockets.get(sockets.size() - 1);
+    newest.sendChunk(
+        ChunkFormat.Type.DATA, RawConnection.CONNECTION_ID, writer -> writer.writeByte(0));
+    newest.awaitBytes(WireFormat.HEADER_BYTES + frameBytes);
     assertThat(closeReasons).hasSizeLessThanOrEqualTo(20);
   }
 
@@ -88,19 +83,19 @@ class ConnectionResourcesTest {
   void refusesExcessApplicationsAndKeepsEachReserve() throws Exception {
     startServer(new ConnectionLimits(3, 1));
     for (int index = 0; index < 3; index++) {
-      assertThat(sendHandshake(openSocket(), APPLICATION)).isEqualTo(ACCEPTED);
+      assertThat(openSocket().sendHandshake(APPLICATION)).isEqualTo(ACCEPTED);
     }
-    assertThat(sendHandshake(openSocket(), APPLICATION)).contains("limit of 3 client connections");
+    assertThat(openSocket().sendHandshake(APPLICATION)).contains("limit of 3 client connections");
     for (Handshake handshake : List.of(APPLICATION.toAdministrative(), RESOLVER, PEER)) {
-      assertThat(sendHandshake(openSocket(), handshake)).isEqualTo(ACCEPTED);
-      assertThat(sendHandshake(openSocket(), handshake)).contains("limit of 3");
+      assertThat(openSocket().sendHandshake(handshake)).isEqualTo(ACCEPTED);
+      assertThat(openSocket().sendHandshake(handshake)).contains("limit of 3");
     }
     assertThat(server.getSharedConnectionCount()).isEqualTo(3);
     assertThat(server.getRefusedConnectionCount()).isGreaterThanOrEqualTo(4);
 
     sockets.get(0).close();
     closeReasons.take();
-    assertThat(sendHandshake(openSocket(), APPLICATION)).isEqualTo(ACCEPTED);
+    assertThat(openSocket().sendHandshake(APPLICATION)).isEqualTo(ACCEPTED);
   }
 
   @Test
@@ -109,9 +104,34 @@ class ConnectionResourcesTest {
     for (int index = 0; index < 50; index++) {
       openSocket();
     }
-    assertThat(sendHandshake(openSocket(), PEER)).isEqualTo(ACCEPTED);
+    assertThat(openSocket().sendHandshake(PEER)).isEqualTo(ACCEPTED);
     assertThat(server.getSharedConnectionCount()).isLessThanOrEqualTo(3);
     assertThat(server.getRefusedConnectionCount()).isPositive();
+  }
+
+  @Test
+  void limitsTheConnectionsWithinSockets() throws Exception {
+    startServer(ConnectionLimits.DEFAULT);
+    RawConnection socket = openSocket();
+    assertThat(socket.sendHandshake(APPLICATION)).isEqualTo(ACCEPTED);
+    for (int index = 1; index <= ConnectionBudget.MIN_CONNECTION_LIMIT; index++) {
+      socket.sendOpening(RawConnection.CONNECTION_ID + index, APPLICATION);
+    }
+    assertThat(socket.awaitCloseReason()).contains("limit of 32768 streams");
+    exchangeFrame(RESOLVER);
+
+    socket.close();
+    for (int index = 0; index < ConnectionBudget.MIN_CONNECTION_LIMIT; index++) {
+      closeReasons.take();
+    }
+    exchangeFrame(APPLICATION);
+  }
+
+  private void exchangeFrame(Handshake handshake) throws IOException {
+    RawConnection socket = openSocket();
+    assertThat(socket.sendHandshake(handshake)).isEqualTo(ACCEPTED);
+    socket.sendFrame(1, 1);
+    socket.awaitBytes(WireFormat.HEADER_BYTES + 1);
   }
 
   private void startServer(ConnectionLimits limits) throws IOException {
@@ -137,34 +157,20 @@ class ConnectionResourcesTest {
 
   private long sumInputBytes() throws Exception {
     return CompletableFuture.supplyAsync(
-            () -> connections.stream().mapToLong(NettyConnection::getUngrantedInputBytes).sum(),
+            () ->
+                connections.stream()
+                    .mapToLong(
+                        connection ->
+                            connection.getUngrantedInputBytes()
+                                + connection.socket.getUngrantedInputBytes())
+                    .sum(),
             loop::execute)
         .get(30, TimeUnit.SECONDS);
   }
 
-  private Socket openSocket() throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+  private RawConnection openSocket() throws IOException {
+    RawConnection socket = new RawConnection(server.getPort());
     sockets.add(socket);
     return socket;
-  }
-
-  private static void sendFrame(Socket socket, int frameBytes, int sentBytes) throws IOException {
-    socket
-        .getOutputStream()
-        .write(ByteBuffer.allocate(WireFormat.HEADER_BYTES + sentBytes).putInt(frameBytes).array());
-  }
-
-  private static String sendHandshake(Socket socket, Handshake handshake) throws IOException {
-    socket.getOutputStream().write(ByteBufUtil.getBytes(WireFormat.encodeHandshake(handshake)));
-    return readControlFrame(socket);
-  }
-
-  private static String readControlFrame(Socket socket) throws IOException {
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    BinaryReader frame =
-        new BinaryReader(input.readNBytes(input.readInt() & ~WireFormat.CONTROL_FLAG));
-    return frame.readEnum(ControlType.values()) == ControlType.ACCEPTED
-        ? ACCEPTED
-        : frame.readString();
   }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Limits;
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Acceptor;
@@ -18,14 +18,13 @@ import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,7 +33,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -83,9 +81,14 @@ class NettyTransportTest {
     for (byte[] frame : frames) {
       assertThat(clientFrames.take()).isEqualTo(frame);
     }
-    assertThat(clientLoop.getSocketWriteCount()).isEqualTo(1);
-    assertThat(clientLoop.getSentBytes()).isEqualTo(100 * 4 + 99 * 100 / 2);
-    assertThat(serverLoops.get(0).getSentBytes()).isZero();
+    assertThat(
+            CompletableFuture.supplyAsync(clientLoop::getSocketWriteCount, clientLoop::execute)
+                .join())
+        .isEqualTo(1);
+    int chunkHeaderBytes = WireFormat.HEADER_BYTES + ChunkFormat.PREFIX_BYTES;
+    int openingBytes = 18;
+    assertThat(clientLoop.getSentBytes())
+        .isEqualTo(2 * chunkHeaderBytes + openingBytes + 100 * 4 + 99 * 100 / 2);
   }
 
   @Test
@@ -106,11 +109,23 @@ class NettyTransportTest {
       Handshake handshake = new Handshake(Handshake.Purpose.REQUESTS, CLUSTER_ID, 0, 0);
       clientLoop.execute(
           () -> {
-            NettyConnection connection = new NettyConnection(clientLoop, "peer", AccessRole.NODE);
-            connection.acceptChannel(
-                channel,
-                new WireFormat.Negotiation(handshake, WireFormat.MAX_VERSION),
-                (request, accepted) -> createListener(clientFrames::add, clientCloses));
+            RequestOrigin origin = RequestOrigin.createUnauthenticated(1);
+            ListenerContext context =
+                new ListenerContext(
+                    List.of(), List.of(), new ConnectionBudget(ConnectionLimits.DEFAULT), false, 0);
+            AcceptedSocket socket =
+                new AcceptedSocket(clientLoop, "peer", handshake, origin, context);
+            socket.acceptChannel(channel, WireFormat.MAX_VERSION);
+            NettyConnection connection =
+                new NettyConnection(
+                    clientLoop,
+                    socket,
+                    1,
+                    handshake,
+                    origin,
+                    (request, accepted) -> createListener(clientFrames::add, clientCloses));
+            connection.handleChunk(
+                ChunkFormat.Type.OPEN, new byte[0], 0, 0, new PendingReplies(socket.output));
             channel.config().setAllocator(exhaustedAllocator);
             connection.send(writer -> writer.writeInt(1));
           });
@@ -146,13 +161,9 @@ class NettyTransportTest {
 
   @Test
   void closesSenderThatStopsInALargeFrameOnceAnotherOneWaits() throws Exception {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.write(createHandshakeBytes(1, 9));
-      socket.getInputStream().skipNBytes(9);
-      output.writeInt(Limits.MAX_FRAME_BYTES);
-      // Exceeds the socket buffers, so the server has read the header when this call returns.
-      output.write(new byte[Limits.MAX_FRAME_BYTES - 1]);
+    try (RawConnection stopped = openRawConnection()) {
+      // Exceeds the initial credit, so the server has read the header when this call returns.
+      stopped.sendFrame(Limits.MAX_FRAME_BYTES, Limits.MAX_FRAME_BYTES - 1);
       for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
         sendFrames(getAddress(), CLUSTER_ID, loopIndex, new byte[16 << 20]);
       }
@@ -233,6 +244,47 @@ class NettyTransportTest {
   }
 
   @Test
+  void acceptsTheHighestCommonVersion() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.getOutputStream().write(createHandshakeBytes(1, 9));
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      input.skipNBytes(5);
+      assertThat(input.readInt()).isEqualTo(WireFormat.MAX_VERSION);
+    }
+  }
+
+  @Test
+  void survivesRandomChunks() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    Handshake handshake = new Handshake(Handshake.Purpose.REQUESTS, CLUSTER_ID, 0, 1);
+    for (int socketIndex = 0; socketIndex < 100; socketIndex++) {
+      try (RawConnection client = openRawConnection()) {
+        for (int connectionId = 2; connectionId < 10; connectionId++) {
+          client.sendOpening(connectionId, handshake);
+        }
+        for (int index = 0; index < 40; index++) {
+          // Mostly zeros, which are valid headers. A malformed OPEN ends the socket, so it is last.
+          byte[] body = new byte[random.nextInt(20)];
+          for (int position = random.nextInt(20); position < body.length; position += 7) {
+            body[position] = (byte) random.nextInt();
+          }
+          client.sendChunk(
+              index == 39
+                  ? ChunkFormat.Type.OPEN
+                  : List.of(ChunkFormat.Type.DATA, ChunkFormat.Type.CREDIT, ChunkFormat.Type.CLOSE)
+                      .get(random.nextInt(3)),
+              random.nextInt(-1, 12),
+              writer -> writer.writeRawBytes(body, 0, body.length));
+        }
+      }
+    }
+    for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
+      sendFrames(getAddress(), CLUSTER_ID, loopIndex, new byte[] {1});
+      assertThat(clientFrames.take()).containsExactly(1);
+    }
+  }
+
+  @Test
   void reportsABusyPort() {
     assertThatThrownBy(
             () ->
@@ -243,34 +295,23 @@ class NettyTransportTest {
   }
 
   @Test
-  void stopsReadingUntilTheClientReadsItsReplies() throws Exception {
+  void withholdsCreditUntilTheClientReadsItsReplies() throws Exception {
     int frameCount = 96;
     int frameBytes = 1 << 20;
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      output.write(createHandshakeBytes(1, 9));
-      input.skipNBytes(5);
-      assertThat(input.readInt()).as("negotiated version").isEqualTo(WireFormat.MAX_VERSION);
-      CompletableFuture<Void> writing =
-          CompletableFuture.runAsync(
+    try (RawConnection client = openRawConnection()) {
+      client.setReadTimeout(2000);
+      assertThatThrownBy(
               () -> {
-                try {
-                  for (int index = 0; index < frameCount; index++) {
-                    output.writeInt(frameBytes);
-                    output.write(new byte[frameBytes]);
-                  }
-                } catch (IOException exception) {
-                  throw new UncheckedIOException(exception);
+                for (int index = 0; index < frameCount; index++) {
+                  client.sendFrame(frameBytes, frameBytes);
                 }
-              });
-      int receivedCount = 0;
-      while (serverFrames.poll(500, TimeUnit.MILLISECONDS) != null) {
-        receivedCount++;
-      }
-      assertThat(receivedCount).isLessThan(frameCount);
-      input.skipNBytes((long) frameCount * (frameBytes + 4));
-      writing.get();
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+      assertThat(serverFrames.size()).isBetween(1, frameCount - 1);
+      client.setReadTimeout(0);
+      client.awaitBytes(serverFrames.size() * (frameBytes + WireFormat.HEADER_BYTES));
+      // Returns only after the server has granted credit again.
+      client.sendFrame(0, 0);
     }
   }
 
@@ -303,6 +344,14 @@ class NettyTransportTest {
     sendFrames(getAddress(), CLUSTER_ID, 0, new byte[] {1});
     assertThat(clientFrames.take()).containsExactly(1);
     isStopped.set(true);
+  }
+
+  private RawConnection openRawConnection() throws IOException {
+    RawConnection connection = new RawConnection(server.getPort());
+    assertThat(
+            connection.sendHandshake(new Handshake(Handshake.Purpose.REQUESTS, CLUSTER_ID, 0, 0)))
+        .isEqualTo(RawConnection.ACCEPTED);
+    return connection;
   }
 
   private NettyEventLoop createLoop() {

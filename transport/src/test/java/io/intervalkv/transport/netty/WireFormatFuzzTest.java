@@ -2,8 +2,11 @@ package io.intervalkv.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.Handshake;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -15,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 public class WireFormatFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     verifyHandshake(input);
+    verifyOpening(input);
     assertThat(splitFrames(input, 1 + input.length % 7))
         .isEqualTo(splitFrames(input, input.length));
   }
@@ -29,6 +33,18 @@ public class WireFormatFuzzTest {
     assertThat(negotiation == null).isEqualTo(input.length < WireFormat.HANDSHAKE_BYTES);
   }
 
+  private static void verifyOpening(byte[] input) {
+    Handshake handshake;
+    try {
+      handshake = WireFormat.decodeOpening(new BinaryReader(input));
+    } catch (MalformedDataException exception) {
+      return;
+    }
+    Encodable opening = writer -> WireFormat.encodeOpening(handshake, writer);
+    assertThat(WireFormat.decodeOpening(new BinaryReader(opening.encodeToBytes())))
+        .isEqualTo(handshake);
+  }
+
   private static List<String> splitFrames(byte[] input, int pieceBytes) {
     List<String> frames = new ArrayList<>();
     FrameDecoder decoder = new FrameDecoder();
@@ -36,7 +52,8 @@ public class WireFormatFuzzTest {
       for (int offset = 0; offset < input.length; offset += pieceBytes) {
         decoder.appendBytes(
             Unpooled.wrappedBuffer(input, offset, Math.min(pieceBytes, input.length - offset)));
-        for (BinaryReader frame; decoder.hasHeader() && (frame = decoder.pollFrame()) != null; ) {
+        for (BinaryReader frame;
+            decoder.hasHeader() && (frame = decoder.pollFrame(Limits.MAX_FRAME_BYTES)) != null; ) {
           frames.add(HexFormat.of().formatHex(frame.readRawBytes(frame.getRemainingBytes())));
         }
         decoder.discardConsumedBytes();

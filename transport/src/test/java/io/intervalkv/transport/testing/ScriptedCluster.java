@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
@@ -142,6 +143,11 @@ public final class ScriptedCluster implements Connector {
         RequestFrame frame = RequestFrame.decode(new BinaryReader(encodable.encodeToBytes()));
         loop.schedule(ONE_WAY_NANOS, () -> receiveRequest(frame));
       }
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+      return RequestOrigin.createUnauthenticated(1);
     }
 
     @Override

@@ -1,0 +1,289 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Either end of a TCP connection, which carries the {@link NettyConnection}s of all loops of a
+ * process. Its loop reads it, and only splits the input into chunks. Confined to that loop, apart
+ * from {@link #output} and the synchronized methods.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
+abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
+    implements IncompleteFrameBudget.Input {
+  static final RateLimitedLog CLOSE_LOG =
+      new RateLimitedLog(LoggerFactory.getLogger(MultiplexedSocket.class));
+
+  final NettyEventLoop loop;
+  final String peerName;
+  final SocketOutput output;
+  private final IntObjectMap<NettyConnection> connectionsById = new IntObjectHashMap<>();
+
+  /** Taken from the {@link BufferPool} during a read, and while a chunk is incomplete. */
+  private @Nullable FrameDecoder decoder;
+
+  private @Nullable SocketChannel channel;
+  private volatile long lastInputNanos;
+  private boolean isEstablished;
+  private volatile boolean isClosed;
+
+  MultiplexedSocket(NettyEventLoop loop, String peerName, Handshake handshake) {
+    this.loop = loop;
+    this.peerName = peerName;
+    this.output = new SocketOutput(loop, selectBatching(handshake));
+    this.lastInputNanos = loop.getMonotonicNanos();
+  }
+
+  private static SocketOutput.Batching selectBatching(Handshake handshake) {
+    if (handshake.assertedOrigin() != null) {
+      return SocketOutput.Batching.PER_PASS;
+    }
+    return switch (handshake.purpose()) {
+      case REQUESTS, REPLICATION -> SocketOutput.Batching.UNTIL_COMPLETE;
+      case CONTROL, BOOTSTRAP, GOSSIP, INITIALIZATION -> SocketOutput.Batching.NONE;
+    };
+  }
+
+  /** Returns the connection that must handle a chunk, or null. */
+  abstract @Nullable NettyConnection routeChunk(
+      ChunkFormat.Type type, int connectionId, BinaryReader body);
+
+  /** Handles a control frame that has no reason. */
+  abstract void handleControlFrame(WireFormat.ControlType type, BinaryReader body);
+
+  /** Called after each read, unless the socket is closed. */
+  void finishRead(boolean hasIncompleteChunk, boolean isActivation) {}
+
+  /** Called once, when the socket closes. */
+  abstract void releaseResources(boolean hasFailed);
+
+  final synchronized @Nullable NettyConnection findConnection(int connectionId) {
+    return connectionsById.get(connectionId);
+  }
+
+  final synchronized void addConnection(int connectionId, NettyConnection connection) {
+    connectionsById.put(connectionId, connection);
+  }
+
+  /** Called once for each connection, on its own loop. */
+  synchronized void removeConnection(int connectionId) {
+    connectionsById.remove(connectionId);
+  }
+
+  final synchronized boolean hasConnections() {
+    return !connectionsById.isEmpty();
+  }
+
+  final long getLastInputNanos() {
+    return lastInputNanos;
+  }
+
+  final boolean isEstablished() {
+    return isEstablished;
+  }
+
+  final boolean isClosed() {
+    return isClosed;
+  }
+
+  final SocketChannel getChannel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  final void attachChannel(SocketChannel attached) {
+    channel = attached;
+    attached.config().setTcpNoDelay(true).setKeepAlive(true).setAutoRead(true);
+    attached.pipeline().addLast(this);
+    attached.closeFuture().addListener(ignored -> loop.removeSocket(this));
+  }
+
+  final void completeHandshake() {
+    isEstablished = true;
+    output.openChannel(getChannel());
+    output.writePendingBytes(loop);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    long nowNanos = loop.startBusyPeriod();
+    boolean isActivation = WriteScheduler.isActivation(lastInputNanos, nowNanos);
+    lastInputNanos = nowNanos;
+    try {
+      if (!isClosed) {
+        if (decoder == null) {
+          decoder = loop.bufferPool.acquireDecoder();
+        }
+        decoder.appendBytes(input);
+        dispatchChunks(decoder);
+      }
+      if (!isClosed) {
+        finishRead(decoder != null, isActivation);
+      }
+    } catch (MalformedDataException exception) {
+      failBothSides(WireFormat.sanitizeReason("malformed chunk: " + exception.getMessage()));
+    } catch (Throwable error) {
+      failWithReason("internal error: " + error);
+      loop.reportFatalError(error);
+    } finally {
+      input.release();
+    }
+  }
+
+  private void dispatchChunks(FrameDecoder input) {
+    PendingReplies replies = new PendingReplies(output);
+    while (!isClosed && input.hasHeader()) {
+      boolean isControlFrame = input.isControlFrame();
+      if (!isEstablished && !isControlFrame) {
+        failWithReason("the other side is not an IntervalKV node");
+        return;
+      }
+      BinaryReader frame =
+          input.pollFrame(
+              isControlFrame
+                  ? WireFormat.MAX_CONTROL_BYTES
+                  : ChunkFormat.PREFIX_BYTES + ChunkFormat.MAX_BODY_BYTES);
+      if (frame == null) {
+        break;
+      }
+      if (isControlFrame) {
+        dispatchControlFrame(frame);
+        continue;
+      }
+      ChunkFormat.Type type = ChunkFormat.readType(frame);
+      int connectionId = frame.readInt();
+      int offset = frame.getPosition();
+      int length = frame.getRemainingBytes();
+      NettyConnection connection = routeChunk(type, connectionId, frame);
+      if (connection != null) {
+        if (type == ChunkFormat.Type.DATA) {
+          replies.addParticipant();
+        }
+        loop.handoff.addChunk(connection, type, input.getArray(), offset, length, replies);
+      }
+    }
+    replies.removeParticipant(loop);
+    input.discardConsumedBytes();
+    if (input.isEmpty()) {
+      decoder = null;
+      loop.bufferPool.releaseDecoder(input);
+    }
+  }
+
+  private void dispatchControlFrame(BinaryReader frame) {
+    WireFormat.ControlType type = frame.readEnum(WireFormat.ControlType.values());
+    switch (type) {
+      case REFUSED, FAILED -> {
+        String reason = WireFormat.sanitizeReason(frame.readString());
+        closeSocket(
+            listener -> listener.handleClose(reason, type == WireFormat.ControlType.REFUSED),
+            Unpooled.EMPTY_BUFFER);
+      }
+      case UNAUTHENTICATED -> failAuthentication(WireFormat.sanitizeReason(frame.readString()));
+      case ACCEPTED, ADDRESS_QUERY, ADDRESS_REPLY -> handleControlFrame(type, frame);
+    }
+  }
+
+  @Override
+  public final int getUngrantedInputBytes() {
+    return decoder == null ? 0 : decoder.getCapacityBytes();
+  }
+
+  @Override
+  public final void trimInput() {
+    if (decoder != null) {
+      decoder.trimBuffer();
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      channelInactive(context);
+      context.close();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    failWithReason(ChunkFormat.CloseReason.NORMAL.text());
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    failWithError(error);
+    context.close();
+  }
+
+  final void failWithError(Throwable error) {
+    String tlsFailure =
+        loop.tlsHandshaker != null && !isEstablished ? TlsHandshaker.describeFailure(error) : null;
+    if (tlsFailure == null) {
+      failWithReason(Sockets.describeError(error));
+    } else {
+      failAuthentication(tlsFailure);
+    }
+  }
+
+  final void failWithReason(String reason) {
+    closeSocket(listener -> listener.handleClose(reason, false), Unpooled.EMPTY_BUFFER);
+  }
+
+  final void failAuthentication(String reason) {
+    closeSocket(listener -> listener.handleAuthenticationFailure(reason), Unpooled.EMPTY_BUFFER);
+  }
+
+  @Override
+  public final void failBothSides(String reason) {
+    CLOSE_LOG.logWarning("Closing the connection with {}: {}", peerName, reason);
+    closeSocket(
+        listener -> listener.handleClose(reason, false),
+        WireFormat.encodeReason(WireFormat.ControlType.FAILED, reason));
+  }
+
+  /** Closes the socket after the chunks appended so far. */
+  final void close() {
+    failWithReason("the connection was closed locally");
+  }
+
+  private void closeSocket(Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
+    List<NettyConnection> connections;
+    synchronized (this) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      connections = List.copyOf(connectionsById.values());
+    }
+    decoder = null;
+    releaseResources(!connections.isEmpty());
+    // First, so that each connection gets its last frames before the close.
+    loop.handoff.submitBatches();
+    connections.forEach(
+        connection ->
+            connection.loop.execute(() -> connection.closeAndNotifyListener(notification)));
+    output.close();
+    if (channel == null) {
+      loop.removeSocket(this);
+    } else if ((isEstablished || lastBytes.isReadable()) && channel.isActive()) {
+      WireFormat.closeGracefully(channel, lastBytes);
+    } else {
+      channel.close();
+    }
+  }
+}

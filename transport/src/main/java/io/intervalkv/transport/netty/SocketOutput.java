@@ -1,0 +1,269 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.codec.Encodable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unwritten chunks of one socket, to which all loops append. Thread-safe.
+ *
+ * <p>Any loop writes a plaintext epoll socket itself, which spares the socket's owner a wake-up.
+ * Other sockets, and bytes that the kernel does not accept at once, go through the owner's
+ * pipeline.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The listener handles a failed write.
+final class SocketOutput {
+  /** With this many queued bytes, a connection with a backlog must wait. */
+  private static final int BULK_LIMIT_BYTES = 256 << 10;
+
+  /** With this many, every connection must wait. */
+  private static final int DATA_LIMIT_BYTES = 2 * BULK_LIMIT_BYTES;
+
+  /** Only chunks without data, which the other side causes and does not read, can reach this. */
+  private static final int MAX_QUEUED_BYTES = 4 * BULK_LIMIT_BYTES;
+
+  /** What a write waits for, until the limit of the {@link WriteScheduler}. */
+  enum Batching {
+    NONE,
+    /** The other connections that have work from the same read, or are encoding frames. */
+    UNTIL_COMPLETE,
+    /** The frames of a proxy's other sessions. */
+    PER_PASS
+  }
+
+  final Batching batching;
+  private final NettyEventLoop owner;
+  private final AtomicInteger unflushedConnectionCount = new AtomicInteger();
+  private final List<NettyConnection> blockedConnections = new ArrayList<>();
+  private @Nullable SocketChannel channel;
+  private @Nullable FileDescriptor descriptor;
+  private @Nullable ByteBuf pending;
+
+  /** The bytes in the owner's pipeline. Written under the lock. */
+  private volatile int pipelineBytes;
+
+  private WriteScheduler.@Nullable DelayedWrite delayedWrite;
+  private boolean isComplete;
+  private boolean isPipelineWriteScheduled;
+  private boolean isClosed;
+
+  SocketOutput(NettyEventLoop owner, Batching batching) {
+    this.owner = owner;
+    this.batching = batching;
+  }
+
+  /**
+   * Allows writes. Called on the owner, which must call {@link #close} before the channel closes.
+   */
+  synchronized void openChannel(SocketChannel opened) {
+    channel = opened;
+    if (opened instanceof UnixChannel unix && opened.pipeline().get(TlsHandler.class) == null) {
+      // Netty would otherwise close the descriptor at the end of the input, without a prior event.
+      opened.config().setAllowHalfClosure(true);
+      descriptor = unix.fd();
+    }
+  }
+
+  /** Returns the bytes that were written, but that the kernel has not accepted yet. */
+  int getPipelineBytes() {
+    return pipelineBytes;
+  }
+
+  boolean isOverfull() {
+    return pipelineBytes > MAX_QUEUED_BYTES;
+  }
+
+  void addUnflushedConnection() {
+    unflushedConnectionCount.incrementAndGet();
+  }
+
+  void removeUnflushedConnection() {
+    unflushedConnectionCount.decrementAndGet();
+  }
+
+  /**
+   * Appends a chunk with the next {@code length} bytes of {@code queue}, if the socket has
+   * capacity.
+   *
+   * @param hasPriority whether the chunk may pass the backlogs of other connections
+   */
+  synchronized boolean tryAppendData(
+      int connectionId, FrameQueue queue, int length, boolean hasPriority) {
+    if (isClosed || getQueuedBytes() >= (hasPriority ? DATA_LIMIT_BYTES : BULK_LIMIT_BYTES)) {
+      return false;
+    }
+    ChunkFormat.writeChunk(
+        getPendingBuffer(length),
+        ChunkFormat.Type.DATA,
+        connectionId,
+        queue.getHeadArray(),
+        queue.getHeadOffset(),
+        length);
+    return true;
+  }
+
+  /** Calls {@link NettyConnection#resumeOutput} once the socket has capacity. */
+  synchronized void addBlockedConnection(NettyConnection connection) {
+    blockedConnections.add(connection);
+    resumeBlockedConnections();
+  }
+
+  synchronized void removeBlockedConnection(NettyConnection connection) {
+    blockedConnections.remove(connection);
+  }
+
+  synchronized void appendChunk(ChunkFormat.Type type, int connectionId, Encodable body) {
+    if (!isClosed) {
+      byte[] bytes = body.encodeToBytes();
+      ChunkFormat.writeChunk(
+          getPendingBuffer(bytes.length), type, connectionId, bytes, 0, bytes.length);
+    }
+  }
+
+  /** Writes {@code frame} in a task of the owner. */
+  void writeControlFrame(ByteBuf frame) {
+    synchronized (this) {
+      if (!isClosed) {
+        getPendingBuffer(frame.readableBytes()).writeBytes(frame);
+      }
+    }
+    owner.execute(() -> writePendingBytes(owner));
+  }
+
+  /** Reports that the pending bytes need not wait for further replies. */
+  synchronized void markComplete() {
+    isComplete = pending != null;
+  }
+
+  synchronized boolean isWriteDue() {
+    return isComplete && unflushedConnectionCount.get() == 0 && batching != Batching.PER_PASS;
+  }
+
+  /** Returns null if no byte is pending, or if a loop is already responsible for the deadline. */
+  synchronized WriteScheduler.@Nullable DelayedWrite delayWrite(long deadlineNanos) {
+    if (pending == null || delayedWrite != null) {
+      return null;
+    }
+    delayedWrite = new WriteScheduler.DelayedWrite(this, deadlineNanos);
+    return delayedWrite;
+  }
+
+  void writePendingBytes(NettyEventLoop caller) {
+    synchronized (this) {
+      finishDelay();
+      if (pending == null || channel == null || isPipelineWriteScheduled) {
+        return;
+      }
+      if (descriptor != null
+          && pipelineBytes == 0
+          && tryWriteDirectly(descriptor, pending, caller)) {
+        pending.release();
+        pending = null;
+        resumeBlockedConnections();
+        return;
+      }
+      isPipelineWriteScheduled = true;
+    }
+    if (caller == owner) {
+      writeToPipeline();
+    } else {
+      owner.execute(this::writeToPipeline);
+    }
+  }
+
+  /** Passes the pending bytes to the channel, and discards later ones. Called on the owner. */
+  void close() {
+    synchronized (this) {
+      isClosed = true;
+      descriptor = null;
+      if (channel == null && pending != null) {
+        pending.release();
+        pending = null;
+      }
+    }
+    writeToPipeline();
+  }
+
+  private static boolean tryWriteDirectly(
+      FileDescriptor target, ByteBuf bytes, NettyEventLoop caller) {
+    ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+    try {
+      int writtenBytes = target.write(view, view.position(), view.limit());
+      caller.recordSocketWrite(writtenBytes);
+      return !bytes.skipBytes(writtenBytes).isReadable();
+    } catch (IOException exception) {
+      // The pipeline's write fails too, and reports the error on the owner.
+      return false;
+    }
+  }
+
+  private void writeToPipeline() {
+    ByteBuf bytes;
+    SocketChannel target;
+    synchronized (this) {
+      isPipelineWriteScheduled = false;
+      bytes = pending;
+      target = channel;
+      if (bytes == null || target == null) {
+        return;
+      }
+      finishDelay();
+      pending = null;
+      addPipelineBytes(bytes.readableBytes());
+    }
+    int byteCount = bytes.readableBytes();
+    owner.recordSocketWrite(byteCount);
+    target
+        .writeAndFlush(bytes)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                addPipelineBytes(-byteCount);
+              } else {
+                // The socket's handler reports the close.
+                target.close();
+              }
+            });
+  }
+
+  private synchronized void addPipelineBytes(int byteCount) {
+    pipelineBytes += byteCount;
+    resumeBlockedConnections();
+  }
+
+  private void finishDelay() {
+    isComplete = false;
+    if (delayedWrite != null) {
+      delayedWrite.isDone = true;
+      delayedWrite = null;
+    }
+  }
+
+  private void resumeBlockedConnections() {
+    if (!blockedConnections.isEmpty() && !isClosed && getQueuedBytes() < BULK_LIMIT_BYTES) {
+      blockedConnections.forEach(connection -> connection.loop.execute(connection::resumeOutput));
+      blockedConnections.clear();
+    }
+  }
+
+  private int getQueuedBytes() {
+    return pipelineBytes + (pending == null ? 0 : pending.readableBytes());
+  }
+
+  private ByteBuf getPendingBuffer(int bodyBytes) {
+    if (pending == null) {
+      ByteBufAllocator allocator = channel == null ? Sockets.CLIENT_ALLOCATOR : channel.alloc();
+      pending = allocator.directBuffer(bodyBytes + 2048);
+    }
+    return pending;
+  }
+}

@@ -1,0 +1,166 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one loop writes its sockets, and how often it polls them. A packet and a wake-up
+ * cost several times the CPU of the request in them, so each delay grows with the load that it
+ * reduces. Confined to the loop. See journal/multiplexing.md.
+ */
+final class WriteScheduler {
+  static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** The period over which the writes and the active sessions of the process are counted. */
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long DELAY_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(10);
+  private static final long PASS_NANOS_PER_SOCKET = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(3);
+  private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+
+  /** The default timer slack of Linux, by which every pause is exceeded. */
+  private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+  /** The latest time for a write, which any loop may do earlier. */
+  static final class DelayedWrite {
+    private final SocketOutput output;
+    private final long deadlineNanos;
+    volatile boolean isDone;
+
+    DelayedWrite(SocketOutput output, long deadlineNanos) {
+      this.output = output;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final NettyEventLoop loop;
+  private final LoopGroup group;
+  private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
+  private final ArrayDeque<SocketOutput> changedOutputs = new ArrayDeque<>();
+  private final PriorityQueue<DelayedWrite> delayedWrites =
+      new PriorityQueue<>(Comparator.comparingLong(write -> write.deadlineNanos));
+  private EventLoop.@Nullable Timer timer;
+  private long timerDeadlineNanos;
+  private long windowStartNanos;
+  private long previousWriteCount;
+  private long previousActivationCount;
+  private long recentWriteCount;
+  private long activeSessionCount;
+
+  WriteScheduler(NettyEventLoop loop, LoopGroup group) {
+    this.loop = loop;
+    this.group = group;
+  }
+
+  /** Returns whether a session's input at {@code nowNanos} is its first one of a window. */
+  static boolean isActivation(long previousInputNanos, long nowNanos) {
+    return previousInputNanos / WINDOW_NANOS != nowNanos / WINDOW_NANOS;
+  }
+
+  void addConnection(NettyConnection connection) {
+    unflushedConnections.add(connection);
+  }
+
+  void addOutput(SocketOutput output) {
+    if (changedOutputs.peekLast() != output) {
+      changedOutputs.add(output);
+    }
+  }
+
+  boolean hasUnflushedOutput() {
+    return !unflushedConnections.isEmpty() || !changedOutputs.isEmpty();
+  }
+
+  /** Passes the frames of all connections to their sockets, and returns the count of writes. */
+  int flushConnections() {
+    long initialWriteCount = loop.getSocketWriteCount();
+    long nowNanos = loop.getMonotonicNanos();
+    updateWindow(nowNanos);
+    for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
+      connection.flushFrames();
+    }
+    for (SocketOutput output; (output = changedOutputs.poll()) != null; ) {
+      long delayNanos = computeDelayNanos(output.batching);
+      if (delayNanos <= 0 || output.isWriteDue()) {
+        output.writePendingBytes(loop);
+      } else {
+        DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
+        if (write != null) {
+          delayedWrites.add(write);
+        }
+      }
+    }
+    runDelayedWrites(nowNanos);
+    return (int) (loop.getSocketWriteCount() - initialWriteCount);
+  }
+
+  /**
+   * Blocks the thread briefly while many sessions are active, so that their packets share a
+   * wake-up.
+   */
+  void pauseUntilNextPoll(long iterationNanos) {
+    long intervalNanos = Math.min(MAX_POLL_NANOS, activeSessionCount * POLL_NANOS_PER_SESSION);
+    LockSupport.parkNanos(intervalNanos - iterationNanos - TIMER_SLACK_NANOS);
+  }
+
+  private long computeDelayNanos(SocketOutput.Batching batching) {
+    return switch (batching) {
+      case NONE -> 0;
+      case UNTIL_COMPLETE ->
+          Math.max(
+              group.minWriteDelayNanos,
+              Math.min(MAX_DELAY_NANOS, recentWriteCount * DELAY_NANOS_PER_WRITE));
+      case PER_PASS ->
+          Math.min(
+              MAX_DELAY_NANOS,
+              Math.min(group.getOpenedSocketCount(), activeSessionCount - 1)
+                  * PASS_NANOS_PER_SOCKET);
+    };
+  }
+
+  private void updateWindow(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      long writeCount = group.sumSocketWriteCounts();
+      long activationCount = group.sessionActivationCount.sum();
+      recentWriteCount = (writeCount - previousWriteCount) * WINDOW_NANOS / elapsedNanos;
+      activeSessionCount =
+          (activationCount - previousActivationCount) * WINDOW_NANOS / elapsedNanos;
+      previousWriteCount = writeCount;
+      previousActivationCount = activationCount;
+      windowStartNanos = nowNanos;
+    }
+  }
+
+  private void runDelayedWrites(long nowNanos) {
+    DelayedWrite first;
+    while ((first = delayedWrites.peek()) != null
+        && (first.isDone || first.deadlineNanos <= nowNanos)) {
+      delayedWrites.remove();
+      if (!first.isDone) {
+        first.output.writePendingBytes(loop);
+      }
+    }
+    if (timer != null && (first == null || first.deadlineNanos < timerDeadlineNanos)) {
+      timer.cancel();
+      timer = null;
+    }
+    if (timer == null && first != null) {
+      timerDeadlineNanos = first.deadlineNanos;
+      timer =
+          loop.schedule(
+              timerDeadlineNanos - nowNanos,
+              () -> {
+                timer = null;
+                runDelayedWrites(loop.getMonotonicNanos());
+              });
+    }
+  }
+}

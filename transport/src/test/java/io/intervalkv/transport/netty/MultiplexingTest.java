@@ -1,0 +1,244 @@
+package io.intervalkv.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import io.netty.buffer.ByteBufUtil;
+import java.io.DataInputStream;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MultiplexingTest {
+  private static final int LOOP_COUNT = 3;
+  private static final byte DEFERRED_MARKER = -1;
+  private static final byte BACKLOG_MARKER = -2;
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final List<NettyEventLoop> serverLoops = createLoops();
+  private final List<NettyEventLoop> clientLoops = createLoops();
+  private final BlockingQueue<Runnable> deferredReplies = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Long> sessionIds = new LinkedBlockingQueue<>();
+  private volatile boolean isBacklogDrained;
+  private NettyServer server;
+
+  @BeforeEach
+  void startServer() throws BindException {
+    server =
+        NettyServer.listen(
+            new NodeAddress("127.0.0.1", 0),
+            serverLoops,
+            serverLoops.stream().map(this::createEchoAcceptor).toList());
+  }
+
+  @AfterEach
+  void stopLoops() {
+    server.close();
+    clientLoops.forEach(NettyEventLoop::close);
+    serverLoops.forEach(NettyEventLoop::close);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUESTS", "REPLICATION", "CONTROL"})
+  void keepsTheOrderOfEachLoopPairOnOneSocket(Handshake.Purpose purpose) throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Client> clients =
+        IntStream.range(0, LOOP_COUNT * LOOP_COUNT)
+            .mapToObj(index -> new Client(purpose, index / LOOP_COUNT, index % LOOP_COUNT))
+            .toList();
+    List<Map.Entry<Client, byte[]>> sentFrames = new ArrayList<>();
+    for (int index = 0; index < 1500; index++) {
+      byte[] frame = new byte[2 + random.nextInt(1 << random.nextInt(21))];
+      random.nextBytes(frame);
+      Client client = clients.get(random.nextInt(clients.size()));
+      client.sendFrame(frame);
+      sentFrames.add(Map.entry(client, frame));
+    }
+    for (Map.Entry<Client, byte[]> sent : sentFrames) {
+      assertThat(Arrays.mismatch(sent.getKey().frames.take(), sent.getValue())).isEqualTo(-1);
+    }
+    assertThat(Set.copyOf(sessionIds)).hasSize(1);
+  }
+
+  @Test
+  void answersTheRequestsOfOneWriteWithOneWrite() throws Exception {
+    List<Client> clients =
+        IntStream.range(0, LOOP_COUNT)
+            .mapToObj(index -> new Client(Handshake.Purpose.REQUESTS, 0, index))
+            .toList();
+    clientLoops
+        .get(0)
+        .execute(
+            () ->
+                clients.forEach(
+                    client -> client.connection.send(writer -> writer.writeByte(DEFERRED_MARKER))));
+    List<Runnable> replies =
+        List.of(deferredReplies.take(), deferredReplies.take(), deferredReplies.take());
+    replies.forEach(Runnable::run);
+    for (Client client : clients) {
+      assertThat(client.frames.take()).containsExactly(DEFERRED_MARKER);
+    }
+    assertThat(
+            serverLoops.stream()
+                .mapToLong(
+                    loop ->
+                        CompletableFuture.supplyAsync(loop::getSocketWriteCount, loop::execute)
+                            .join())
+                .sum())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void servesTheSocketWhileOneConnectionIsBacklogged() throws Exception {
+    Client backlogged = new Client(Handshake.Purpose.REQUESTS, 0, 1);
+    Client healthy = new Client(Handshake.Purpose.REQUESTS, 0, 1);
+    backlogged.sendFrame(new byte[] {BACKLOG_MARKER});
+    backlogged.frames.take();
+    backlogged.sendFrame(new byte[4 << 20]);
+    for (int index = 0; index < 10; index++) {
+      healthy.sendFrame(new byte[1 << 20]);
+      assertThat(healthy.frames.take().length).isEqualTo(1 << 20);
+    }
+    assertThat(backlogged.frames).isEmpty();
+    isBacklogDrained = true;
+    assertThat(backlogged.frames.take().length).isEqualTo(4 << 20);
+  }
+
+  @Test
+  void replacesASilentSocketWithTheFirstOfItsConnections() throws Exception {
+    try (ServerSocket silentNode = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+      int port = silentNode.getLocalPort();
+      Client replaced = new Client(Handshake.Purpose.REQUESTS, 0, 0, port);
+      Client remaining = new Client(Handshake.Purpose.REQUESTS, 0, 1, port);
+      try (Socket first = silentNode.accept()) {
+        first
+            .getOutputStream()
+            .write(ByteBufUtil.getBytes(WireFormat.encodeAcceptance(WireFormat.MAX_VERSION, 0)));
+        assertThat(remaining.frames.poll(2, TimeUnit.SECONDS)).isNull();
+        clientLoops.get(0).execute(replaced.connection::close);
+        new Client(Handshake.Purpose.REQUESTS, 0, 0, port).sendFrame(new byte[0]);
+        try (Socket second = silentNode.accept()) {
+          assertThat(new DataInputStream(second.getInputStream()).readInt())
+              .isEqualTo(WireFormat.MAGIC);
+        }
+      }
+    }
+  }
+
+  /** The loops never write because of the time limit, so a missing write blocks a test. */
+  private List<NettyEventLoop> createLoops() {
+    LoopGroup group = new LoopGroup(TimeUnit.HOURS.toNanos(1));
+    return Stream.generate(() -> new NettyEventLoop(group, "test", true, null, fatalErrors::add))
+        .limit(LOOP_COUNT)
+        .toList();
+  }
+
+  private Acceptor createEchoAcceptor(NettyEventLoop loop) {
+    return (handshake, connection) -> {
+      sessionIds.add(connection.getOrigin().sessionId());
+      return new ConnectionListener() {
+        private boolean hasPendingReply;
+        private boolean hasBacklog;
+
+        @Override
+        public void handleFrame(BinaryReader frame) {
+          assertThat(
+                  serverLoops
+                      .get(Endpoints.getLoopIndex(handshake.targetEndpoint()))
+                      .isLoopThread())
+              .isTrue();
+          byte[] bytes = frame.readRawBytes(frame.getRemainingBytes());
+          hasBacklog |= Arrays.equals(bytes, new byte[] {BACKLOG_MARKER});
+          hasPendingReply = Arrays.equals(bytes, new byte[] {DEFERRED_MARKER});
+          Runnable reply =
+              () -> {
+                hasPendingReply = false;
+                connection.send(writer -> writer.writeRawBytes(bytes, 0, bytes.length));
+              };
+          if (hasPendingReply) {
+            deferredReplies.add(() -> CompletableFuture.runAsync(reply, loop::execute).join());
+          } else {
+            reply.run();
+          }
+        }
+
+        @Override
+        public boolean hasPendingReply() {
+          return hasPendingReply;
+        }
+
+        @Override
+        public boolean isBacklogged() {
+          return hasBacklog && !isBacklogDrained;
+        }
+
+        @Override
+        public void handleClose(String reason, boolean isRefused) {}
+      };
+    };
+  }
+
+  private final class Client implements ConnectionListener {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final Connection connection;
+    private final NettyEventLoop loop;
+
+    Client(Handshake.Purpose purpose, int sourceIndex, int targetIndex) {
+      this(purpose, sourceIndex, targetIndex, server.getPort());
+    }
+
+    Client(Handshake.Purpose purpose, int sourceIndex, int targetIndex, int port) {
+      loop = clientLoops.get(sourceIndex);
+      Handshake handshake =
+          new Handshake(
+              purpose,
+              0,
+              Endpoints.createEndpoint(2, sourceIndex),
+              Endpoints.createEndpoint(1, targetIndex));
+      connection =
+          CompletableFuture.supplyAsync(
+                  () -> loop.connect(new NodeAddress("127.0.0.1", port), handshake, this),
+                  loop::execute)
+              .join();
+    }
+
+    void sendFrame(byte[] frame) {
+      loop.execute(() -> connection.send(writer -> writer.writeRawBytes(frame, 0, frame.length)));
+    }
+
+    @Override
+    public void handleFrame(BinaryReader frame) {
+      frames.add(frame.readRawBytes(frame.getRemainingBytes()));
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {}
+  }
+}
