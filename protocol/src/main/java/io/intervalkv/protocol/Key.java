@@ -238,6 +238,13 @@ public final class Key implements Encodable, Comparable<Key> {
     return key;
   }
 
+  /** Consumes what {@link #decode} would, without validating it. */
+  public static void skipEncoding(BinaryReader reader) {
+    skipField(reader);
+    skipField(reader);
+    skipField(reader);
+  }
+
   private static int skipField(BinaryReader reader) {
     int length = reader.readVarInt();
     reader.skipBytes(length);

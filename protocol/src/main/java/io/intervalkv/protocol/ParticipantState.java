@@ -28,6 +28,15 @@ public sealed interface ParticipantState extends Encodable {
       writer.writeLong(preferredVersion);
     }
 
+    /** Decodes a state that must be a vote. */
+    public static Vote decode(BinaryReader reader) {
+      int type = reader.readByte();
+      if (type != 0) {
+        throw new MalformedDataException("expected Vote, found participant state " + type);
+      }
+      return decodeFields(reader);
+    }
+
     private static Vote decodeFields(BinaryReader reader) {
       long lower = reader.readLong();
       long upper = reader.readVarLong();

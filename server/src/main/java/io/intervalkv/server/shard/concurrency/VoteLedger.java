@@ -60,7 +60,7 @@ public final class VoteLedger {
       log.appendCommand(new ShardCommand.DiscardFragments(id));
     }
     List<KeyState> counterStates = new ArrayList<>();
-    for (Accept accept : stateMachine.getUndecidedVotes()) {
+    for (Accept accept : stateMachine.decodeUndecidedVotes()) {
       loopContext.countEvent("restored_votes");
       ShardAttempt attempt =
           attempts.addAttempt(accept.id(), accept.id().creationMicros(), TransactionTag.NONE);

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.WatermarkTree;
@@ -10,7 +11,6 @@ import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.EarlyCollection;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
 import io.intervalkv.server.shard.replicated.RetentionClock;
-import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
@@ -134,8 +134,8 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private void reportResolved() {
     long resolvedBeforeMicros =
         Math.min(tree.computeMinimumMicros(), stateMachine.getBounds().prepareHorizonMicros());
-    for (ShardCommand.Accept accept : stateMachine.getUndecidedVotes()) {
-      resolvedBeforeMicros = Math.min(resolvedBeforeMicros, accept.id().creationMicros());
+    for (AttemptId id : stateMachine.listUndecidedIds()) {
+      resolvedBeforeMicros = Math.min(resolvedBeforeMicros, id.creationMicros());
     }
     // A brief clock error can leave versions ahead of every logged time, and the other shards would
     // refuse them. A version that was within the permitted lead never moves the time.

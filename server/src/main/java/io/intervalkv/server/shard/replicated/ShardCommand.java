@@ -3,7 +3,6 @@ package io.intervalkv.server.shard.replicated;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -73,6 +72,7 @@ public sealed interface ShardCommand extends Encodable {
 
   /**
    * Accepts an attempt. It holds all that a new leader needs to finish it without the client.
+   * {@code StoredVote.Slice} also depends on its encoding.
    *
    * @param heldReads the keys that are held as a reader and not written
    */
@@ -142,7 +142,7 @@ public sealed interface ShardCommand extends Encodable {
           reader.readVarLong(),
           reader.readVarInt(),
           reader.readIntArray(),
-          ParticipantState.decode(reader, Vote.class),
+          Vote.decode(reader),
           reader.readList(Key::decode),
           reader.readList(ScanRange::decode),
           reader.readList(PendingWrite::decode),

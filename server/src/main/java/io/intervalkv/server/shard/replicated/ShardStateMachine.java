@@ -8,7 +8,7 @@ import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.Barrier;
 import io.intervalkv.server.shard.replicated.ShardCommand.Finish;
-import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.Reject;
 import io.intervalkv.server.shard.replicated.ShardCommand.SetBounds;
 import io.intervalkv.server.shard.replicated.ShardCommand.StoredFragments;
@@ -64,7 +64,7 @@ public final class ShardStateMachine {
     for (byte[] voteBytes : image.votes()) {
       switch (ShardCommand.decode(new BinaryReader(voteBytes))) {
         case Accept accept -> {
-          store.putVote(accept.id(), accept);
+          store.putVote(accept.id(), new StoredVote.Decoded(accept));
           undecidedCount++;
         }
         case ShardCommand.CommittedAdds adds -> counters.restoreAdds(adds);
@@ -77,25 +77,20 @@ public final class ShardStateMachine {
   public void applyCommand(long index, byte[] payload) {
     BinaryReader reader = new BinaryReader(payload);
     while (reader.hasRemaining()) {
-      switch (ShardCommand.decode(reader)) {
-        case Accept accept -> applyAccept(accept);
-        case Reject reject -> applyReject(reject);
-        case Finish finish -> applyFinish(finish);
-        case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
-        case SetBounds setBounds -> applyBounds(setBounds.bounds());
-        case ShardCommand.SetElapsedTime time ->
-            retentionClock = new RetentionClock(time.elapsedMicros(), retentionClock.limits());
-        case ShardCommand.SetExpiryLimits expiry ->
-            retentionClock = new RetentionClock(retentionClock.elapsedMicros(), expiry.limits());
-        case ShardCommand.Settle settle -> counters.applySettle(settle);
-        case ShardCommand.SetPins setPins -> pins = setPins.pins();
-        case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
-        case ShardCommand.SetEarlyCollection command -> earlyCollection = command.collection();
-        case ShardCommand.Fragment fragment -> applyFragment(fragment);
-        case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
-        case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
-        case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
-        case StoredFragments stored -> throw createViolation("the log holds " + stored);
+      // Nearly all commands have one of these two types, which are applied without a command
+      // object.
+      int offset = reader.getPosition();
+      switch (payload[offset]) {
+        case ShardCommand.ACCEPT_TAG -> {
+          reader.skipBytes(1);
+          applyAccept(
+              AttemptId.decode(reader), StoredVote.Slice.readAfterId(payload, offset, reader));
+        }
+        case ShardCommand.FINISH_TAG -> {
+          reader.skipBytes(1);
+          applyFinish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+        }
+        default -> applyDecodedCommand(ShardCommand.decode(reader));
       }
     }
     counters.finishEntry();
@@ -111,13 +106,35 @@ public final class ShardStateMachine {
     lastCommandIndex = index;
   }
 
-  private void applyAccept(Accept accept) {
-    if (store.putVote(accept.id(), accept) != null) {
-      throw createViolation("second vote for id=" + accept.id());
+  private void applyDecodedCommand(ShardCommand command) {
+    switch (command) {
+      case Accept accept -> applyAccept(accept.id(), new StoredVote.Decoded(accept));
+      case Reject reject -> applyReject(reject);
+      case Finish finish -> applyFinish(finish.id(), finish.version(), finish.isFromResolver());
+      case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
+      case SetBounds setBounds -> applyBounds(setBounds.bounds());
+      case ShardCommand.SetElapsedTime time ->
+          retentionClock = new RetentionClock(time.elapsedMicros(), retentionClock.limits());
+      case ShardCommand.SetExpiryLimits expiry ->
+          retentionClock = new RetentionClock(retentionClock.elapsedMicros(), expiry.limits());
+      case ShardCommand.Settle settle -> counters.applySettle(settle);
+      case ShardCommand.SetPins setPins -> pins = setPins.pins();
+      case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
+      case ShardCommand.SetEarlyCollection update -> earlyCollection = update.collection();
+      case ShardCommand.Fragment fragment -> applyFragment(fragment);
+      case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
+      case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
+      case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
+      case StoredFragments stored -> throw createViolation("the log holds " + stored);
     }
-    if (accept.vote().lower() <= bounds.gcVersion()
-        || accept.id().creationMicros() < bounds.prepareHorizonMicros()) {
-      throw createViolation(accept.vote() + " for id=" + accept.id() + " is below " + bounds);
+  }
+
+  private void applyAccept(AttemptId id, StoredVote vote) {
+    if (store.putVote(id, vote) != null) {
+      throw createViolation("second vote for id=" + id);
+    }
+    if (vote.lower() <= bounds.gcVersion() || id.creationMicros() < bounds.prepareHorizonMicros()) {
+      throw createViolation("id=" + id + " with lower=" + vote.lower() + " is below " + bounds);
     }
     undecidedCount++;
   }
@@ -131,7 +148,7 @@ public final class ShardStateMachine {
   private void applyStagedAccept(ShardCommand.StagedAccept staged) {
     AttemptId id = staged.accept().id();
     ByteSequence values = new ByteSequence(removeFragments(id));
-    applyAccept(staged.restoreValues(values));
+    applyAccept(id, new StoredVote.Decoded(staged.restoreValues(values)));
     if (values.getRemainingBytes() != 0) {
       throw createViolation("the fragments of id=" + id + " are longer than its values");
     }
@@ -151,25 +168,24 @@ public final class ShardStateMachine {
     recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
   }
 
-  private void applyFinish(Finish finish) {
-    if (!(store.removeVote(finish.id()) instanceof Accept accept)) {
-      throw createViolation("no undecided vote for " + finish);
+  private void applyFinish(AttemptId id, long version, boolean isFromResolver) {
+    if (!(store.removeVote(id) instanceof StoredVote vote)) {
+      throw createViolation("no undecided vote for id=" + id);
     }
     undecidedCount--;
-    long version = finish.version();
     if (version != ShardState.ABORTED) {
-      if (!accept.vote().contains(version) || version <= bounds.gcVersion()) {
-        throw createViolation(finish + " is outside " + accept.vote() + " or below " + bounds);
+      if (version < vote.lower() || version > vote.upper() || version <= bounds.gcVersion()) {
+        throw createViolation(
+            "version=%d of id=%s is outside %s or below %s"
+                .formatted(version, id, vote.toAccept().vote(), bounds));
       }
-      for (PendingWrite write : accept.writes()) {
-        store.putRow(write.key(), version, write.value(), write.previousVersion());
+      List<PendingAdd> adds = vote.installWrites(store, version);
+      if (!adds.isEmpty()) {
+        counters.commitAdds(new ShardCommand.CommittedAdds(id, version, adds));
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    if (version != ShardState.ABORTED && !accept.adds().isEmpty()) {
-      counters.commitAdds(new ShardCommand.CommittedAdds(finish.id(), version, accept.adds()));
-    }
-    recordOutcome(finish.id(), version, finish.isFromResolver());
+    recordOutcome(id, version, isFromResolver);
   }
 
   private void recordOutcome(AttemptId id, long version, boolean isFromResolver) {
@@ -194,6 +210,19 @@ public final class ShardStateMachine {
     store.dropOutcomesBefore(OutcomeClass.PARTICIPANT, bounds.watermarkMicros());
     store.dropOutcomesBefore(OutcomeClass.HOME, bounds.outcomeHorizonMicros());
     store.dropOutcomesBefore(OutcomeClass.HOME_RESOLVED, bounds.resolvedOutcomeHorizonMicros());
+    detachVotesFromEntries();
+  }
+
+  /**
+   * Otherwise each vote that waits for an unavailable participant would keep a whole entry in
+   * memory.
+   */
+  private void detachVotesFromEntries() {
+    for (StoredVote vote : listVotes()) {
+      if (vote instanceof StoredVote.Slice slice && slice.isPartOfEntry()) {
+        store.putVote(slice.getId(), slice.copyBytes());
+      }
+    }
   }
 
   private InvariantViolationError createViolation(String description) {
@@ -208,11 +237,19 @@ public final class ShardStateMachine {
     return undecidedCount;
   }
 
-  public Collection<Accept> getUndecidedVotes() {
+  private List<StoredVote> listVotes() {
     return store.getVotes().stream()
-        .filter(Accept.class::isInstance)
-        .map(Accept.class::cast)
+        .filter(StoredVote.class::isInstance)
+        .map(StoredVote.class::cast)
         .toList();
+  }
+
+  public List<Accept> decodeUndecidedVotes() {
+    return listVotes().stream().map(StoredVote::toAccept).toList();
+  }
+
+  public List<AttemptId> listUndecidedIds() {
+    return listVotes().stream().map(StoredVote::getId).toList();
   }
 
   /** Returns the attempts that have fragments, and neither a vote nor a rejection. */

@@ -1,0 +1,156 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
+import io.intervalkv.storage.state.ShardState;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * An undecided {@link Accept} in a replica's memory. Both forms have the encoding of the command.
+ */
+sealed interface StoredVote extends Encodable {
+  long lower();
+
+  long upper();
+
+  AttemptId getId();
+
+  Accept toAccept();
+
+  /** Writes the vote's rows at {@code version}, and returns its adds. */
+  List<PendingAdd> installWrites(ShardState store, long version);
+
+  /**
+   * A part of a log entry. Only a new leader needs most fields of a vote, so replicas do not decode
+   * them.
+   *
+   * @param writesOffset the position of the list of writes, which the list of adds follows
+   */
+  record Slice(
+      byte[] entry, int startOffset, int writesOffset, int endOffset, long lower, long upper)
+      implements StoredVote {
+    /** The size of two empty lists. */
+    private static final int NO_MODIFICATION_BYTES = 2;
+
+    /**
+     * Consumes the fields that follow the id of the command at {@code startOffset} of {@code
+     * entry}.
+     */
+    static Slice readAfterId(byte[] entry, int startOffset, BinaryReader reader) {
+      // The map's epoch, the decision function's version and the participants.
+      reader.readVarLong();
+      reader.readVarInt();
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        reader.readVarInt();
+      }
+      Vote vote = Vote.decode(reader);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        Key.skipEncoding(reader);
+      }
+      reader.readList(ScanRange::decode);
+      int writesOffset = reader.getPosition();
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        Key.skipEncoding(reader);
+        reader.skipBytes(Long.BYTES);
+        reader.skipBytes(reader.readBoolean() ? reader.readVarInt() : 0);
+      }
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        Key.skipEncoding(reader);
+        CounterAdd.decode(reader);
+      }
+      return new Slice(
+          entry, startOffset, writesOffset, reader.getPosition(), vote.lower(), vote.upper());
+    }
+
+    /** Returns whether this vote keeps the bytes of other commands in memory. */
+    boolean isPartOfEntry() {
+      return endOffset - startOffset < entry.length;
+    }
+
+    Slice copyBytes() {
+      byte[] copy = Arrays.copyOfRange(entry, startOffset, endOffset);
+      return new Slice(copy, 0, writesOffset - startOffset, copy.length, lower, upper);
+    }
+
+    @Override
+    public AttemptId getId() {
+      return AttemptId.decode(createReader(startOffset + 1));
+    }
+
+    @Override
+    public Accept toAccept() {
+      return (Accept) ShardCommand.decode(createReader(startOffset));
+    }
+
+    @Override
+    public List<PendingAdd> installWrites(ShardState store, long version) {
+      if (endOffset - writesOffset == NO_MODIFICATION_BYTES) {
+        return List.of();
+      }
+      BinaryReader reader = createReader(writesOffset);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        PendingWrite write = PendingWrite.decode(reader);
+        store.putRow(write.key(), version, write.value(), write.previousVersion());
+      }
+      return reader.readList(PendingAdd::decode);
+    }
+
+    private BinaryReader createReader(int offset) {
+      return new BinaryReader(entry, offset, endOffset - offset);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeRawBytes(entry, startOffset, endOffset - startOffset);
+    }
+  }
+
+  /**
+   * A vote that is in no single entry, because it was assembled from fragments or read from the
+   * store.
+   */
+  record Decoded(Accept accept) implements StoredVote {
+    @Override
+    public long lower() {
+      return accept.vote().lower();
+    }
+
+    @Override
+    public long upper() {
+      return accept.vote().upper();
+    }
+
+    @Override
+    public AttemptId getId() {
+      return accept.id();
+    }
+
+    @Override
+    public Accept toAccept() {
+      return accept;
+    }
+
+    @Override
+    public List<PendingAdd> installWrites(ShardState store, long version) {
+      for (PendingWrite write : accept.writes()) {
+        store.putRow(write.key(), version, write.value(), write.previousVersion());
+      }
+      return accept.adds();
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      accept.encode(writer);
+    }
+  }
+}
