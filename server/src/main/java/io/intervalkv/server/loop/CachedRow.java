@@ -27,7 +27,7 @@ public class CachedRow {
   /**
    * The direct predecessors of the latest row, newest first; {@code ~version} for an absent one.
    */
-  private long[] olderVersions = NO_VERSIONS;
+  private final long[] olderVersions = NO_VERSIONS.clone();
 
   /** Whether the row cache has the latest row, and will keep it for some time. */
   boolean isCached;
@@ -55,23 +55,20 @@ public class CachedRow {
         throw new InvariantViolationError(
             "version=" + row.version() + " of " + key + " is not above " + latestRow.version());
       }
-      long[] versions = new long[OLDER_VERSION_COUNT];
-      versions[0] = latestRow.isAbsent() ? ~latestRow.version() : latestRow.version();
-      System.arraycopy(olderVersions, 0, versions, 1, versions.length - 1);
-      olderVersions = versions;
+      System.arraycopy(olderVersions, 0, olderVersions, 1, OLDER_VERSION_COUNT - 1);
+      olderVersions[0] = latestRow.isAbsent() ? ~latestRow.version() : latestRow.version();
     }
     latestRow = row;
     isCached = false;
   }
 
-  /** Returns the argument for {@link #restoreRows}, which nobody may modify. */
+  /** Returns the array itself, which the cache fills before {@link #restoreLatestRow}. */
   long[] getOlderVersions() {
     return olderVersions;
   }
 
-  void restoreRows(StoredRow row, long[] versions) {
+  void restoreLatestRow(StoredRow row) {
     latestRow = row;
-    olderVersions = versions;
   }
 
   /**

@@ -107,7 +107,7 @@ public final class RowCache {
     long version = slab.getLong();
     int valueLength = slab.getInt();
     int storedLength = slab.getInt();
-    long[] olderVersions = new long[CachedRow.OLDER_VERSION_COUNT];
+    long[] olderVersions = row.getOlderVersions();
     for (int index = 0; index < olderVersions.length; index++) {
       olderVersions[index] = slab.getLong();
     }
@@ -116,7 +116,7 @@ public final class RowCache {
       value = new byte[storedLength];
       slab.get(value);
     }
-    row.restoreRows(new StoredRow(version, valueLength, value), olderVersions);
+    row.restoreLatestRow(new StoredRow(version, valueLength, value));
     // Storing it again moves it to the append position, which approximates least-recently-used
     // eviction.
     row.isCached = !isAboutToExpire(position);

@@ -80,7 +80,7 @@ public final class KeyTable {
     }
   }
 
-  static boolean areLoaded(KeyState[] keyStates) {
+  public static boolean areLoaded(KeyState[] keyStates) {
     for (KeyState state : keyStates) {
       if (!state.isLoaded()) {
         return false;

@@ -9,7 +9,6 @@ import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +29,13 @@ public final class ShardAttempt extends KeyHolder {
     }
   }
 
+  private static final KeyState[] NO_STATES = {};
+
   private Status status = Status.VALIDATING;
   private long connectionId;
   private boolean isResolving;
   private @Nullable Accept accept;
-  private List<KeyState> heldStates = List.of();
+  private KeyState[] heldStates = NO_STATES;
 
   /** The written and added keys of the vote; null until a scan needs them. */
   private Key @Nullable [] sortedModifiedKeys;
@@ -46,7 +47,7 @@ public final class ShardAttempt extends KeyHolder {
     super(id, startMicros, tag);
   }
 
-  void setVoted(Accept newAccept, List<KeyState> newHeldStates, CommandLog.Batch acceptBatch) {
+  void setVoted(Accept newAccept, KeyState[] newHeldStates, CommandLog.Batch acceptBatch) {
     transitionTo(Status.VOTED, acceptBatch);
     accept = newAccept;
     heldStates = newHeldStates;
@@ -56,7 +57,7 @@ public final class ShardAttempt extends KeyHolder {
     transitionTo(Status.DECIDED, decisionBatch);
     accept = null;
     sortedModifiedKeys = null;
-    heldStates = List.of();
+    heldStates = NO_STATES;
     decision = newDecision;
   }
 
@@ -100,7 +101,7 @@ public final class ShardAttempt extends KeyHolder {
    * Returns the keys that are held while voted: those of the writes, the adds and the reads, in
    * order.
    */
-  public List<KeyState> getHeldStates() {
+  public KeyState[] getHeldStates() {
     return heldStates;
   }
 

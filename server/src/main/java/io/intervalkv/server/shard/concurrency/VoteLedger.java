@@ -13,6 +13,7 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
@@ -101,21 +102,24 @@ public final class VoteLedger {
 
   private Accept createAccept(
       Request.Prepare request, KeyState[] states, Vote vote, long mapEpoch) {
-    List<Key> heldReads = new ArrayList<>();
-    List<PendingWrite> writes = new ArrayList<>();
-    List<PendingAdd> adds = new ArrayList<>();
+    List<Key> heldReads = List.of();
+    List<PendingWrite> writes = List.of();
+    List<PendingAdd> adds = List.of();
     for (int index = 0; index < states.length; index++) {
       KeyAccess access = request.accesses().get(index);
       if (access.add() != null) {
-        adds.add(new PendingAdd(access.key(), access.add()));
+        adds = SmallLists.appendElement(adds, new PendingAdd(access.key(), access.add()));
       } else if (access.isWrite()) {
-        writes.add(
-            new PendingWrite(access.key(), states[index].getLatestRow().version(), access.value()));
+        writes =
+            SmallLists.appendElement(
+                writes,
+                new PendingWrite(
+                    access.key(), states[index].getLatestRow().version(), access.value()));
       } else if (states[index].findSuccessorVersion(
               access.observedVersion(), bounds.getVoteFloorVersion())
           == KeyState.CURRENT) {
         // Also below an undecided writer: if that aborts, the next one may have a smaller lower.
-        heldReads.add(access.key());
+        heldReads = SmallLists.appendElement(heldReads, access.key());
       }
     }
     // A range is held even if it was overwritten: its other keys can still get lower versions.
@@ -152,7 +156,7 @@ public final class VoteLedger {
    */
   public void logDecision(ShardAttempt attempt, Decision decision, boolean isFromResolver) {
     Accept accept = attempt.getAccept();
-    List<KeyState> heldStates = attempt.getHeldStates();
+    KeyState[] heldStates = attempt.getHeldStates();
     long version =
         decision instanceof Committed committed ? committed.version() : ShardState.ABORTED;
     if (decision instanceof Committed && !attempt.getVote().contains(version)) {
@@ -168,46 +172,54 @@ public final class VoteLedger {
   }
 
   private void acquireHolds(ShardAttempt attempt, Accept accept, CommandLog.Batch batch) {
-    List<KeyState> heldStates =
-        new ArrayList<>(accept.writes().size() + accept.adds().size() + accept.heldReads().size());
+    List<PendingWrite> writes = accept.writes();
+    List<PendingAdd> adds = accept.adds();
+    List<Key> reads = accept.heldReads();
+    KeyState[] heldStates = new KeyState[writes.size() + adds.size() + reads.size()];
     attempt.setVoted(accept, heldStates, batch);
-    for (PendingWrite write : accept.writes()) {
-      KeyState state = keys.pinState(write.key());
+    int heldCount = 0;
+    for (int index = 0; index < writes.size(); index++) {
+      KeyState state = keys.pinState(writes.get(index).key());
       state.addWriter(attempt);
       ranges.addWriter(state.getKey());
-      heldStates.add(state);
+      heldStates[heldCount++] = state;
     }
-    for (PendingAdd add : accept.adds()) {
-      KeyState state = keys.pinState(add.key());
-      state.addAdder(attempt, add.add());
+    for (int index = 0; index < adds.size(); index++) {
+      KeyState state = keys.pinState(adds.get(index).key());
+      state.addAdder(attempt, adds.get(index).add());
       ranges.addWriter(state.getKey());
-      heldStates.add(state);
+      heldStates[heldCount++] = state;
     }
-    for (Key key : accept.heldReads()) {
-      KeyState state = keys.pinState(key);
+    for (int index = 0; index < reads.size(); index++) {
+      KeyState state = keys.pinState(reads.get(index));
       state.addReader(attempt);
-      heldStates.add(state);
+      heldStates[heldCount++] = state;
     }
-    for (ScanRange range : accept.heldRanges()) {
+    for (int index = 0; index < accept.heldRanges().size(); index++) {
+      ScanRange range = accept.heldRanges().get(index);
       ranges.getOrCreatePartition(range).holds.addRange(attempt, range);
     }
   }
 
   private void installEffects(
-      Accept accept, List<KeyState> heldStates, long version, CommandLog.Batch batch) {
+      Accept accept, KeyState[] heldStates, long version, CommandLog.Batch batch) {
     bounds.raiseMaxVersion(version);
-    int index = 0;
-    for (PendingWrite write : accept.writes()) {
-      installRow(heldStates.get(index++), version, write.value(), batch);
+    int writeCount = accept.writes().size();
+    int modifiedKeyCount = writeCount + accept.adds().size();
+    for (int index = 0; index < heldStates.length; index++) {
+      KeyState state = heldStates[index];
+      if (index < writeCount) {
+        installRow(state, version, accept.writes().get(index).value(), batch);
+      } else if (index < modifiedKeyCount) {
+        state
+            .getOrCreateEscrow()
+            .addCommitted(version, accept.adds().get(index - writeCount).add().delta());
+      } else {
+        state.raiseReadVersion(version);
+      }
     }
-    for (PendingAdd add : accept.adds()) {
-      heldStates.get(index++).getOrCreateEscrow().addCommitted(version, add.add().delta());
-    }
-    while (index < heldStates.size()) {
-      heldStates.get(index++).raiseReadVersion(version);
-    }
-    for (ScanRange range : accept.heldRanges()) {
-      ranges.raiseReadVersion(range, version);
+    for (int index = 0; index < accept.heldRanges().size(); index++) {
+      ranges.raiseReadVersion(accept.heldRanges().get(index), version);
     }
   }
 
@@ -217,10 +229,10 @@ public final class VoteLedger {
     ranges.recordWrite(state.getKey(), version, batch);
   }
 
-  private void releaseHolds(ShardAttempt attempt, Accept accept, List<KeyState> heldStates) {
+  private void releaseHolds(ShardAttempt attempt, Accept accept, KeyState[] heldStates) {
     int modifiedKeyCount = accept.writes().size() + accept.adds().size();
-    for (int index = 0; index < heldStates.size(); index++) {
-      KeyState state = heldStates.get(index);
+    for (int index = 0; index < heldStates.length; index++) {
+      KeyState state = heldStates[index];
       state.removeHolder(attempt);
       if (index < modifiedKeyCount) {
         settleCounter(state);
@@ -229,8 +241,8 @@ public final class VoteLedger {
       state.wakeWaiters();
       keys.unpinState(state);
     }
-    for (ScanRange range : accept.heldRanges()) {
-      ranges.releaseHolds(attempt, range);
+    for (int index = 0; index < accept.heldRanges().size(); index++) {
+      ranges.releaseHolds(attempt, accept.heldRanges().get(index));
     }
   }
 

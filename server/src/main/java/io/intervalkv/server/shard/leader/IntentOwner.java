@@ -12,7 +12,7 @@ final class IntentOwner extends IntentLease {
   /** Pinned. Other owners may have taken over the intents of some. */
   final List<KeyState> states = new ArrayList<>(2);
 
-  final List<ScanRange> ranges = new ArrayList<>(0);
+  List<ScanRange> ranges = List.of();
   long connectionId;
 
   /** The requests that are queued for an intent. */

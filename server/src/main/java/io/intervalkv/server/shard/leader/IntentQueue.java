@@ -19,7 +19,7 @@ final class IntentQueue {
   /** The sustained hold time needs about 70 slow handovers to grow from 1 ms to 75 ms. */
   private static final int MAX_GROWTH_DIVISOR = 16;
 
-  /** A read that acquires the intents of its keys one after the other. */
+  /** A read that acquires the intents of its keys one after the other, and has had to queue. */
   static final class Acquisition {
     final Request.Read request;
     final Responder responder;
@@ -44,14 +44,19 @@ final class IntentQueue {
     /** Whether it got an intent from a queue while the key had an undecided writer. */
     boolean isBehindWriter;
 
-    Acquisition(Request.Read request, Responder responder, IntentOwner owner, IntentClaim claim) {
+    Acquisition(
+        Request.Read request,
+        Responder responder,
+        IntentOwner owner,
+        IntentClaim claim,
+        int firstStateIndex) {
       this.request = request;
       this.responder = responder;
       this.owner = owner;
       this.claim = claim;
       this.maxWaitNanos = TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros());
       this.orderMicros = owner.getStartMicros() + claim.queueDelayMicros();
-      this.firstStateIndex = owner.states.size();
+      this.firstStateIndex = firstStateIndex;
     }
 
     boolean shouldRead() {

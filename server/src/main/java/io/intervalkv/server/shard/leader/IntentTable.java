@@ -7,6 +7,7 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyState;
@@ -48,6 +49,7 @@ final class IntentTable {
   private static final long RENEWED_LEASE_NANOS =
       MAX_LEASE_NANOS - IntentClaim.RENEWAL_INTERVAL_NANOS;
 
+  private static final int ALL_ACQUIRED = -1;
   private static final int MAX_TURN_COUNT = 256;
 
   /** Bounds a queue together with its repeated requests. */
@@ -90,13 +92,19 @@ final class IntentTable {
   void startRead(Request.Read request, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     owner.setTag(request.tag());
-    continueAcquisition(new Acquisition(request, responder, owner, claim));
+    int firstStateIndex = owner.states.size();
+    int keyIndex = acquireFreeIntents(owner, request, 0);
+    if (keyIndex == ALL_ACQUIRED) {
+      serveRead(request, owner, claim.readMode() != IntentClaim.ReadMode.NEVER, responder);
+    } else {
+      joinQueue(new Acquisition(request, responder, owner, claim, firstStateIndex), keyIndex);
+    }
   }
 
   void claimRange(ScanRange range, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
-      owner.ranges.add(range);
+      owner.ranges = SmallLists.appendElement(owner.ranges, range);
       ranges.addIntent(owner, range);
     }
     owner.extendLease(term.getMonotonicNanos());
@@ -132,27 +140,43 @@ final class IntentTable {
   }
 
   private void continueAcquisition(Acquisition acquisition) {
-    IntentOwner owner = acquisition.owner;
-    Request.Read request = acquisition.request;
-    long nowNanos = term.getMonotonicNanos();
-    for (;
-        acquisition.keyIndex < request.claimedKeyCount() && !owner.isReleased;
-        acquisition.keyIndex++) {
-      KeyState state = keys.pinState(request.keys().get(acquisition.keyIndex));
+    int keyIndex = acquireFreeIntents(acquisition.owner, acquisition.request, acquisition.keyIndex);
+    if (keyIndex == ALL_ACQUIRED) {
+      serveRead(
+          acquisition.request, acquisition.owner, acquisition.shouldRead(), acquisition.responder);
+    } else {
+      joinQueue(acquisition, keyIndex);
+    }
+  }
+
+  /**
+   * Acquires the claimed intents from {@code startIndex} on. A released owner needs none.
+   *
+   * @return the index of the first key for which the request must queue, or {@link #ALL_ACQUIRED}
+   */
+  private int acquireFreeIntents(IntentOwner owner, Request.Read request, int startIndex) {
+    for (int index = startIndex; index < request.claimedKeyCount() && !owner.isReleased; index++) {
+      KeyState state = keys.pinState(request.keys().get(index));
       IntentLease holder = state.getIntentLease();
       boolean isAvailable =
-          !queues.containsKey(state.getKey()) && (holder == null || holder.isExpired(nowNanos));
+          !queues.containsKey(state.getKey())
+              && (holder == null || holder.isExpired(term.getMonotonicNanos()));
       if (!isAvailable && !owner.equals(holder)) {
-        joinQueue(acquisition, state, nowNanos);
-        return;
+        keys.unpinState(state);
+        return index;
       }
       grantIntent(owner, state);
     }
-    if (!acquisition.shouldRead()) {
-      acquisition.responder.sendReply(new Reply.ReadReply(List.of()));
-      return;
+    return ALL_ACQUIRED;
+  }
+
+  private void serveRead(
+      Request.Read request, IntentOwner owner, boolean shouldRead, Responder responder) {
+    if (shouldRead) {
+      reads.readKeys(request, owner, responder);
+    } else {
+      responder.sendReply(new Reply.ReadReply(List.of()));
     }
-    reads.readKeys(request, owner, acquisition.responder);
   }
 
   /** Takes over one pin of {@code state}. */
@@ -169,8 +193,10 @@ final class IntentTable {
     owner.extendLease(term.getMonotonicNanos());
   }
 
-  /** Takes over one pin of {@code state}. */
-  private void joinQueue(Acquisition acquisition, KeyState state, long nowNanos) {
+  private void joinQueue(Acquisition acquisition, int keyIndex) {
+    acquisition.keyIndex = keyIndex;
+    KeyState state = keys.pinState(acquisition.request.keys().get(keyIndex));
+    long nowNanos = term.getMonotonicNanos();
     contention.recordConflict(state.getKey());
     IntentQueue queue = queues.get(state.getKey());
     if (queue == null) {
@@ -283,8 +309,8 @@ final class IntentTable {
     owners.remove(owner.getOwnerId());
     owner.isReleased = true;
     releaseKeys(owner, 0);
-    for (ScanRange range : owner.ranges) {
-      ranges.releaseIntents(owner, range);
+    for (int index = 0; index < owner.ranges.size(); index++) {
+      ranges.releaseIntents(owner, owner.ranges.get(index));
     }
   }
 

@@ -99,7 +99,7 @@ final class LeaderDiagnostics {
         attempt.getTag(),
         getAgeMillis(attempt),
         Arrays.stream(attempt.getAccept().participants()).boxed().toList(),
-        attempt.getHeldStates().stream()
+        Arrays.stream(attempt.getHeldStates())
             .limit(UndecidedVote.MAX_KEY_COUNT)
             .map(state -> state.getKey())
             .toList(),

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.KeyState;
@@ -62,7 +63,9 @@ final class PointRead extends ReadOperation {
         state.getEscrow().getAdders().forEach(adder -> waitForWriter(adder, state.getKey()));
       }
     }
-    keys.loadStates(states, addStep(Phase.STORAGE));
+    if (!KeyTable.areLoaded(states)) {
+      keys.loadStates(states, addStep(Phase.STORAGE));
+    }
   }
 
   /** A committed write is in the latest row, but a committed add may not be readable there yet. */
@@ -91,7 +94,7 @@ final class PointRead extends ReadOperation {
   @Override
   void sendResult() {
     long version = getVersion();
-    List<StoredRow> rows = new ArrayList<>(states.length);
+    List<StoredRow> rows = List.of();
     StoreLookup lookup = null;
     long valueBytes = 0;
     for (KeyState state : states) {
@@ -103,16 +106,16 @@ final class PointRead extends ReadOperation {
       }
       if (!isSelected || (!row.isAbsent() && row.value() == null)) {
         if (lookup == null) {
-          lookup = new StoreLookup(rows);
+          lookup = new StoreLookup();
         }
-        lookup.addQuery(state, isSelected ? Math.max(row.version(), version) : version, row);
+        lookup.addQuery(rows.size(), isSelected ? Math.max(row.version(), version) : version);
       }
-      rows.add(row);
+      rows = SmallLists.appendElement(rows, row);
     }
     if (lookup == null) {
       sendRows(rows);
     } else {
-      lookup.finishStep();
+      lookup.startLookup(rows);
     }
   }
 
@@ -144,47 +147,49 @@ final class PointRead extends ReadOperation {
     if (refuseIfUnreadable()) {
       return;
     }
-    long gcVersion = coordinator.getGcVersion();
-    List<ReadResult> results = new ArrayList<>(rows.size());
-    for (StoredRow row : rows) {
-      if (row.isAbsent() && row.version() <= gcVersion) {
-        // Equal to the result after the tombstone is deleted.
-        results.add(new ReadResult(null, 0, gcVersion, getVersion()));
-      } else {
-        // A row above the barrier is valid at its own version, whatever follows it.
-        results.add(
-            new ReadResult(
-                row.value(), row.version(), row.version(), Math.max(row.version(), getVersion())));
-      }
+    List<ReadResult> results = List.of();
+    for (int index = 0; index < rows.size(); index++) {
+      results = SmallLists.appendElement(results, createResult(rows.get(index)));
     }
     responder.sendReply(new Reply.ReadReply(results));
   }
 
+  private ReadResult createResult(StoredRow row) {
+    if (row.isAbsent() && row.version() <= coordinator.getGcVersion()) {
+      // Equal to the result after the tombstone is deleted.
+      return new ReadResult(null, 0, coordinator.getGcVersion(), getVersion());
+    }
+    // A row above the barrier is valid at its own version, whatever follows it.
+    return new ReadResult(
+        row.value(), row.version(), row.version(), Math.max(row.version(), getVersion()));
+  }
+
   /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */
   private final class StoreLookup {
-    private final List<StoredRow> rows;
+    private final List<StoredRow> rows = new ArrayList<>();
     private final List<RowQuery> queries = new ArrayList<>();
     private final List<Integer> rowIndexes = new ArrayList<>();
     private int pendingWriteCount = 1;
     private long expectedBytes;
 
-    StoreLookup(List<StoredRow> rows) {
-      this.rows = rows;
-    }
-
-    /** Adds a query for the row that is appended to {@code rows} next. */
-    void addQuery(KeyState state, long maxVersion, StoredRow latestRow) {
+    void addQuery(int keyIndex, long maxVersion) {
+      KeyState state = states[keyIndex];
       // Only an estimate if an older row is selected.
-      expectedBytes += Math.max(latestRow.valueLength(), 0);
+      expectedBytes += Math.max(state.getLatestRow().valueLength(), 0);
       queries.add(new RowQuery(state.getKey(), maxVersion));
-      rowIndexes.add(rows.size());
+      rowIndexes.add(keyIndex);
       if (state.getInstallingBatch() != null) {
         pendingWriteCount++;
         state.getInstallingBatch().runAfterWritten(this::finishStep);
       }
     }
 
-    void finishStep() {
+    void startLookup(List<StoredRow> latestRows) {
+      rows.addAll(latestRows);
+      finishStep();
+    }
+
+    private void finishStep() {
       if (--pendingWriteCount == 0) {
         coordinator.countEvent("reads_from_store");
         readRows(expectedBytes);

@@ -54,7 +54,8 @@ final class RequestChecker {
     if (request.keys().isEmpty() || request.claimedKeyCount() > request.keys().size()) {
       return createInvalid("a read needs a key, and cannot claim more keys than it has");
     }
-    for (Key key : request.keys()) {
+    for (int index = 0; index < request.keys().size(); index++) {
+      Key key = request.keys().get(index);
       if (!isOwned(key)) {
         return createWrongShard("key " + key);
       }
@@ -157,7 +158,8 @@ final class RequestChecker {
     Set<Key> keys = accesses.size() > 1 ? HashSet.newHashSet(accesses.size()) : null;
     long totalBytes = 0;
     try {
-      for (ScanAccess scan : request.scans()) {
+      for (int index = 0; index < request.scans().size(); index++) {
+        ScanAccess scan = request.scans().get(index);
         if (!isOwned(scan.range().partition())) {
           return createWrongShard("partition " + scan.range().partition());
         }
@@ -166,7 +168,8 @@ final class RequestChecker {
         }
         totalBytes += scan.range().getSizeBytes();
       }
-      for (KeyAccess access : accesses) {
+      for (int index = 0; index < accesses.size(); index++) {
+        KeyAccess access = accesses.get(index);
         if (!isOwned(access.key())) {
           return createWrongShard("key " + access.key());
         }

@@ -56,8 +56,8 @@ final class ValueStaging {
   /** Returns whether the values of {@code request} are too large for its vote. */
   static boolean isStagingNeeded(Request.Prepare request, int fragmentBytes) {
     long valueBytes = 0;
-    for (KeyAccess access : request.accesses()) {
-      byte[] value = access.value();
+    for (int index = 0; index < request.accesses().size(); index++) {
+      byte[] value = request.accesses().get(index).value();
       valueBytes += value == null ? 0 : value.length;
     }
     return valueBytes > (long) MAX_INLINE_FRAGMENT_COUNT * fragmentBytes;
