@@ -1,7 +1,6 @@
 package io.intervalkv.server.shard.concurrency;
 
 import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -14,10 +13,10 @@ import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,7 @@ public final class AttemptTable {
   private final ShardStateMachine stateMachine;
   private final CommandLog log;
   private final VersionBounds bounds;
-  private final Map<AttemptId, ShardAttempt> undecidedAttempts = new HashMap<>();
+  private final BucketMap<AttemptId, ShardAttempt> undecidedAttempts = new BucketMap<>();
 
   /** Once this entry is written, the store has the outcome of every decided attempt. */
   private CommandLog.Batch lastDecisionBatch;
@@ -89,14 +88,18 @@ public final class AttemptTable {
     return 2 * Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length / 2);
   }
 
-  /** Returns the attempts that are validating or voted. */
-  public Collection<ShardAttempt> getUndecidedAttempts() {
-    return undecidedAttempts.values();
+  /** Returns a copy of the selected attempts among those that are validating or voted. */
+  public List<ShardAttempt> listUndecidedAttempts(Predicate<ShardAttempt> isSelected) {
+    return undecidedAttempts.listValues(isSelected);
+  }
+
+  public boolean hasUndecidedAttempts() {
+    return !undecidedAttempts.isEmpty();
   }
 
   /** Returns a copy of the attempts that have a vote and no decision. */
   public List<ShardAttempt> listVotedAttempts() {
-    return undecidedAttempts.values().stream().filter(ShardAttempt::isVoted).toList();
+    return listUndecidedAttempts(ShardAttempt::isVoted);
   }
 
   /**
@@ -119,21 +122,19 @@ public final class AttemptTable {
   }
 
   public @Nullable ShardAttempt getUndecidedAttempt(AttemptId id) {
-    return undecidedAttempts.get(id);
+    return undecidedAttempts.getValue(id);
   }
 
   /** Adds the record of an id for which {@link #findAttempt} has just found none. */
   public ShardAttempt addAttempt(AttemptId id, long startMicros, TransactionTag tag) {
     ShardAttempt attempt = new ShardAttempt(id, startMicros, tag);
-    if (undecidedAttempts.put(id, attempt) != null) {
-      throw new InvariantViolationError("second record for id=" + id);
-    }
+    undecidedAttempts.addEntry(id, attempt);
     return attempt;
   }
 
   void markDecided(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
     attempt.setDecided(decision, batch);
-    undecidedAttempts.remove(attempt.getId());
+    undecidedAttempts.removeEntry(attempt.getId());
     recordStoredId(attempt.getId());
     lastDecisionBatch = batch;
     decisionCount++;
@@ -162,7 +163,7 @@ public final class AttemptTable {
 
   /** Calls {@code handler}, at once unless the store has to be read. */
   public void findAttempt(AttemptId id, LookupHandler handler) {
-    if (!isPossiblyStored(id) || undecidedAttempts.containsKey(id)) {
+    if (!isPossiblyStored(id) || undecidedAttempts.getValue(id) != null) {
       reportResult(id, ShardState.NO_OUTCOME, handler);
       return;
     }
@@ -195,7 +196,7 @@ public final class AttemptTable {
   }
 
   private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {
-    ShardAttempt attempt = undecidedAttempts.get(id);
+    ShardAttempt attempt = undecidedAttempts.getValue(id);
     if (attempt == null && storedOutcome != ShardState.NO_OUTCOME) {
       attempt = new ShardAttempt(id, id.creationMicros(), TransactionTag.NONE);
       attempt.setDecided(

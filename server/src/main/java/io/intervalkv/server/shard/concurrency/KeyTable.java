@@ -11,9 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ public final class KeyTable {
   private final RowCache cache;
   private final int maxCachedValueBytes;
   private final long cacheOwnerId;
-  private final Map<Key, KeyState> states = new HashMap<>();
+  private final BucketMap<Key, KeyState> states = new BucketMap<>();
   private final Deque<UnwrittenRow> unwrittenRows = new ArrayDeque<>();
   private final long[] readVersions = new long[READ_VERSION_SLOT_COUNT];
 
@@ -58,11 +56,11 @@ public final class KeyTable {
     while (!unwrittenRows.isEmpty() && unwrittenRows.getFirst().batch().isWritten()) {
       unpinState(unwrittenRows.removeFirst().state());
     }
-    KeyState state = states.get(key);
+    KeyState state = states.getValue(key);
     if (state == null) {
       state = new KeyState(key, readVersions[getSlot(key)]);
       cache.loadRow(cacheOwnerId, state);
-      states.put(key, state);
+      states.addEntry(key, state);
     }
     state.addPin();
     return state;
@@ -72,7 +70,7 @@ public final class KeyTable {
     if (!state.removePin()) {
       return;
     }
-    states.remove(state.getKey());
+    states.removeEntry(state.getKey());
     int slot = getSlot(state.getKey());
     readVersions[slot] = Math.max(readVersions[slot], state.getReadVersion());
     if (state.needsCaching()) {

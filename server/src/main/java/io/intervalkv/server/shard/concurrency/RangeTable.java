@@ -5,7 +5,6 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -140,13 +139,8 @@ public final class RangeTable {
     if (slotFields[getFieldIndex(range.partition(), WRITER_COUNT)] == 0) {
       return List.of();
     }
-    List<ShardAttempt> writers = new ArrayList<>();
-    for (ShardAttempt attempt : attempts.getUndecidedAttempts()) {
-      if (attempt.isVoted() && attempt.modifiesRange(range)) {
-        writers.add(attempt);
-      }
-    }
-    return writers;
+    return attempts.listUndecidedAttempts(
+        attempt -> attempt.isVoted() && attempt.modifiesRange(range));
   }
 
   @Nullable Partition findPartition(Key key) {

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.SmallLists;
+import io.intervalkv.server.shard.concurrency.BucketMap;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyState;
@@ -64,7 +65,7 @@ final class IntentTable {
   private final EffectiveRoundTrip roundTrip;
   private final ContentionTracker contention;
   private final ReadService reads;
-  private final Map<Long, IntentOwner> owners = new HashMap<>();
+  private final BucketMap<Long, IntentOwner> owners = new BucketMap<>();
 
   /** Has no empty queue. Each waiter pins the state of its key. */
   private final Map<Key, IntentQueue> queues = new HashMap<>();
@@ -111,7 +112,7 @@ final class IntentTable {
   }
 
   void updateIntents(long ownerId, boolean isRelease) {
-    IntentOwner owner = owners.isEmpty() ? null : owners.get(ownerId);
+    IntentOwner owner = owners.getValue(ownerId);
     if (owner == null) {
       return;
     }
@@ -127,7 +128,11 @@ final class IntentTable {
   }
 
   private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
-    IntentOwner owner = owners.computeIfAbsent(claim.ownerId(), _ -> new IntentOwner(claim));
+    IntentOwner owner = owners.getValue(claim.ownerId());
+    if (owner == null) {
+      owner = new IntentOwner(claim);
+      owners.addEntry(claim.ownerId(), owner);
+    }
     owner.connectionId = responder.getConnectionId();
     owner.setDurationNanos(claim.isRenewed() ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
     scheduleSweep();
@@ -306,7 +311,7 @@ final class IntentTable {
   }
 
   private void releaseOwner(IntentOwner owner) {
-    owners.remove(owner.getOwnerId());
+    owners.removeEntry(owner.getOwnerId());
     owner.isReleased = true;
     releaseKeys(owner, 0);
     for (int index = 0; index < owner.ranges.size(); index++) {
@@ -330,7 +335,7 @@ final class IntentTable {
   }
 
   private void releaseOwners(Predicate<IntentOwner> isSelected) {
-    owners.values().stream().filter(isSelected).toList().forEach(this::releaseOwner);
+    owners.listValues(isSelected).forEach(this::releaseOwner);
   }
 
   private void scheduleSweep() {

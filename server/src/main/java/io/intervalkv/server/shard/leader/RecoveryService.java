@@ -6,7 +6,6 @@ import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.statemachine.LoopContext;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -68,7 +67,7 @@ final class RecoveryService {
 
   /** The clients of inherited votes have probably sent their decisions to the previous leader. */
   void resolveInheritedVotes() {
-    attempts.getUndecidedAttempts().forEach(attempt -> resolveWithin(attempt, 0));
+    attempts.listVotedAttempts().forEach(attempt -> resolveWithin(attempt, 0));
   }
 
   /** Shortens the recovery delay of a vote that another request waits for. */
@@ -89,10 +88,9 @@ final class RecoveryService {
   }
 
   void handleConnectionClosed(long connectionId) {
-    for (ShardAttempt attempt : attempts.getUndecidedAttempts()) {
-      if (attempt.getConnectionId() == connectionId) {
-        resolveWithin(attempt, attempts.isHome(attempt.getId()) ? 0 : SWEEP_INTERVAL_NANOS);
-      }
+    for (ShardAttempt attempt :
+        attempts.listUndecidedAttempts(candidate -> candidate.getConnectionId() == connectionId)) {
+      resolveWithin(attempt, attempts.isHome(attempt.getId()) ? 0 : SWEEP_INTERVAL_NANOS);
     }
   }
 
@@ -127,13 +125,15 @@ final class RecoveryService {
   private void sweepAttempts() {
     isSweepScheduled = false;
     long nowNanos = term.getMonotonicNanos();
-    for (ShardAttempt attempt : List.copyOf(attempts.getUndecidedAttempts())) {
+    for (ShardAttempt attempt :
+        attempts.listUndecidedAttempts(
+            candidate -> candidate.isRecoveryDue(nowNanos) || candidate.getWaiterCount() > 0)) {
       if (attempt.isVoted() && attempt.isRecoveryDue(nowNanos)) {
         startResolution(attempt);
       }
       attempt.expireWaiters(nowNanos);
     }
-    if (!attempts.getUndecidedAttempts().isEmpty()) {
+    if (attempts.hasUndecidedAttempts()) {
       scheduleSweep();
     }
   }
