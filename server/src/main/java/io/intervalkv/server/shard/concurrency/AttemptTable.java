@@ -80,7 +80,7 @@ public final class AttemptTable {
     this.log = log;
     this.bounds = bounds;
     this.storedCreationMicros = new long[2 * Math.max(1, settings.outcomeSlotCount())];
-    this.otherCreationTimes = stateMachine.getOutcomeCreationTimes();
+    this.otherCreationTimes = stateMachine.copyOutcomeCreationTimes();
     this.lastDecisionBatch = log.getInheritedBatch();
   }
 
@@ -144,7 +144,7 @@ public final class AttemptTable {
     // The first comparison spares most ids a clock read.
     if (id.creationMicros() > stateMachine.getMaxVersion()
         && bounds.isFutureTime(id.creationMicros())) {
-      otherCreationTimes = otherCreationTimes.addTime(id.creationMicros());
+      otherCreationTimes.addTime(id.creationMicros());
     } else {
       int slot = getSlot(id);
       long highestMicros = storedCreationMicros[slot];

@@ -30,11 +30,15 @@ public final class CommandLog {
   private @Nullable Batch openBatch;
   private Batch lastBatch;
   private long proposedBytes;
+
+  /** That of the last applied batch, which predicts that of the next. */
+  private int lastCallbackCount;
+
   private boolean isStopped;
 
   /** The commands of one log entry. If leadership ends first, its callbacks never run. */
   public final class Batch {
-    private @Nullable List<Runnable> callbacks = new ArrayList<>();
+    private @Nullable List<Runnable> callbacks = new ArrayList<>(lastCallbackCount);
     private long index = Long.MAX_VALUE;
     private long barrierVersion;
     private int sizeBytes;
@@ -120,6 +124,7 @@ public final class CommandLog {
     proposedBytes -= batch.sizeBytes;
     List<Runnable> callbacks = Objects.requireNonNull(batch.callbacks);
     batch.callbacks = null;
+    lastCallbackCount = callbacks.size();
     for (Runnable callback : callbacks) {
       callback.run();
     }

@@ -130,8 +130,6 @@ final class PrepareService {
   private final class PrepareOperation extends Validation {
     private final ShardAttempt attempt;
     private final Responder responder;
-    private final long restoreRunId;
-    private final long mapEpoch;
 
     /** Those of repeated requests; null if there are none. */
     private @Nullable List<Responder> laterResponders;
@@ -149,8 +147,6 @@ final class PrepareService {
       super(request);
       this.attempt = attempt;
       this.responder = responder;
-      this.restoreRunId = responder.getRestoreRunId();
-      this.mapEpoch = responder.getMapEpoch();
     }
 
     void addResponder(Responder laterResponder) {
@@ -212,7 +208,7 @@ final class PrepareService {
         rejectAttempt(new Aborted(AbortReason.TRANSACTION_TOO_OLD, null));
         return;
       }
-      if (!restoreLock.isVoteAllowed(restoreRunId)) {
+      if (!restoreLock.isVoteAllowed(responder.getRestoreRunId())) {
         rejectAttempt(new Aborted(AbortReason.RESTORE_IN_PROGRESS, null));
         return;
       }
@@ -224,7 +220,12 @@ final class PrepareService {
       } else if (reason != null) {
         joinQueue(reason);
       } else {
-        ledger.logVote(attempt, this, pass.createVote(), mapEpoch, /* isStaged= */ staging != null);
+        ledger.logVote(
+            attempt,
+            this,
+            pass.createVote(),
+            responder.getMapEpoch(),
+            /* isStaged= */ staging != null);
         recovery.watchVote(attempt, getRequest());
         finishValidation();
       }

@@ -7,18 +7,21 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.Arrays;
 
 /**
- * An immutable superset of some creation times, as a few intervals. With only a maximum, one id
- * from a client whose clock is far ahead would make the set contain every new id.
+ * A superset of some creation times, as a few intervals. With only a maximum, one id from a client
+ * whose clock is far ahead would make the set contain every new id.
  */
 public final class CreationTimeSet implements Encodable {
-  static final CreationTimeSet EMPTY = new CreationTimeSet(new long[0]);
   private static final int MAX_INTERVAL_COUNT = 8;
 
   /** A time that is less than this above an interval extends it. */
   private static final long MAX_EXTENSION_MICROS = 1_000_000;
 
   /** The inclusive start and end of each interval, in ascending order. */
-  private final long[] limits;
+  private long[] limits;
+
+  CreationTimeSet() {
+    this(new long[0]);
+  }
 
   private CreationTimeSet(long[] limits) {
     this.limits = limits;
@@ -29,33 +32,36 @@ public final class CreationTimeSet implements Encodable {
     return index < limits.length && limits[index] <= micros;
   }
 
-  public CreationTimeSet addTime(long micros) {
+  public void addTime(long micros) {
     if (containsTime(micros)) {
-      return this;
+      return;
     }
     int index = findInterval(micros);
     if (index > 0 && Long.compareUnsigned(micros - limits[index - 1], MAX_EXTENSION_MICROS) < 0) {
-      long[] extended = limits.clone();
-      extended[index - 1] = micros;
-      return new CreationTimeSet(extended);
+      limits[index - 1] = micros;
+      return;
     }
     long[] inserted = Arrays.copyOf(limits, limits.length + 2);
     System.arraycopy(limits, index, inserted, index + 2, limits.length - index);
     inserted[index] = micros;
     inserted[index + 1] = micros;
-    CreationTimeSet result = new CreationTimeSet(inserted);
-    return inserted.length > 2 * MAX_INTERVAL_COUNT ? result.closeSmallestGap() : result;
+    limits = inserted;
+    if (limits.length > 2 * MAX_INTERVAL_COUNT) {
+      closeSmallestGap();
+    }
+  }
+
+  CreationTimeSet createCopy() {
+    return new CreationTimeSet(limits.clone());
   }
 
   /**
    * Joins the intervals that start before {@code micros}, which frees intervals for later times.
    */
-  CreationTimeSet joinIntervalsBefore(long micros) {
-    CreationTimeSet result = this;
-    while (result.limits.length > 2 && result.limits[2] < micros) {
-      result = result.closeGap(1);
+  void joinIntervalsBefore(long micros) {
+    while (limits.length > 2 && limits[2] < micros) {
+      closeGap(1);
     }
-    return result;
   }
 
   /**
@@ -69,14 +75,14 @@ public final class CreationTimeSet implements Encodable {
     return index;
   }
 
-  private CreationTimeSet closeSmallestGap() {
+  private void closeSmallestGap() {
     int smallestIndex = 1;
     for (int index = 3; index < limits.length - 1; index += 2) {
       if (getRelativeGap(index) < getRelativeGap(smallestIndex)) {
         smallestIndex = index;
       }
     }
-    return closeGap(smallestIndex);
+    closeGap(smallestIndex);
   }
 
   /**
@@ -87,10 +93,10 @@ public final class CreationTimeSet implements Encodable {
     return (gapEndMicros - (double) limits[endIndex]) / (gapEndMicros - (double) limits[1]);
   }
 
-  private CreationTimeSet closeGap(int endIndex) {
+  private void closeGap(int endIndex) {
     long[] joined = Arrays.copyOf(limits, limits.length - 2);
     System.arraycopy(limits, endIndex + 2, joined, endIndex, joined.length - endIndex);
-    return new CreationTimeSet(joined);
+    limits = joined;
   }
 
   @Override

@@ -13,7 +13,8 @@ import java.util.List;
  * stored header.
  *
  * @param maxVersion the maximum of all commit versions and read barriers in the log
- * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome
+ * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome. It
+ *     must not be modified, because another thread encodes the header.
  */
 record ShardHeader(
     long maxVersion,
@@ -27,7 +28,7 @@ record ShardHeader(
   static final ShardHeader INITIAL =
       new ShardHeader(
           0,
-          CreationTimeSet.EMPTY,
+          new CreationTimeSet(),
           LoggedBounds.INITIAL,
           RetentionClock.INITIAL,
           List.of(),

@@ -53,7 +53,7 @@ public final class ShardStateMachine {
             ? ShardHeader.INITIAL
             : ShardHeader.decode(new BinaryReader(headerBytes));
     maxVersion = header.maxVersion();
-    outcomeCreationTimes = header.outcomeCreationTimes();
+    outcomeCreationTimes = header.outcomeCreationTimes().createCopy();
     bounds = header.bounds();
     retentionClock = header.retentionClock();
     loggedTimeListener.accept(bounds.loggedMicros());
@@ -97,7 +97,7 @@ public final class ShardStateMachine {
     store.putHeader(
         new ShardHeader(
             maxVersion,
-            outcomeCreationTimes,
+            outcomeCreationTimes.createCopy(),
             bounds,
             retentionClock,
             pins,
@@ -194,7 +194,7 @@ public final class ShardStateMachine {
       outcomeClass = isFromResolver ? OutcomeClass.HOME_RESOLVED : OutcomeClass.HOME;
     }
     store.putOutcome(outcomeClass, id, version);
-    outcomeCreationTimes = outcomeCreationTimes.addTime(id.creationMicros());
+    outcomeCreationTimes.addTime(id.creationMicros());
   }
 
   private void applyBounds(LoggedBounds newBounds) {
@@ -205,7 +205,7 @@ public final class ShardStateMachine {
     // A read joins a barrier at or above maxVersion, which must be a readable version.
     maxVersion = Math.max(maxVersion, bounds.gcVersion());
     loggedTimeListener.accept(bounds.loggedMicros());
-    outcomeCreationTimes = outcomeCreationTimes.joinIntervalsBefore(bounds.loggedMicros());
+    outcomeCreationTimes.joinIntervalsBefore(bounds.loggedMicros());
     store.setGcVersion(bounds.gcVersion());
     store.dropOutcomesBefore(OutcomeClass.PARTICIPANT, bounds.watermarkMicros());
     store.dropOutcomesBefore(OutcomeClass.HOME, bounds.outcomeHorizonMicros());
@@ -280,8 +280,8 @@ public final class ShardStateMachine {
     return maxVersion;
   }
 
-  public CreationTimeSet getOutcomeCreationTimes() {
-    return outcomeCreationTimes;
+  public CreationTimeSet copyOutcomeCreationTimes() {
+    return outcomeCreationTimes.createCopy();
   }
 
   public RetentionClock getRetentionClock() {

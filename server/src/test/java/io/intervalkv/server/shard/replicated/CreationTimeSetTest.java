@@ -15,13 +15,13 @@ class CreationTimeSetTest {
   void containsEveryAddedTimeAfterJoinsAndEncoding() {
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      CreationTimeSet set = CreationTimeSet.EMPTY;
+      CreationTimeSet set = new CreationTimeSet();
       List<Long> times = new ArrayList<>();
       for (int step = 0; step < 60; step++) {
         times.add(random.nextLong() >> random.nextInt(48));
-        set = set.addTime(times.getLast());
+        set.addTime(times.getLast());
         if (random.nextInt(20) == 0) {
-          set = set.joinIntervalsBefore(times.get(random.nextInt(times.size())));
+          set.joinIntervalsBefore(times.get(random.nextInt(times.size())));
         }
         BinaryWriter writer = new BinaryWriter();
         set.encode(writer);

@@ -47,7 +47,7 @@ class ShardHeaderTest {
   private static BinaryWriter writeRequiredFields() {
     BinaryWriter writer = new BinaryWriter(64);
     writer.writeLong(17);
-    CreationTimeSet.EMPTY.encode(writer);
+    new CreationTimeSet().encode(writer);
     LoggedBounds.INITIAL.encode(writer);
     writer.writeList(List.of());
     return writer;
