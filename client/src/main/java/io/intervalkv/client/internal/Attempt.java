@@ -82,8 +82,7 @@ final class Attempt implements Transaction {
 
   @Override
   public List<VersionedValue> getAllVersioned(List<Key> keys) {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(getAllVersionedAsync(keys));
+    return getAllVersionedForUpdate(List.of(), keys);
   }
 
   @Override
@@ -94,11 +93,16 @@ final class Attempt implements Transaction {
   @Override
   public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(getAllVersionedForUpdateAsync(updateKeys, plainKeys));
+    return Futures.awaitResult(submitRead(updateKeys, plainKeys));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedForUpdateAsync(
+      List<Key> updateKeys, List<Key> plainKeys) {
+    return wrapRead(submitRead(updateKeys, plainKeys));
+  }
+
+  private CompletableFuture<List<VersionedValue>> submitRead(
       List<Key> updateKeys, List<Key> plainKeys) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
@@ -110,7 +114,7 @@ final class Attempt implements Transaction {
                 session.getValueSizes().estimateReadBytes(call.entries)),
         deadlineNanos,
         () -> reader.startRead(call, deadlineNanos));
-    return wrapRead(call.result);
+    return call.result;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.TransactionTag;
@@ -15,10 +16,10 @@ import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class CommitCoordinator {
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
   private int[] shardIds = new int[0];
+  private @Nullable DecisionFunction function;
   private boolean isQueryingOutcome;
   private boolean isCompleted;
   private Request.@Nullable Decide decideRequest;
@@ -71,16 +73,8 @@ final class CommitCoordinator {
       long sessionVersion,
       long startMicros,
       int attemptNumber) {
-    Map<Integer, List<KeyAccess>> accessesByShardId = groupAccesses(accesses);
-    Map<Integer, List<ScanAccess>> scansByShardId = groupScans(scans);
-    for (Integer shardId : scansByShardId.keySet()) {
-      accessesByShardId.putIfAbsent(shardId, List.of());
-    }
-    shardIds = new int[accessesByShardId.size()];
-    int participantCount = 0;
-    for (int shardId : accessesByShardId.keySet()) {
-      shardIds[participantCount++] = shardId;
-    }
+    ShardTable<Participant> participants = groupAccesses(accesses, scans);
+    shardIds = participants.copyShardIds();
     CommitResult refusal = findRefusal();
     if (refusal != null) {
       completeCommit(refusal);
@@ -88,60 +82,47 @@ final class CommitCoordinator {
     }
     intents.releaseNonParticipants(shardIds);
     startNanos = session.getLoop().getMonotonicNanos();
-    DecisionFunction function = new DecisionFunction(participantCount);
-    int participantIndex = 0;
-    for (List<KeyAccess> shardAccesses : accessesByShardId.values()) {
-      List<ScanAccess> shardScans =
-          scans.isEmpty()
-              ? List.of()
-              : scansByShardId.getOrDefault(shardIds[participantIndex], List.of());
-      new Participant(participantIndex++, function)
-          .sendRequest(
-              new Request.Prepare(
-                  id.attemptId(),
-                  DecisionFunction.VERSION,
-                  shardIds,
-                  sessionVersion,
-                  startMicros,
-                  attemptNumber,
-                  accesses.getSizeBytes(),
-                  shardAccesses,
-                  shardScans,
-                  intents.getOwnerId(),
-                  tag));
+    function = new DecisionFunction(shardIds.length);
+    int sizeBytes = accesses.getSizeBytes();
+    for (Participant participant : participants.getValues()) {
+      participant.sendRequest(
+          new Request.Prepare(
+              id.attemptId(),
+              DecisionFunction.VERSION,
+              shardIds,
+              sessionVersion,
+              startMicros,
+              attemptNumber,
+              sizeBytes,
+              participant.accesses,
+              participant.scans,
+              intents.getOwnerId(),
+              tag));
     }
   }
 
-  private Map<Integer, List<KeyAccess>> groupAccesses(AccessSet accesses) {
-    Map<Integer, List<KeyAccess>> accessesByShardId = new TreeMap<>();
-    accessesByShardId.put(getHomeShardId(), new ArrayList<>(2));
-    for (KeyEntry entry : accesses.getEntries()) {
+  private ShardTable<Participant> groupAccesses(AccessSet accesses, List<ScanCall> scans) {
+    Collection<KeyEntry> entries = accesses.getEntries();
+    // A scan has one partition, and so one shard. The home shard may have no access.
+    ShardTable<Participant> participants =
+        new ShardTable<>(entries.size() + scans.size() + 1, Participant::new);
+    participants.getOrCreateValue(getHomeShardId());
+    for (KeyEntry entry : entries) {
       KeyAccess access = entry.createAccess();
       if (access != null) {
-        accessesByShardId
-            .computeIfAbsent(
-                session.findShardId(entry.key.getHashPosition()), shardId -> new ArrayList<>(2))
-            .add(access);
+        participants.getOrCreateValue(findShardId(entry.key)).accesses.add(access);
       }
     }
-    return accessesByShardId;
-  }
-
-  private Map<Integer, List<ScanAccess>> groupScans(List<ScanCall> scans) {
-    if (scans.isEmpty()) {
-      return Map.of();
-    }
-    Map<Integer, List<ScanAccess>> scansByShardId = new TreeMap<>();
     for (ScanCall scan : scans) {
       for (ScanAccess access : scan.createAccesses()) {
-        scansByShardId
-            .computeIfAbsent(
-                session.findShardId(access.range().partition().getHashPosition()),
-                shardId -> new ArrayList<>())
-            .add(access);
+        participants.getOrCreateValue(findShardId(access.range().partition())).scans.add(access);
       }
     }
-    return scansByShardId;
+    return participants;
+  }
+
+  private int findShardId(Key key) {
+    return session.findShardId(key.getHashPosition());
   }
 
   /** Aborts before any shard holds a key, so that an outage does not spread through held keys. */
@@ -220,17 +201,15 @@ final class CommitCoordinator {
   }
 
   private final class Participant implements ShardRequester.ReplyHandler {
-    private final int participantIndex;
     private final int shardId;
-    private final DecisionFunction function;
+    private final List<KeyAccess> accesses = new ArrayList<>(2);
+    private final List<ScanAccess> scans = new ArrayList<>();
 
     /** The failure reply to the prepare request, which explains a later rejection. */
     private @Nullable Reply refusal;
 
-    Participant(int participantIndex, DecisionFunction function) {
-      this.participantIndex = participantIndex;
-      this.shardId = shardIds[participantIndex];
-      this.function = function;
+    Participant(int shardId) {
+      this.shardId = shardId;
     }
 
     void sendRequest(Request request) {
@@ -286,7 +265,8 @@ final class CommitCoordinator {
         queryOutcome();
         return;
       }
-      Decision decision = function.addState(participantIndex, state);
+      Decision decision =
+          Objects.requireNonNull(function).addState(Arrays.binarySearch(shardIds, shardId), state);
       if (decision != null) {
         recordVoteWait();
         distributeDecision(

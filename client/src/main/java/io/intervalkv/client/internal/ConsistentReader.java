@@ -14,10 +14,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -222,7 +219,7 @@ final class ConsistentReader {
       intents.updateQueueDelay(sentEntries, unsentEntries, queuedEntry, scope.deadlineNanos);
     }
     sentEntries.addAll(unsentEntries);
-    Collection<EntryRead> reads = groupEntries(unsentEntries, Request.Read.LATEST);
+    List<EntryRead> reads = groupEntries(unsentEntries, Request.Read.LATEST);
     unsentEntries.clear();
     ReadMode readMode = reads.size() > 1 ? ReadMode.UNLESS_QUEUED : ReadMode.ALWAYS;
     reads.forEach(read -> read.sendEntries(readMode));
@@ -307,16 +304,13 @@ final class ConsistentReader {
     return validThrough < readVersion;
   }
 
-  private Collection<EntryRead> groupEntries(List<KeyEntry> entries, long atVersion) {
-    Map<Integer, EntryRead> readsByShardId = new LinkedHashMap<>();
+  private List<EntryRead> groupEntries(List<KeyEntry> entries, long atVersion) {
+    ShardTable<EntryRead> reads =
+        new ShardTable<>(entries.size(), shardId -> new EntryRead(shardId, atVersion));
     for (KeyEntry entry : entries) {
-      readsByShardId
-          .computeIfAbsent(
-              session.findShardId(entry.key.getHashPosition()),
-              shardId -> new EntryRead(shardId, atVersion))
-          .addEntry(entry);
+      reads.getOrCreateValue(session.findShardId(entry.key.getHashPosition())).addEntry(entry);
     }
-    return readsByShardId.values();
+    return reads.getValues();
   }
 
   private void narrowView(long validFrom, long validThrough) {

@@ -73,8 +73,8 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
     while (!result.isDone()) {
       Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
-      CompletableFuture<Boolean> retrySignal = new CompletableFuture<>();
-      Runnable retry = () -> retrySignal.complete(true);
+      CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
+      Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
       try {
         T value = body.apply(attempt);
@@ -83,7 +83,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         completionTask = () -> handleBodyError(attempt, error, retry);
       }
       session.submitOperation(result, completionTask);
-      CompletableFuture.anyOf(result, retrySignal).exceptionally(error -> true).join();
+      attemptEnd.join();
     }
     return result;
   }

@@ -98,8 +98,9 @@ public final class BinaryWriter {
 
   public void writeList(List<? extends Encodable> elements) {
     writeVarLong(elements.size());
-    for (Encodable element : elements) {
-      element.encode(this);
+    // The lists have several classes, so the compiler could not eliminate an iterator.
+    for (int index = 0; index < elements.size(); index++) {
+      elements.get(index).encode(this);
     }
   }
 
