@@ -257,12 +257,15 @@ final class Leader {
    */
   private boolean isTermStartUnanimous() {
     return isTermStartOnMajority()
-        && followers.stream()
-            .allMatch(
-                follower ->
-                    !follower.isVoter
-                        || follower.isVoteFloorRaised
-                        || follower.getReportedIndex() >= termStartIndex);
+        && followers.stream().allMatch(follower -> !follower.isVoter || isBoundToTerm(follower));
+  }
+
+  /** The response of a replaced process does not bind its successor. */
+  private boolean isBoundToTerm(FollowerProgress follower) {
+    Credential credential = follower.getCredential();
+    return credential != null
+        && !context.quorumRules.isReplaced(follower.memberId, credential)
+        && (follower.isVoteFloorRaised || follower.getReportedIndex() >= termStartIndex);
   }
 
   private void advanceCommitIndex() {

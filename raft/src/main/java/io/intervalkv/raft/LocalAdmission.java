@@ -21,6 +21,10 @@ final class LocalAdmission {
   private Credential.Recovering recovering;
   private Credential.@Nullable Admitted admitted;
 
+  // The term and the commit index when this process was admitted.
+  private long admissionTerm;
+  private long admissionCommitIndex;
+
   LocalAdmission(int memberId, RaftLog log, TermState termState, long token) {
     this.memberId = memberId;
     this.log = log;
@@ -55,30 +59,44 @@ final class LocalAdmission {
             getToken(), recovering.diskId(), recovering.mayBeCurrent(), List.copyOf(predecessors));
   }
 
-  /** Returns whether {@code membership}, committed at {@code commitIndex}, names a successor. */
-  boolean isReplacedBy(Membership membership, long commitIndex) {
+  /** See {@link RaftReplica#isReplacedBy}. */
+  boolean isReplacedBy(Membership membership, LogPosition lastPosition, long commitIndex) {
+    // A log without this process's admission names a predecessor.
+    boolean hasAdmission =
+        commitIndex >= admissionCommitIndex
+            || (lastPosition.term() >= admissionTerm
+                && lastPosition.index() >= admissionCommitIndex);
+    return hasAdmission && hasSuccessor(membership);
+  }
+
+  /** Requires that {@code membership} is from a log with this process's admission. */
+  private boolean hasSuccessor(Membership membership) {
     Admission admission = membership.findAdmission(memberId);
     return admitted != null
-        && commitIndex >= log.getCommitIndex()
         && admission != null
-        && admission.token() != getToken();
+        && admission.incarnation() != admitted.incarnation()
+        // That is the incarnation of this process in a member that was removed and added again.
+        && admission.incarnation()
+            != Admission.deriveIncarnation(Admission.NO_INCARNATION, getToken());
   }
 
   Change updateCredential() {
-    Membership membership = log.getCommittedMembership();
-    if (isReplacedBy(membership, log.getCommitIndex())) {
+    if (hasSuccessor(log.getMembership())) {
       return Change.REPLACED;
     }
-    Admission admission = membership.findAdmission(memberId);
+    Admission admission = log.getCommittedMembership().findAdmission(memberId);
     if (admission == null) {
       // A member that was removed needs a new admission if it is added again.
       admitted = null;
     } else if (admission.token() == getToken()
         && (admitted == null || admitted.incarnation() != admission.incarnation())
+        && admission.incarnation() == log.getMembership().getIncarnation(memberId)
         && log.isCommittedMembershipDurable()
         && termState.isDurable()) {
       admitted = new Credential.Admitted(admission.incarnation());
       recovering = new Credential.Recovering(getToken(), recovering.diskId(), true, List.of());
+      admissionTerm = termState.getTerm();
+      admissionCommitIndex = log.getCommitIndex();
       return Change.ADMITTED;
     }
     return Change.NONE;

@@ -3,7 +3,6 @@ package io.intervalkv.raft;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, from one replica's log, how a process counts in an election or a commit. A member is
@@ -45,12 +44,29 @@ final class QuorumRules {
   }
 
   /**
-   * Returns whether nothing proves that the process lacks data of {@code memberId}. Only a
-   * committed admission of another disk or process is such a proof.
+   * Returns whether the process is admitted, and the log names a later admission. That one need not
+   * be known as committed, since a restart forgets the commit index.
+   */
+  boolean isReplaced(int memberId, Credential credential) {
+    return credential instanceof Credential.Admitted
+        && log.getMembership().findAdmission(memberId) != null
+        && !isTrusted(memberId, credential);
+  }
+
+  /**
+   * Returns whether nothing proves that the process lacks data of {@code memberId}. For a
+   * recovering process, the admission of another disk is such a proof only if it is committed.
    */
   boolean mayBeCurrent(int memberId, Credential credential) {
-    return log.listPossibleMemberships().stream()
-        .anyMatch(membership -> isCompatible(membership.findAdmission(memberId), credential));
+    return switch (credential) {
+      case Credential.Admitted _ -> !isReplaced(memberId, credential);
+      case Credential.Recovering recovering ->
+          recovering.mayBeCurrent()
+              && log.listPossibleMemberships().stream()
+                  .map(membership -> membership.findAdmission(memberId))
+                  .anyMatch(
+                      admission -> admission == null || admission.diskId() == recovering.diskId());
+    };
   }
 
   /**
@@ -61,22 +77,13 @@ final class QuorumRules {
     Set<Integer> currentIds = new HashSet<>();
     for (int voterId : log.getMembership().voters()) {
       Credential credential = credentials.get(voterId);
-      if (credential != null && mayBeCurrent(voterId, credential)) {
-        currentIds.add(voterId);
-      } else if (!(credential instanceof Credential.Recovering)) {
+      if (credential == null || isReplaced(voterId, credential)) {
         return false;
+      }
+      if (mayBeCurrent(voterId, credential)) {
+        currentIds.add(voterId);
       }
     }
     return log.getMembership().isQuorum(currentIds::contains);
-  }
-
-  private static boolean isCompatible(@Nullable Admission admission, Credential credential) {
-    return switch (credential) {
-      case Credential.Admitted admitted ->
-          admission == null || admission.incarnation() == admitted.incarnation();
-      case Credential.Recovering recovering ->
-          recovering.mayBeCurrent()
-              && (admission == null || admission.diskId() == recovering.diskId());
-    };
   }
 }

@@ -240,11 +240,14 @@ public final class RaftReplica {
   }
 
   /**
-   * Returns whether {@code membership}, the committed one of a member at {@code commitIndex}, shows
-   * that another process was admitted after this one.
+   * Returns whether the log of another member admits another process after this one. This process
+   * then counts in no quorum with that member, and the host must stop it.
+   *
+   * @param membership the one at {@code lastPosition}, the end of that log
+   * @param commitIndex that of the other member
    */
-  public boolean isReplacedBy(Membership membership, long commitIndex) {
-    return context.admission.isReplacedBy(membership, commitIndex);
+  public boolean isReplacedBy(Membership membership, LogPosition lastPosition, long commitIndex) {
+    return context.admission.isReplacedBy(membership, lastPosition, commitIndex);
   }
 
   /** Stops all activity. No further message is sent and no further notification is delivered. */
@@ -303,10 +306,6 @@ public final class RaftReplica {
   /** Returns the membership in effect, which may not be committed. */
   public Membership getMembership() {
     return log.getMembership();
-  }
-
-  public Membership getCommittedMembership() {
-    return log.getCommittedMembership();
   }
 
   public boolean isMembershipCommitted() {

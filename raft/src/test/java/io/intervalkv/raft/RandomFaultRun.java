@@ -43,7 +43,7 @@ final class RandomFaultRun {
   }
 
   void runAndVerify() {
-    int faultIntervalMillis = random.nextInt(10, 80);
+    int faultIntervalMillis = random.nextInt(6, 48);
     int proposalIntervalMillis = random.nextInt(2, 60);
     while (cluster.nowMillis < FAULT_DURATION_MILLIS) {
       cluster.runFor(1);
@@ -72,6 +72,18 @@ final class RandomFaultRun {
     return members.get(random.nextInt(members.size()));
   }
 
+  private List<Integer> drawMemberIds() {
+    return cluster.listMembers().stream()
+        .filter(_ -> random.nextBoolean())
+        .map(member -> member.id)
+        .toList();
+  }
+
+  private void restoreLinks() {
+    cluster.unblockLinks();
+    cluster.dropFilter = _ -> false;
+  }
+
   private void injectFault() {
     SimulatedMember member =
         random.nextInt(4) == 0 ? cluster.findLeader().orElseGet(this::drawMember) : drawMember();
@@ -79,10 +91,10 @@ final class RandomFaultRun {
       return;
     }
     int durationMillis = random.nextInt(1, 300);
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(30)) {
       case 0 -> cluster.isolateMember(member.id);
       case 1 -> cluster.blockLink(member.id, drawMember().id);
-      case 2, 3 -> cluster.unblockLinks();
+      case 2, 3, 20, 21 -> restoreLinks();
       case 4 -> crashTemporarily(member, durationMillis);
       case 5 -> {
         for (SimulatedMember other : cluster.listMembers()) {
@@ -91,8 +103,8 @@ final class RandomFaultRun {
           }
         }
       }
-      case 6 -> replaceDisk(member);
-      case 7 -> backupsById.put(member.id, member.disk.createCopy());
+      case 6, 25 -> replaceDisk(member);
+      case 7, 26 -> backupsById.put(member.id, member.disk.createCopy());
       case 8 -> member.saveCheckpoint();
       case 9 -> {
         member.saveCheckpoint();
@@ -111,7 +123,18 @@ final class RandomFaultRun {
         cluster.scheduleTask(durationMillis, () -> member.isConnectionFull = false);
       }
       case 13, 15 -> transferCount += member.replica.transferLeadership(drawMember().id) ? 1 : 0;
-      case 14 -> duplicateMember(member, 5 * durationMillis);
+      case 18, 19 ->
+          cluster.dropFilter =
+              envelope ->
+                  envelope.receiverId() == member.id
+                      && envelope.message() instanceof RaftMessage.AppendRequest;
+      case 22, 23, 24 -> cluster.routeToDuplicate(member.id, drawMemberIds());
+      case 27 -> {
+        if (cluster.isConfirmingDisks) {
+          cluster.confirmDiskIfIntact(member);
+        }
+      }
+      case 14, 28, 29 -> duplicateMember(member, 5 * durationMillis);
       default -> cluster.findLeader().ifPresent(this::changeMembership);
     }
   }
@@ -129,17 +152,16 @@ final class RandomFaultRun {
 
   /** The first process is unreachable at first, and later shares the links with the second. */
   private void duplicateMember(SimulatedMember member, int durationMillis) {
-    if (!canDamage(member) || cluster.isFaulty(member)) {
+    if (!canDamage(member) || cluster.isFaulty(member) || cluster.hasDuplicate(member.id)) {
       return;
     }
-    List<Integer> otherIds =
-        cluster.listOtherMembers(member).stream().map(other -> other.id).toList();
-    List<Integer> sideIds = otherIds.stream().filter(_ -> random.nextBoolean()).toList();
     cluster.duplicateMember(
         member,
         random.nextBoolean() ? member.disk.createCopy() : cluster.createLostDisk(member.id));
-    cluster.scheduleTask(durationMillis / 3, () -> cluster.routeToDuplicate(member.id, sideIds));
-    cluster.scheduleTask(durationMillis, () -> cluster.removeDuplicate(member.id));
+    cluster.scheduleTask(
+        durationMillis / 3, () -> cluster.routeToDuplicate(member.id, drawMemberIds()));
+    cluster.scheduleTask(
+        durationMillis, () -> cluster.removeDuplicate(member.id, canDamage(member)));
   }
 
   private void replaceDisk(SimulatedMember member) {
@@ -185,13 +207,14 @@ final class RandomFaultRun {
   }
 
   private void clearFaults() {
-    cluster.unblockLinks();
+    restoreLinks();
     cluster.lossRate = 0;
     cluster.duplicationRate = 0;
     cluster.longDelayRate = 0;
     cluster.installAbortRate = 0;
     // Outlasts the temporary faults and the delayed messages.
     cluster.runFor(2_000);
+    cluster.restartReplacedMembers();
   }
 
   /** A leader that is no voter steps down once it has committed its log. */

@@ -59,6 +59,9 @@ final class SimulatedCluster {
   /** By member id: an earlier process that still runs. */
   private final TreeMap<Integer, SimulatedMember> duplicates = new TreeMap<>();
 
+  /** The members with two processes that can both still be admitted. */
+  private final BitSet contestedIds = new BitSet();
+
   private final BitSet linksToDuplicates = new BitSet();
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
@@ -88,22 +91,43 @@ final class SimulatedCluster {
   SimulatedMember startMember(int id, SimulatedDisk disk) {
     SimulatedMember member = new SimulatedMember(this, id, disk);
     members.put(id, member);
-    if (isConfirmingDisks && !isFaulty(member)) {
-      member.replica.confirmDisk(
-          members.values().stream()
-              .map(other -> other.replica.getMembership().getIncarnation(id))
-              .toList());
+    if (isConfirmingDisks) {
+      confirmDiskIfIntact(member);
     }
     return member;
   }
 
+  /** An admitted process that keeps running is no fault once its successor is admitted. */
   boolean isFaulty(SimulatedMember member) {
-    return member.disk.isRecovering || duplicates.containsKey(member.id);
+    return member.disk.isRecovering || contestedIds.get(member.id);
+  }
+
+  boolean hasDuplicate(int id) {
+    return duplicates.containsKey(id);
+  }
+
+  void confirmDiskIfIntact(SimulatedMember member) {
+    if (member.replica.isRecovering() && !isFaulty(member) && !hasDuplicate(member.id)) {
+      member.replica.confirmDisk(
+          members.values().stream()
+              .map(other -> other.replica.getMembership().getIncarnation(member.id))
+              .toList());
+    }
+  }
+
+  /** Restarts each process that the report of another member would stop. */
+  void restartReplacedMembers() {
+    for (SimulatedMember member : listMembers()) {
+      if (listOtherMembers(member).stream().anyMatch(member::isReplacedAccordingTo)) {
+        restartMember(member);
+      }
+    }
   }
 
   /** Starts a second process of {@code member}, which receives all its messages. */
   SimulatedMember duplicateMember(SimulatedMember member, SimulatedDisk disk) {
     duplicates.put(member.id, member);
+    contestedIds.set(member.id, member.replica.isRecovering());
     routeToDuplicate(member.id, List.of());
 
     disk.isRecovering = true;
@@ -119,10 +143,18 @@ final class SimulatedCluster {
                 linksToDuplicates.set(getLinkIndex(senderId, id), senderIds.contains(senderId)));
   }
 
-  /** Stops both processes of member {@code id}, and starts one on the disk of either. */
-  void removeDuplicate(int id) {
+  /**
+   * Stops the earlier process of member {@code id}.
+   *
+   * @param isRestarted whether the member also restarts, on the disk of either process
+   */
+  void removeDuplicate(int id, boolean isRestarted) {
     SimulatedMember duplicate = duplicates.remove(id);
     crashMember(duplicate, 0);
+    contestedIds.clear(id);
+    if (!isRestarted) {
+      return;
+    }
     SimulatedMember member = members.get(id);
     member.disk.isRecovering = true;
     if (member.isAlive) {

@@ -46,6 +46,14 @@ final class SimulatedMember implements RaftHost {
     return new Credential.Admitted(replica.getMembership().getIncarnation(id));
   }
 
+  /** Evaluates a report of {@code other}, as the server does. */
+  boolean isReplacedAccordingTo(SimulatedMember other) {
+    return replica.isReplacedBy(
+        other.replica.getMembership(),
+        other.replica.getLastPosition(),
+        other.replica.getCommitIndex());
+  }
+
   /** Makes the state machine durable, possibly ahead of the log. */
   void saveCheckpoint() {
     if (!disk.isInstalling) {

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a process ask a silent peer for the committed admissions, although that peer is the one that
- * connects. After a replacement, the peer would only ever connect to the new machine.
+ * Lets a process ask a silent peer for the admissions, although that peer is the one that connects.
+ * After a replacement, the peer would only ever connect to the new machine.
  */
 final class AdmissionInquiry {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -11,7 +11,6 @@ import io.intervalkv.raft.Membership;
  *
  * @param isLost whether the replica is known to lack data
  * @param membership the one at {@code lastPosition}, the end of its log
- * @param committedMembership the one at {@code commitIndex}
  */
 public record ReplicaReport(
     int shardId,
@@ -19,8 +18,7 @@ public record ReplicaReport(
     boolean isLeader,
     LogPosition lastPosition,
     Membership membership,
-    long commitIndex,
-    Membership committedMembership)
+    long commitIndex)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
@@ -31,7 +29,6 @@ public record ReplicaReport(
     writer.writeVarLong(lastPosition.term());
     writer.writeBytes(membership.encodeToBytes());
     writer.writeVarLong(commitIndex);
-    writer.writeBytes(committedMembership.encodeToBytes());
   }
 
   static ReplicaReport decode(BinaryReader reader) {
@@ -41,7 +38,6 @@ public record ReplicaReport(
         reader.readBoolean(),
         new LogPosition(reader.readVarLong(), reader.readVarLong()),
         RaftMessageCodec.decodeMembership(reader),
-        reader.readVarLong(),
-        RaftMessageCodec.decodeMembership(reader));
+        reader.readVarLong());
   }
 }

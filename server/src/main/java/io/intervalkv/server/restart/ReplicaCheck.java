@@ -77,8 +77,7 @@ final class ReplicaCheck {
         raft.getRole() == RaftRole.LEADER,
         raft.getLastPosition(),
         raft.getMembership(),
-        raft.getCommitIndex(),
-        raft.getCommittedMembership());
+        raft.getCommitIndex());
   }
 
   void tick(long nowNanos) {

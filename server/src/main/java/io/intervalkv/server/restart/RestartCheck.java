@@ -268,7 +268,8 @@ public final class RestartCheck {
     for (ReplicaReport report : reports) {
       for (ReplicaCheck replica : replicas) {
         if (replica.shardId == report.shardId()
-            && replica.raft.isReplacedBy(report.committedMembership(), report.commitIndex())) {
+            && replica.raft.isReplacedBy(
+                report.membership(), report.lastPosition(), report.commitIndex())) {
           throw new NodeReplacedException(endpoint, replica.shardId);
         }
       }

@@ -60,8 +60,7 @@ class PeerFrameTest {
                         256,
                         7,
                         List.of(new Admission(256, 8, -7, -9))),
-                    8,
-                    new Membership(List.of(256), List.of(512))))));
+                    8))));
     AppliedPosition position =
         new AppliedPosition(new LogPosition(9, 4), new Membership(List.of(256, 512), List.of(768)));
     frames.add(new PeerFrame.Ping(1, 2, 3, 4, 5, 6, 7, true));
