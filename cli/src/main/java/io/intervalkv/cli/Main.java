@@ -10,6 +10,7 @@ import io.intervalkv.cli.node.NodeCommand;
 import io.intervalkv.cli.output.ServiceOutput;
 import io.intervalkv.cli.server.GatewayCommand;
 import io.intervalkv.cli.server.InitCommand;
+import io.intervalkv.cli.server.ProxyCommand;
 import io.intervalkv.cli.server.ServerCommand;
 import io.intervalkv.cli.status.LocateCommand;
 import io.intervalkv.cli.status.PinsCommand;
@@ -41,6 +42,7 @@ public final class Main {
           CertificatesCommand.class,
           ServerCommand.class,
           InitCommand.class,
+          ProxyCommand.class,
           GatewayCommand.class,
           GetCommand.class,
           PutCommand.class,
@@ -77,7 +79,7 @@ public final class Main {
   /** Runs the member of {@code subcommands} that {@code arguments} name, and ends the process. */
   public static void runAndExit(List<Class<?>> subcommands, String[] arguments) {
     limitNameCache();
-    if (arguments.length > 0 && List.of("server", "gateway").contains(arguments[0])) {
+    if (arguments.length > 0 && List.of("server", "proxy", "gateway").contains(arguments[0])) {
       ServiceOutput.replaceStandardStreams();
     }
     int exitCode = runCommand(subcommands, arguments);

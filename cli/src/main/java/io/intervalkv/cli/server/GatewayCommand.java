@@ -7,7 +7,6 @@ import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,15 +24,7 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
   String listenAddress = "127.0.0.1:7300";
 
-  @Option(
-      names = "--plaintext-listener",
-      description = "Use TLS only toward the cluster, and accept callers without a certificate.")
-  boolean isListenerPlaintext;
-
-  @Option(
-      names = "--insecure",
-      description = "Allow listening beyond loopback without TLS, and so without authentication.")
-  boolean isInsecure;
+  @Mixin ListenerOptions listenerOptions;
 
   @Option(
       names = "--loops",
@@ -47,9 +38,6 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "Limit of calls in progress. Default: ${DEFAULT-VALUE}.")
   int maxCallCount = GatewaySettings.DEFAULT_MAX_CALL_COUNT;
 
-  @Option(names = "--parent-pid", paramLabel = "PID", description = "Stop when this process exits.")
-  @Nullable Long parentPid;
-
   @Override
   public Integer call() throws IOException {
     NodeAddress address = NodeAddress.parse(listenAddress);
@@ -58,12 +46,15 @@ public final class GatewayCommand implements Callable<Integer> {
             new GatewaySettings(
                 address,
                 ConnectString.parse(connectOptions.getConnectString()),
-                isListenerPlaintext,
-                isInsecure,
+                listenerOptions.isPlaintext,
+                listenerOptions.isInsecure,
                 loopCount,
                 maxCallCount,
                 GatewaySettings.getDefaultMaxBufferedBytes()));
     return ForegroundService.runService(
-        server::close, server::awaitTermination, parentPid, () -> System.out.println(address));
+        server::close,
+        server::awaitTermination,
+        listenerOptions.parentPid,
+        () -> System.out.println(address));
   }
 }

@@ -137,6 +137,18 @@ public final class BinaryReader {
     return values;
   }
 
+  /** Returns the next byte, unsigned, without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    position--;
+    return value;
+  }
+
+  public void transferRemainingBytes(BinaryWriter target) {
+    target.writeRawBytes(buffer, position, limit - position);
+    position = limit;
+  }
+
   public void skipBytes(int length) {
     advancePosition(length);
   }

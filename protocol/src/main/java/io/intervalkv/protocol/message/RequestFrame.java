@@ -59,6 +59,11 @@ public record RequestFrame(
     writer.writeNullable(assertedOrigin);
   }
 
+  /** Returns whether an encoded frame has a {@link #requestId}, without consuming input. */
+  public static boolean peekHasReply(BinaryReader reader) {
+    return reader.peekByte() != 0;
+  }
+
   public static RequestFrame decode(BinaryReader reader) {
     RequestFrame frame =
         new RequestFrame(

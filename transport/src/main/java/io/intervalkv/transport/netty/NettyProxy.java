@@ -1,0 +1,136 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.proxy.ProxyAcceptor;
+import io.intervalkv.transport.routing.MemberLocator;
+import io.intervalkv.transport.routing.ShardRouter;
+import io.intervalkv.transport.tls.ListenerPolicy;
+import io.intervalkv.transport.tls.TlsDirectory;
+import java.io.IOException;
+import java.net.BindException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The threads and the listener of {@code intervalkv proxy}. */
+public final class NettyProxy implements AutoCloseable {
+  private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_SESSION_COUNT = 16_384;
+
+  private final LoopGroup group = new LoopGroup();
+  private final List<NettyEventLoop> loops = new ArrayList<>();
+  private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
+  private volatile @Nullable NettyServer server;
+
+  private NettyProxy(int loopCount, @Nullable TlsDirectory tls) {
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(
+          new NettyEventLoop(
+              group,
+              "proxy-" + index,
+              /* isDaemon= */ true,
+              tls,
+              error -> termination.complete(Optional.of(error))));
+    }
+  }
+
+  /**
+   * Loads the cluster map, and then listens.
+   *
+   * @throws IOException if no node answers, or the listen address is in use
+   */
+  public static NettyProxy start(ProxySettings settings) throws IOException {
+    TlsDirectory tls = TlsDirectory.openIfPresent(settings.cluster().tlsDirectory());
+    if (tls != null) {
+      AccessRole role = tls.loadCredentials().getIdentity().role();
+      if (role != AccessRole.PROXY) {
+        throw new IllegalArgumentException(
+            "the certificate in %s has the role %s, but a proxy requires the role proxy"
+                .formatted(tls.getPath(), role));
+      }
+    }
+    boolean isTlsRequired = tls != null && !settings.isListenerPlaintext();
+    ListenerPolicy.checkAddress(
+        "--listen", settings.listenAddress(), isTlsRequired, settings.isInsecure());
+    NettyProxy proxy = new NettyProxy(settings.loopCount(), tls);
+    try {
+      proxy.startListener(settings, isTlsRequired, proxy.loadClusterMap(settings.cluster()));
+      return proxy;
+    } catch (IOException | RuntimeException exception) {
+      proxy.close();
+      throw exception;
+    }
+  }
+
+  public int getPort() {
+    return Objects.requireNonNull(server).getPort();
+  }
+
+  public long getSocketWriteCount() {
+    return group.sumSocketWriteCounts();
+  }
+
+  /** Blocks until the proxy is closed or has an internal error, and returns that error. */
+  public Optional<Throwable> awaitTermination() {
+    return termination.join();
+  }
+
+  @Override
+  public void close() {
+    NettyServer listener = server;
+    if (listener != null) {
+      listener.close();
+    }
+    loops.forEach(NettyEventLoop::close);
+    termination.complete(Optional.empty());
+  }
+
+  private ClusterMap loadClusterMap(ConnectString cluster) throws IOException {
+    CompletableFuture<ClusterMap> map = new CompletableFuture<>();
+    NettyEventLoop loop = loops.get(0);
+    loop.execute(
+        () ->
+            ShardRouter.connect(
+                loop,
+                loop,
+                cluster,
+                CONNECT_TIMEOUT_NANOS,
+                router -> {
+                  map.complete(router.getClusterMap());
+                  router.close();
+                },
+                (reason, details) -> termination.complete(Optional.of(new IOException(details)))));
+    CompletableFuture.anyOf(map, termination).join();
+    if (!map.isDone()) {
+      Throwable cause = termination.join().orElseThrow();
+      throw new IOException("cannot connect to the cluster: " + cause.getMessage(), cause);
+    }
+    return map.join();
+  }
+
+  private void startListener(ProxySettings settings, boolean isTlsRequired, ClusterMap map)
+      throws BindException {
+    List<Acceptor> acceptors = new ArrayList<>();
+    for (NettyEventLoop loop : loops) {
+      MemberLocator locator = new MemberLocator(loop, loop, settings.cluster().seeds(), map);
+      loop.execute(locator::scheduleReloads);
+      acceptors.add(new ProxyAcceptor(loop, loop, locator));
+    }
+    ConnectionLimits limits =
+        new ConnectionLimits(
+            Math.min(MAX_SESSION_COUNT, OpenFileLimit.getMaxCount() / 2),
+            ConnectionLimits.DEFAULT.reservedCount());
+    server =
+        NettyServer.bindAddress(
+            settings.listenAddress(),
+            new ListenerContext(
+                loops, acceptors, new ConnectionBudget(limits), isTlsRequired, map.getClusterId()));
+  }
+}

@@ -1,0 +1,129 @@
+package io.intervalkv.transport.proxy;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.routing.MemberLocator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies frames between a session's connection and a node's. Each ends with the other one, so the
+ * node recovers a dead session's transactions at once, and the session repeats its own requests.
+ */
+final class ForwardedConnection implements ConnectionListener, MemberLocator.AddressHandler {
+  private final Connection session;
+  private final Handshake handshake;
+  private final Connector connector;
+  private final MemberLocator locator;
+  private final ForwardingBacklog backlog;
+
+  /** The frames that arrived before the node's address was known. */
+  private final List<byte[]> earlyFrames = new ArrayList<>();
+
+  private @Nullable Connection node;
+  private int pendingReplyCount;
+  private boolean isClosed;
+
+  /** The size of all frames of both directions, as their connections count it. */
+  private long forwardedBytes;
+
+  ForwardedConnection(
+      Connection session,
+      Handshake handshake,
+      Connector connector,
+      MemberLocator locator,
+      ForwardingBacklog backlog) {
+    this.session = session;
+    this.handshake = handshake;
+    this.connector = connector;
+    this.locator = locator;
+    this.backlog = backlog;
+  }
+
+  @Override
+  public void handleAddress(NodeAddress address) {
+    if (!isClosed) {
+      node = connector.connect(address, handshake, new NodeListener());
+      earlyFrames.forEach(frame -> handleFrame(new BinaryReader(frame)));
+      earlyFrames.clear();
+    }
+  }
+
+  @Override
+  public void handleFailure(String reason) {
+    handleClose(reason, false);
+  }
+
+  @Override
+  public void handleFrame(BinaryReader frame) {
+    if (node == null) {
+      earlyFrames.add(frame.readRawBytes(frame.getRemainingBytes()));
+      return;
+    }
+    if (RequestFrame.peekHasReply(frame)) {
+      pendingReplyCount++;
+    }
+    forwardFrame(frame, node);
+  }
+
+  @Override
+  public boolean hasPendingReply() {
+    return pendingReplyCount > 0;
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return node == null || backlog.isFull(node);
+  }
+
+  /** Closes both connections. */
+  @Override
+  public void handleClose(String reason, boolean isRefused) {
+    isClosed = true;
+    earlyFrames.clear();
+    session.closeWithReason(reason, isRefused);
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  long getQueuedBytes() {
+    return isClosed || node == null ? 0 : session.getQueuedBytes() + node.getQueuedBytes();
+  }
+
+  long getDeliveredBytes() {
+    return forwardedBytes - getQueuedBytes();
+  }
+
+  private void forwardFrame(BinaryReader frame, Connection target) {
+    long previousBytes = target.getQueuedBytes();
+    target.send(frame::transferRemainingBytes);
+    forwardedBytes += Math.max(0, target.getQueuedBytes() - previousBytes);
+    backlog.recordFrame(this);
+  }
+
+  private final class NodeListener implements ConnectionListener {
+    @Override
+    public void handleFrame(BinaryReader frame) {
+      pendingReplyCount--;
+      forwardFrame(frame, session);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+      return backlog.isFull(session);
+    }
+
+    @Override
+    public void handleClose(String reason, boolean isRefused) {
+      locator.reloadMapIfDue();
+      ForwardedConnection.this.handleClose(reason + " (reported by the proxy)", isRefused);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the addresses of a cluster's nodes for one loop of a proxy. The proxy decodes no reply, so
+ * it reloads its map when a session names an unknown node or none, after a failure, and
+ * periodically.
+ */
+public final class MemberLocator {
+  private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+  /** Receives exactly one result, possibly during the call. */
+  public interface AddressHandler {
+    void handleAddress(NodeAddress address);
+
+    void handleFailure(String reason);
+  }
+
+  private record Lookup(int nodeId, AddressHandler handler) {}
+
+  private final EventLoop loop;
+  private final Connector connector;
+  private final List<NodeAddress> seeds;
+  private final List<Lookup> lookups = new ArrayList<>();
+  private ClusterMap map;
+  private EventLoop.@Nullable Timer searchTimeout;
+  private long nextReloadNanos;
+
+  public MemberLocator(
+      EventLoop loop, Connector connector, List<NodeAddress> seeds, ClusterMap map) {
+    this.loop = loop;
+    this.connector = connector;
+    this.seeds = List.copyOf(seeds);
+    this.map = map;
+  }
+
+  public long getClusterId() {
+    return map.getClusterId();
+  }
+
+  /**
+   * Without these reloads, an idle proxy could miss the replacement of every node that it knows.
+   */
+  public void scheduleReloads() {
+    loop.schedule(
+        MAX_RELOAD_INTERVAL_NANOS,
+        () -> {
+          reloadMapIfDue();
+          scheduleReloads();
+        });
+  }
+
+  /** For {@link Endpoints#NONE}, finds a node that has just answered. */
+  public void locateEndpoint(int endpoint, AddressHandler handler) {
+    int nodeId = Endpoints.getNodeId(endpoint);
+    if (map.hasNode(nodeId)) {
+      handler.handleAddress(map.getNode(nodeId).address());
+    } else {
+      lookups.add(new Lookup(nodeId, handler));
+      startSearch();
+    }
+  }
+
+  public void reloadMapIfDue() {
+    if (loop.getMonotonicNanos() >= nextReloadNanos) {
+      startSearch();
+    }
+  }
+
+  private void startSearch() {
+    if (searchTimeout != null) {
+      return;
+    }
+    Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
+    map.getNodes().forEach(node -> addresses.add(node.address()));
+    ClusterMapLoader search =
+        new ClusterMapLoader(
+            loop,
+            connector,
+            List.copyOf(addresses),
+            new Handshake(
+                Handshake.Purpose.REQUESTS, getClusterId(), Endpoints.NONE, Endpoints.NONE),
+            getClusterId(),
+            (sender, newMap, serverMicros) -> handleMap(sender, newMap));
+    searchTimeout =
+        loop.schedule(
+            SEARCH_TIMEOUT_NANOS,
+            () -> {
+              search.close();
+              String reason = "the proxy reaches no node: " + search.describeErrors();
+              finishSearch().forEach(lookup -> lookup.handler().handleFailure(reason));
+            });
+    search.sendNextRequest();
+  }
+
+  private void handleMap(NodeAddress sender, ClusterMap newMap) {
+    if (newMap.getEpoch() > map.getEpoch()) {
+      map = newMap;
+    }
+    for (Lookup lookup : finishSearch()) {
+      if (lookup.nodeId() == Endpoints.getNodeId(Endpoints.NONE)) {
+        lookup.handler().handleAddress(sender);
+      } else if (map.hasNode(lookup.nodeId())) {
+        lookup.handler().handleAddress(map.getNode(lookup.nodeId()).address());
+      } else {
+        lookup
+            .handler()
+            .handleFailure("node " + lookup.nodeId() + " is not in the proxy's cluster map");
+      }
+    }
+  }
+
+  private List<Lookup> finishSearch() {
+    Objects.requireNonNull(searchTimeout).cancel();
+    searchTimeout = null;
+    nextReloadNanos = loop.getMonotonicNanos() + MIN_RELOAD_INTERVAL_NANOS;
+    List<Lookup> finished = List.copyOf(lookups);
+    lookups.clear();
+    return finished;
+  }
+}
