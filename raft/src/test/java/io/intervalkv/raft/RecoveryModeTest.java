@@ -205,6 +205,17 @@ class RecoveryModeTest {
   }
 
   @Test
+  void staysInRecoveryModeUntilItsCommittedAdmissionIsDurable() {
+    SimulatedMember restarted = cluster.restartInRecoveryMode(follower, follower.disk);
+    restarted.store.isStalled = true;
+    cluster.waitUntilApplied(restarted, 2);
+    cluster.runFor(100);
+    assertThat(restarted.replica.isRecovering()).isTrue();
+    restarted.store.isStalled = false;
+    cluster.waitUntil(() -> !restarted.replica.isRecovering());
+  }
+
+  @Test
   void grantsNoVoteToSecondProcessOfCandidate() {
     long term = follower.replica.getTerm() + 1;
     for (long token : new long[] {71, 72}) {

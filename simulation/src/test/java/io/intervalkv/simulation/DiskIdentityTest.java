@@ -109,7 +109,8 @@ class DiskIdentityTest {
   }
 
   @Test
-  void servesFromIntactVolumesAfterTwoNodesRanWithoutThem() { advanceTime(OBSERVATION_PERIOD);
+  void servesFromIntactVolumesAfterTwoNodesRanWithoutThem() {
+    advanceTime(OBSERVATION_PERIOD);
     getNode(3).kill();
     verifyAndChangeValue();
     Map<SimulatedNode, SimulatedDisk> volumes = new LinkedHashMap<>();
