@@ -1,0 +1,120 @@
+package io.intervalkv.transport.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.RequestOrigin;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.testing.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ForwardedConnectionTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ForwardingBacklog backlog = new ForwardingBacklog(loop);
+
+  @Test
+  void sendsEarlyFramesInOrderAndThenTheClose() {
+    Route route = new Route();
+    route.sendRequest(0);
+    route.sendRequest(7);
+    assertThat(route.forwarded.isBacklogged()).isTrue();
+    route.connectNode();
+    route.sendRequest(0);
+    assertThat(route.forwarded.hasPendingReply()).isTrue();
+    route.sendReply(1);
+    assertThat(route.forwarded.hasPendingReply()).isFalse();
+    route.forwarded.handleClose("the session has died", false);
+    assertThat(route.node.firstBytes).containsExactly(0, 7, 0);
+    assertThat(route.node.isClosed).isTrue();
+  }
+
+  @Test
+  void pausesOnlyTheRepliesOfAStalledSession() {
+    Route stalled = new Route().connectNode();
+    Route healthy = new Route().connectNode();
+    stalled.sendReply(1 << 20);
+    healthy.sendReply(100);
+    loop.advanceMillis(10_000);
+    assertThat(stalled.nodeListener.isBacklogged()).isTrue();
+    assertThat(stalled.session.isClosed).isFalse();
+    assertThat(healthy.nodeListener.isBacklogged()).isFalse();
+  }
+
+  @Test
+  void closesOnlyStalledSessionsAboveTheTotalLimit() {
+    List<Route> routes = Stream.generate(() -> new Route().connectNode()).limit(5).toList();
+    routes.forEach(route -> route.sendReply(16 << 20));
+    for (int second = 0; second < 3; second++) {
+      routes.get(0).session.queuedBytes--;
+      loop.advanceMillis(1000);
+    }
+    assertThat(routes)
+        .map(route -> route.session.isClosed)
+        .containsExactly(false, true, true, true, true);
+    assertThat(routes).allMatch(route -> route.node.isClosed == route.session.isClosed);
+  }
+
+  private final class Route {
+    final UnreadConnection session = new UnreadConnection();
+    final UnreadConnection node = new UnreadConnection();
+    ConnectionListener nodeListener;
+    final ForwardedConnection forwarded =
+        new ForwardedConnection(
+            session,
+            new Handshake(Handshake.Purpose.REQUESTS, 1, 0, 0),
+            (address, handshake, listener) -> {
+              nodeListener = listener;
+              return node;
+            },
+            null,
+            backlog);
+
+    Route connectNode() {
+      forwarded.handleAddress(new NodeAddress("node1", 7400));
+      return this;
+    }
+
+    void sendRequest(int requestId) {
+      forwarded.handleFrame(new BinaryReader(new byte[] {(byte) requestId}));
+    }
+
+    void sendReply(int sizeBytes) {
+      nodeListener.handleFrame(new BinaryReader(new byte[sizeBytes]));
+    }
+  }
+
+  private static final class UnreadConnection implements Connection {
+    final List<Integer> firstBytes = new ArrayList<>();
+    long queuedBytes;
+    boolean isClosed;
+
+    @Override
+    public void send(Encodable frame) {
+      byte[] bytes = frame.encodeToBytes();
+      firstBytes.add((int) bytes[0]);
+      queuedBytes += bytes.length;
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return queuedBytes;
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+      return RequestOrigin.createUnauthenticated(1);
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+  }
+}
