@@ -197,29 +197,36 @@ class TlsConnectionTest {
   void endsOpenConnectionsAndRefusesResumedSessionsAfterAnExpiry() throws Exception {
     NodeAddress address = startServer(node);
     assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
-    TlsDirectory expiring =
-        issueDirectory(
-            authority,
-            "old",
-            new CertificateRequest(
-                AccessRole.NODE, "old", List.of(), Instant.now().plusSeconds(5)));
-    Instant expiry = expiring.loadCredentials().getIdentity().getExpiry();
-    List<BlockingQueue<String>> eventsByConnection =
-        List.of(
-            sendFrame(startLoop(expiring), address, "a"),
-            sendFrame(startLoop(client), startServer(expiring), "a"));
     byte[] handshake = captureHandshake();
-    assertThat(isHandshakeAccepted(expiring, address, handshake)).isTrue();
+    record Holder(TlsDirectory tls, List<BlockingQueue<String>> eventsByConnection) {}
+    ExpiringSetup<Holder> setup =
+        ExpiringSetup.runBeforeExpiry(
+            expiry -> {
+              TlsDirectory tls =
+                  issueDirectory(
+                      authority,
+                      "old-" + expiry.getEpochSecond(),
+                      new CertificateRequest(AccessRole.NODE, "old", List.of(), expiry));
+              Holder holder =
+                  new Holder(
+                      tls,
+                      List.of(
+                          sendFrame(startLoop(tls), address, "a"),
+                          sendFrame(startLoop(client), startServer(tls), "a")));
+              assertThat(isHandshakeAccepted(tls, address, handshake)).isTrue();
+              for (BlockingQueue<String> events : holder.eventsByConnection) {
+                assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
+              }
+              return holder;
+            });
 
-    for (BlockingQueue<String> events : eventsByConnection) {
-      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("a");
-    }
+    List<BlockingQueue<String>> eventsByConnection = setup.result().eventsByConnection;
     assertThat(eventsByConnection.get(0).poll(30, TimeUnit.SECONDS)).startsWith("closed: ");
-    assertThat(Instant.now()).isAfter(expiry.minusMillis(100));
+    assertThat(Instant.now()).isAfter(setup.expiry().minusMillis(100));
     assertThat(eventsByConnection.get(1).poll(30, TimeUnit.SECONDS))
-        .contains("\"CN=old,OU=node\" expires at " + expiry);
-    Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(50));
-    assertThat(isHandshakeAccepted(expiring, address, handshake)).isFalse();
+        .contains("\"CN=old,OU=node\" expires at " + setup.expiry());
+    setup.waitForExpiry();
+    assertThat(isHandshakeAccepted(setup.result().tls, address, handshake)).isFalse();
   }
 
   /** Returns the bytes with which a connection begins. */
