@@ -31,3 +31,8 @@ Three nodes on 1,430 MiB of tmpfs each, 66 MB of rows, 40 MB/s offered for 100 t
 
 The small base level was a wrong guess: it added a level between deletions and their rows, and writes outran the compactions.
 In RocksDB 11.8, new options start no compaction before the next flush. Neither a second `setOptions` nor `suggestCompactRange` changed that.
+
+## Review
+
+Seed 920570 failed on `c30e239` with a pin that had "expired early". A paused leader had missed the pin's creation, resumed, and refused its renewal from its own
+table, which would have ended a backup. A refusal because of the restore lock had the same defect. Both now wait for a barrier, which a replaced leader cannot commit.

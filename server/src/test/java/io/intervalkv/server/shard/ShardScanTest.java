@@ -14,6 +14,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.server.shard.ShardHarness.Call;
@@ -149,6 +150,26 @@ class ShardScanTest {
     shard.sendDecision(id, new Committed(lower + 5));
     assertThat(shard.sendRequest(new Request.GetFreshVersion()).reply)
         .isEqualTo(new Reply.VersionReply(lower + 5));
+  }
+
+  @Test
+  void confirmsItsLeadershipBeforeItRefusesForAnAbsentPinOrARestoreLock() {
+    assertConfirmedRefusal(
+        new Request.Pin(7, 0, shard.getClusterMicros(), 1), ErrorCode.SNAPSHOT_TOO_OLD);
+    shard.sendRequest(
+        new Request.UpdateRestore(
+            new RestoreRecord(1, RestoreRecord.Phase.WRITING, 5, 5, 0, "id", "/backup")));
+    assertConfirmedRefusal(
+        new Request.Read(0, Request.Read.LATEST, List.of(partition)),
+        ErrorCode.RESTORE_IN_PROGRESS);
+  }
+
+  private void assertConfirmedRefusal(Request request, ErrorCode expectedCode) {
+    shard.isCommitting = false;
+    Call call = shard.sendRequest(request);
+    assertThat(call.reply).isNull();
+    shard.resumeCommitting();
+    assertThat(call.getErrorCode()).isEqualTo(expectedCode);
   }
 
   @Test

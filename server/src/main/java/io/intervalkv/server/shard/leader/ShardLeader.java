@@ -34,6 +34,7 @@ final class ShardLeader implements LeaderService {
   private final ShardStateMachine stateMachine;
   private final LeaderTerm term;
   private final CommandLog log;
+  private final VersionBounds bounds;
   private final VoteLedger ledger;
   private final RetentionClockDriver retentionClock;
   private final PinTable pins;
@@ -72,7 +73,7 @@ final class ShardLeader implements LeaderService {
     log =
         new CommandLog(
             context.getProposalScheduler(), proposer, store, stateMachine.getLastCommandIndex());
-    VersionBounds bounds = new VersionBounds(context, log, settings, stateMachine);
+    this.bounds = new VersionBounds(context, log, settings, stateMachine);
     KeyTable keys =
         new KeyTable(store, context.getRowCache(), settings.maxCachedValueBytes(), maxVersion);
     AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
@@ -143,7 +144,8 @@ final class ShardLeader implements LeaderService {
       deferredRequests.add(() -> handleRequest(request, responder));
       return;
     }
-    if (!admitRequest(restoreLock.checkRequest(request, responder.getRestoreRunId()), responder)) {
+    if (!admitByReplicatedState(
+        restoreLock.checkRequest(request, responder.getRestoreRunId()), responder)) {
       return;
     }
     switch (request) {
@@ -170,7 +172,7 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.Pin pin -> {
-        if (admitRequest(checker.checkPin(pin), responder)) {
+        if (admitByReplicatedState(checker.checkPin(pin), responder)) {
           pins.logPin(pin, responder);
         }
       }
@@ -214,6 +216,17 @@ final class ShardLeader implements LeaderService {
   private static boolean admitRequest(Reply.@Nullable Failure failure, Responder responder) {
     if (failure != null) {
       responder.sendReply(failure);
+    }
+    return failure == null;
+  }
+
+  /**
+   * Like {@link #admitRequest}, but sends {@code failure} only after a barrier. It is final, and a
+   * later leader may have created the pin, or changed the restore lock.
+   */
+  private boolean admitByReplicatedState(Reply.@Nullable Failure failure, Responder responder) {
+    if (failure != null) {
+      bounds.logReportedVersion(0).runAfterApplied(() -> responder.sendReply(failure));
     }
     return failure == null;
   }
