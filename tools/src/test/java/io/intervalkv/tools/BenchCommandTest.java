@@ -96,7 +96,7 @@ class BenchCommandTest {
 
   private static JsonObject runOnTwoMachines(LocalCluster cluster, int expectedExitCode) {
     String flags =
-        "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 0 --seconds 2 --reuse-data --json --sessions 5 --blocking --machine-count 2 --coordinator %s:%d --machine-index "
+        "--connect %s --keys 1001 --capacity 2 --rate 101 --warmup-seconds 0 --seconds 2 --reuse-data --json --sessions 5 --blocking --proxy --machine-count 2 --coordinator %s:%d --machine-index "
             .formatted(
                 cluster.getConnectString(), LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
     CompletableFuture<CommandResult> otherMachine =

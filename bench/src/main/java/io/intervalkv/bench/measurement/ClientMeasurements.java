@@ -35,6 +35,11 @@ public record ClientMeasurements(
         sumCounts(clients, ClientMeasurements::abortCounts));
   }
 
+  /** Adds the resource use of a process that runs no requests of its own. */
+  public ClientMeasurements addUse(ClientResourceUse otherUse) {
+    return new ClientMeasurements(seconds, use.addUse(otherUse), failureCounts, abortCounts);
+  }
+
   private static Map<String, Long> sumCounts(
       List<ClientMeasurements> clients, Function<ClientMeasurements, Map<String, Long>> getter) {
     Map<String, Long> counts = new TreeMap<>();

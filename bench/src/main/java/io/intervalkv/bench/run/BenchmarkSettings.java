@@ -67,7 +67,8 @@ public record BenchmarkSettings(
     if (!sessions.equals(SessionFlags.DEFAULT)
         && cluster.connectString() != null
         && PeerDriver.findDriver(cluster.connectString()).isPresent()) {
-      throw new IllegalArgumentException("--sessions and --blocking need an IntervalKV cluster");
+      throw new IllegalArgumentException(
+          "--sessions, --blocking and --proxy need an IntervalKV cluster");
     }
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
       checkRange(
@@ -134,6 +135,7 @@ public record BenchmarkSettings(
     flags.put("--seconds", Integer.toString(seconds));
     flags.put("--sessions", Objects.toString(sessions.totalCount(), "not set"));
     flags.put("--blocking", Boolean.toString(sessions.isBlocking()));
+    flags.put("--proxy", Boolean.toString(sessions.hasProxy()));
     flags.put("--fault", fault.toString());
     flags.put("--keys-per-transaction", Integer.toString(keysPerTransaction));
     flags.put("--reuse-data", Boolean.toString(isDataReused));

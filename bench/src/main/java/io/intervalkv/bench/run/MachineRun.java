@@ -4,6 +4,7 @@ import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.ClockOffset;
 import io.intervalkv.bench.machine.MachineGroup;
 import io.intervalkv.bench.machine.MachineSettings;
+import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.measurement.WindowStatistics;
@@ -111,9 +112,11 @@ final class MachineRun implements AutoCloseable {
 
   /** Returns the timeline on this machine's wall clock, which may differ from the coordinator's. */
   Timeline startWorkers(String connectString) throws IOException, InterruptedException {
-    createWorkers(connectString);
+    createWorkers(settings.sessions().hasProxy() ? startProxy(connectString) : connectString);
     for (WorkerProcess worker : workers) {
-      worker.waitUntilConnected();
+      if (worker.getRole() != Role.PROXY) {
+        worker.waitUntilConnected();
+      }
     }
     clockOffset = group.measureClockOffset();
     long maxClockErrorNanos = group.findMaximum(clockOffset.maxErrorNanos());
@@ -161,8 +164,12 @@ final class MachineRun implements AutoCloseable {
                         .formatProgress(Timeline.PROGRESS_INTERVAL_SECONDS)));
       }
     }
-    return group.gatherValues(
-        LoadResult.mergeResults(receiveFromWorkers(LoadResult.class)), LoadResult.class);
+    LoadResult result = LoadResult.mergeResults(receiveFromWorkers(LoadResult.class));
+    for (WorkerProcess proxy : findWorkers(Role.PROXY)) {
+      ClientResourceUse proxyUse = proxy.receiveResult(ClientResourceUse.class);
+      result = new LoadResult(result.all().addUse(proxyUse), result.unaffected());
+    }
+    return group.gatherValues(result, LoadResult.class);
   }
 
   /**
@@ -210,6 +217,12 @@ final class MachineRun implements AutoCloseable {
       worker.close();
     }
     store.close();
+  }
+
+  /** Returns the connect string of the proxy, once it listens. */
+  private String startProxy(String connectString) throws IOException, InterruptedException {
+    createWorker(Role.PROXY, connectString, 0, SessionSettings.SINGLE, 0, Burst.NONE);
+    return workers.getLast().waitUntilConnected();
   }
 
   private void createWorkers(String connectString) throws IOException {

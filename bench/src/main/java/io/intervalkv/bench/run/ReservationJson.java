@@ -41,6 +41,7 @@ public final class ReservationJson {
     report.addField("client_processes", result.clientProcessCount());
     report.addField("sessions", result.countSessions());
     report.addField("blocking", settings.sessions().isBlocking());
+    report.addField("proxy", settings.sessions().hasProxy());
     report.addField("client_machines", settings.machine().machineCount());
     report.addDecimal("load_seconds", result.loadSeconds());
     report.addField("fault", settings.fault().toString());

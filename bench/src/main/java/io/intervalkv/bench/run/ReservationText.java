@@ -55,7 +55,7 @@ public final class ReservationText {
         settings.warmupSeconds());
     report.addLine(
         "Cluster",
-        "%d nodes, %d shards, %d client processes%s, %,d %s sessions",
+        "%d nodes, %d shards, %d client processes%s, %,d %s sessions%s",
         result.nodeCount(),
         result.shardCount(),
         result.clientProcessCount(),
@@ -63,7 +63,8 @@ public final class ReservationText {
             ? ""
             : " on " + settings.machine().machineCount() + " machines",
         result.countSessions(),
-        settings.sessions().isBlocking() ? "blocking" : "asynchronous");
+        settings.sessions().isBlocking() ? "blocking" : "asynchronous",
+        settings.sessions().hasProxy() ? " through a proxy" : "");
     result.faults().events().forEach(event -> report.addLine("Fault", "%s", event));
   }
 

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * How the measured client processes use the client library. Error messages name the flags.
  *
  * @param totalCount the sessions of all processes of all machines; null for one per process
+ * @param hasProxy whether all sessions of a machine connect through one proxy process
  */
-public record SessionFlags(@Nullable Integer totalCount, boolean isBlocking) {
-  public static final SessionFlags DEFAULT = new SessionFlags(null, false);
+public record SessionFlags(@Nullable Integer totalCount, boolean isBlocking, boolean hasProxy) {
+  public static final SessionFlags DEFAULT = new SessionFlags(null, false, false);
 
-  private static final int MAX_COUNT_PER_MACHINE = 10_000;
+  private static final long MAX_COUNT_PER_MACHINE = 10_000;
 
   /** Returns the most processes of {@code machine} that can each have a session. */
   public int computeMaxProcessCount(MachineSettings machine) {

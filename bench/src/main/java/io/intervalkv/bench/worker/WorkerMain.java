@@ -10,8 +10,13 @@ import io.intervalkv.bench.store.ReservationStore;
 import io.intervalkv.bench.verification.RequestLog;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.localcluster.LoopbackPorts;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
+import io.intervalkv.transport.netty.NettyProxy;
+import io.intervalkv.transport.netty.ProxySettings;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,10 +42,47 @@ public final class WorkerMain {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> exitWithError(error));
     // With more carriers, the scheduler wakes spare ones whenever a blocking call returns.
     System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "1");
-    new WorkerMain(Path.of(arguments[0])).runWorker();
+    WorkerMain worker = new WorkerMain(Path.of(arguments[0]));
+    if (worker.settings.role() == WorkerSettings.Role.PROXY) {
+      worker.runProxy();
+    } else {
+      worker.runSessions();
+    }
   }
 
-  private void runWorker() throws IOException, InterruptedException {
+  /** The proxy serves until the process ends, because requests outlast the measured period. */
+  private void runProxy() throws IOException {
+    NodeAddress address = new NodeAddress(LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
+    ConnectString cluster = ConnectString.parse(settings.connectString());
+    Path tlsDirectory = cluster.tlsDirectory();
+    if (tlsDirectory != null) {
+      cluster =
+          cluster.overrideTlsDirectory(tlsDirectory.resolveSibling(AccessRole.PROXY.toString()));
+    }
+    NettyProxy proxy =
+        NettyProxy.start(
+            new ProxySettings(
+                address,
+                cluster,
+                /* isListenerPlaintext= */ true,
+                /* isInsecure= */ false,
+                ProxySettings.getDefaultLoopCount()));
+    Thread.ofPlatform()
+        .daemon()
+        .name("proxy-watchdog")
+        .start(() -> proxy.awaitTermination().ifPresent(WorkerMain::exitWithError));
+    Timeline timeline = waitForStart(address.toString()).timeline();
+    protocol.sendMessage(ClientResourceUse.measureUse(proxy::getSocketWriteCount, timeline).join());
+  }
+
+  private WorkerSettings.Start waitForStart(String sessionConnectString) throws IOException {
+    protocol.sendMessage(sessionConnectString);
+    WorkerSettings.Start start = protocol.receiveMessage(WorkerSettings.Start.class);
+    Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
+    return start;
+  }
+
+  private void runSessions() throws IOException, InterruptedException {
     Object result;
     try (ReservationStore store =
         ReservationStore.connect(
@@ -49,9 +91,7 @@ public final class WorkerMain {
           new ReservationClient.LogOptions(
               log, settings.history(), settings.role() != WorkerSettings.Role.MEASURED);
       RequestExecutor executor = store.createExecutor(logOptions);
-      protocol.sendMessage(true);
-      WorkerSettings.Start start = protocol.receiveMessage(WorkerSettings.Start.class);
-      Thread.ofPlatform().name("coordinator-watchdog").start(WorkerMain::exitAfterEndOfInput);
+      WorkerSettings.Start start = waitForStart(settings.connectString());
       if (settings.role() == WorkerSettings.Role.DYING_SESSIONS) {
         result =
             new DyingSessions(

@@ -51,10 +51,12 @@ public final class WorkerProcess implements AutoCloseable {
     return settings.role();
   }
 
-  public void waitUntilConnected() throws IOException, InterruptedException {
-    receiveResult(Boolean.class);
+  /** Returns the connect string for sessions, which for a proxy is its own address. */
+  public String waitUntilConnected() throws IOException, InterruptedException {
+    String connectString = receiveResult(String.class);
     // Both processes have opened the file. Without a name it disappears however they end.
     Files.delete(logFile);
+    return connectString;
   }
 
   public void startRun(WorkerSettings.Start start) throws IOException {
@@ -96,6 +98,10 @@ public final class WorkerProcess implements AutoCloseable {
 
   @Override
   public String toString() {
-    return "client process " + settings.clientIndex() + " (pid " + process.pid() + ")";
+    String name =
+        getRole() == WorkerSettings.Role.PROXY
+            ? "proxy process"
+            : "client process " + settings.clientIndex();
+    return name + " (pid " + process.pid() + ")";
   }
 }

@@ -11,9 +11,9 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * Lines of JSON on a worker's stdin and stdout. The coordinator sends {@link WorkerSettings}, the
- * worker answers {@code true} when it is connected, the coordinator sends the {@link
- * WorkerSettings.Start}, and a measured worker answers with its progress reports. The last answer
- * is the result. The end of stdin terminates the worker.
+ * worker answers with the connect string for sessions when it is connected, the coordinator sends
+ * the {@link WorkerSettings.Start}, and a measured worker answers with its progress reports. The
+ * last answer is the result. The end of stdin terminates the worker.
  */
 final class WorkerProtocol {
   /** Separates messages from whatever JVM options, such as a profiler's, print to stdout. */

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The task of one client process.
  *
- * @param clientIndex unique in the run; a {@link Role#DYING_SESSIONS} worker also uses all higher
- *     indexes
- * @param rate requests per second; ignored by a {@link Role#DYING_SESSIONS} worker
+ * @param clientIndex unique among the processes with sessions; a {@link Role#DYING_SESSIONS} worker
+ *     also uses all higher indexes
+ * @param rate requests per second; ignored by a worker that generates no load
  */
 public record WorkerSettings(
     Role role,
@@ -58,6 +58,8 @@ public record WorkerSettings(
     /** Generates load until it gets SIGKILL, so it logs each commit before it begins it. */
     KILLED,
     /** Opens short-lived sessions that die in the middle of a commit. */
-    DYING_SESSIONS
+    DYING_SESSIONS,
+    /** Runs the proxy for the other processes of its machine, and measures its resource use. */
+    PROXY
   }
 }

@@ -119,6 +119,12 @@ final class ReservationCommand implements Callable<Integer> {
   boolean isBlocking;
 
   @Option(
+      names = "--proxy",
+      description =
+          "Connect the sessions of each machine through a proxy process, whose cost counts as the clients'.")
+  boolean hasProxy;
+
+  @Option(
       names = "--fault",
       paramLabel = "NAME",
       description =
@@ -208,7 +214,7 @@ final class ReservationCommand implements Callable<Integer> {
             : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
     MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
-    SessionFlags sessions = new SessionFlags(sessionCount, isBlocking);
+    SessionFlags sessions = new SessionFlags(sessionCount, isBlocking, hasProxy);
     return new BenchmarkSettings(
         cluster,
         machine,
