@@ -56,7 +56,8 @@ Both waits are guesses, not tuned. A seed that is slower than that can only caus
 
 It used to give `--join` to all nodes once the cluster had formed. Without that, and with flags that name no other node, 31 of 2,500 seeds failed,
 because the final check required each non-member to stop. An empty non-member that lists no running member has no source for that fact, so
-the check now exempts exactly that case; members get no exemption. The new fault also no longer hits nodes that have not joined yet. Seeds 1 to 2,000 then passed.
+the simulated operator restarts it with `--join`, once all members have converged without it. Members could instead keep calling removed addresses, but
+those may belong to anything by then. The new fault also no longer hits nodes that have not joined yet. Seeds 1 to 2,000 then passed.
 
 ## Review
 

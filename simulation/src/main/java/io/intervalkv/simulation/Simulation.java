@@ -88,6 +88,7 @@ public final class Simulation {
     scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
 
     faults.stop();
+    operator.recordEndOfFaults();
     operator.confirmDisksPeriodically(CONFIRMATION_INTERVAL);
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);

@@ -31,12 +31,15 @@ public final class PlacementConvergence {
       boolean isFinal = isPlanFinal(cluster, map);
       if (isFinal) {
         operator.addReplacementNodes(map);
-      }
-
-      if (isFinal
-          && cluster.getNodes().stream()
-              .allMatch(node -> hasConverged(node, map) || cluster.cannotFindCluster(node))) {
-        return map;
+        List<SimulatedNode> pendingNodes =
+            cluster.getNodes().stream().filter(node -> !hasConverged(node, map)).toList();
+        if (pendingNodes.isEmpty()) {
+          return map;
+        }
+        // All members must have converged without these machines.
+        if (pendingNodes.stream().allMatch(node -> operator.isJoinRequired(node, map))) {
+          pendingNodes.forEach(operator::restartWithJoin);
+        }
       }
       if (scheduler.getNowNanos() > deadlineNanos) {
         throw new SimulationFailure(
@@ -63,8 +66,7 @@ public final class PlacementConvergence {
     }
     List<Integer> shardIds =
         map.listHostedShards(member.nodeId()).stream().map(ShardInfo::shardId).toList();
-    // A member that has stopped on the volume of its removed id is as dead as a lost one.
-    if (node.isLost() || node.isRemoved()) {
+    if (node.isMemberLost(member)) {
       return shardIds.isEmpty();
     }
     return !member.isDown()

@@ -182,32 +182,9 @@ public final class SimulatedCluster {
     waitUntil(
         "all replicas to recover and all shards to serve",
         () ->
-            nodes.stream()
-                    .allMatch(
-                        node ->
-                            node.isLost()
-                                || node.isRemoved()
-                                || node.isRecovered()
-                                || cannotFindCluster(node))
+            nodes.stream().allMatch(node -> node.isLost() || node.isRemoved() || node.isRecovered())
                 && IntStream.rangeClosed(0, configuration.shardCount())
                     .allMatch(shardId -> findLeader(shardId).isPresent()));
-  }
-
-  /**
-   * Returns whether {@code node} runs with an empty disk, is no member, and has no running member
-   * in its flags. No member contacts it, so it cannot learn that it was removed.
-   */
-  public boolean cannotFindCluster(SimulatedNode node) {
-    if (!node.isRunning() || !node.listMaps().isEmpty()) {
-      return false;
-    }
-    ClusterMap map = mapChecker.findLatestMap().orElse(null);
-    return map != null
-        && node.findMember(map).isEmpty()
-        && nodes.stream()
-            .filter(other -> other.isRunning() && other.findMember(map).isPresent())
-            .map(other -> other.getConfig().advertisedAddress())
-            .noneMatch(node.getConfig().cluster().contacts()::contains);
   }
 
   /** Returns the node that serves {@code shardId} in the highest term. */

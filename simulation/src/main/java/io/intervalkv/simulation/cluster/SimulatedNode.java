@@ -244,8 +244,12 @@ public final class SimulatedNode {
 
   /** Is like {@link #isMissingData()}, but ignores the damaged states of other shards. */
   public boolean isMissingShard(int shardId) {
-    return isMissingData()
-        && (isLost || hasSecondDisk || isDamaged || damagedShardIds.contains(shardId));
+    return isMissingLogData() || (isMissingData() && damagedShardIds.contains(shardId));
+  }
+
+  /** Is like {@link #isMissingData()}, but ignores the damaged states of single shards. */
+  boolean isMissingLogData() {
+    return isMissingData() && (isLost || hasSecondDisk || isDamaged);
   }
 
   /** Ends the process, and mounts {@code volume}, whose data is as intact as it was before. */

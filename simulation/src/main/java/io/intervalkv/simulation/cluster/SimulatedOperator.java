@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.server.formation.ClusterSource;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 public final class SimulatedOperator {
   private final SimulatedCluster cluster;
   private final Set<NodeAddress> replacedAddresses = new HashSet<>();
+  private boolean haveFaultsStopped;
 
   public SimulatedOperator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -27,9 +29,7 @@ public final class SimulatedOperator {
     for (SimulatedNode node : List.copyOf(cluster.getNodes())) {
       NodeInfo member = node.findMember(map).orElse(null);
       if (member != null
-          && (node.isLost() || node.isRemoved()
-              ? member.isDown()
-              : member.state() != NodeState.ACTIVE)
+          && (node.isMemberLost(member) ? member.isDown() : member.state() != NodeState.ACTIVE)
           && !map.listHostedShards(member.nodeId()).isEmpty()
           && replacedAddresses.add(member.address())) {
         cluster.addNode(member.zone(), member.loopCount());
@@ -38,13 +38,44 @@ public final class SimulatedOperator {
   }
 
   /**
+   * Returns whether {@code node} runs with an empty disk, is no member, and has no running member
+   * in its flags. It knows no address of the cluster, and the cluster knows none of it.
+   */
+  public boolean isJoinRequired(SimulatedNode node, ClusterMap map) {
+    return node.isRunning()
+        && node.listMaps().isEmpty()
+        && node.findMember(map).isEmpty()
+        && cluster.getNodes().stream()
+            .filter(other -> other.isRunning() && other.findMember(map).isPresent())
+            .map(other -> other.getConfig().advertisedAddress())
+            .noneMatch(node.getConfig().cluster().contacts()::contains);
+  }
+
+  public void restartWithJoin(SimulatedNode node) {
+    cluster
+        .getScheduler()
+        .getTrace()
+        .recordEvent("operator.restarted_with_join", node.getMachine());
+    cluster.setClusterSource(node, new ClusterSource.Join(cluster.listAddresses()));
+    node.kill();
+    node.start();
+  }
+
+  /** From now on, the shards must recover without a confirmation unless a machine does not run. */
+  public void recordEndOfFaults() {
+    haveFaultsStopped = true;
+  }
+
+  /**
    * Confirms each disk for which {@code status} would name the command, if the confirmation is
-   * true: the disk has lost nothing, and no second process has the node's id.
+   * true: the logs have lost nothing, and no second process has the node's id.
    */
   public void confirmDisksPeriodically(Duration interval) {
-    cluster.getNodes().stream()
-        .filter(node -> node.isConfirmationRequired() && !node.isMissingData())
-        .forEach(SimulatedNode::confirmDisk);
+    if (!haveFaultsStopped || !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)) {
+      cluster.getNodes().stream()
+          .filter(node -> node.isConfirmationRequired() && !node.isMissingLogData())
+          .forEach(SimulatedNode::confirmDisk);
+    }
     cluster.getScheduler().schedule(interval.toNanos(), () -> confirmDisksPeriodically(interval));
   }
 }
