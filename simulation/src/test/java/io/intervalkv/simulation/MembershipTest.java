@@ -12,6 +12,7 @@ import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.ClusterSource;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.PeerFrame;
@@ -21,6 +22,7 @@ import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
@@ -247,6 +249,45 @@ class MembershipTest {
     cluster.getNodes().forEach(SimulatedNode::start);
 
     verifyAndChangeValue();
+  }
+
+  /** Only the leader's log ends the joint membership, so the others still list the dead source. */
+  @Test
+  void finishesMoveAfterPowerLossOfAllWhileDeadSourceLeaves() {
+    addNode();
+    FrameRule finalEntries =
+        cluster.getNetwork().holdFrames(_ -> cluster.getServerEventCount("move_joint_exits") > 0);
+    followers.getFirst().loseMachine();
+    waitForEvent("move_joint_exits");
+    scheduler.advanceTime(Duration.ofMillis(20));
+
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    finalEntries.remove();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    // The other shard may still be joint, and then needs confirmations.
+    new SimulatedOperator(cluster).confirmDisksPeriodically(Duration.ofSeconds(1));
+
+    cluster.waitUntilHealthy();
+    PlacementConvergence.waitForConvergence(cluster);
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void addsRemovedEmptyMachineWithoutContactsOnceItHasJoinFlag() {
+    SimulatedNode machine = addNode();
+    int removedId = findNodeId(machine);
+    setNodeState(machine, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    cluster.setClusterSource(
+        machine, new ClusterSettings(List.of(machine.getConfig().advertisedAddress()), 1));
+    machine.wipeDisk();
+    machine.start();
+    scheduler.advanceTime(Duration.ofSeconds(3));
+    assertThat(machine.listMaps()).isEmpty();
+
+    PlacementConvergence.waitForConvergence(cluster);
+
+    assertThat(findNodeId(machine)).isEqualTo(removedId + 1);
   }
 
   @Test

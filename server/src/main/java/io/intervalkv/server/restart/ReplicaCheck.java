@@ -95,12 +95,15 @@ final class ReplicaCheck {
     }
   }
 
-  /** The disk counts as examined once each voter has reported the position that it remembers. */
+  /**
+   * The disk counts as examined once each voter has reported the position that it remembers. Those
+   * are the voters of the log that can win, since this one may still list a dead member.
+   */
   void describeDisk() {
     boolean isExamined =
         !confirmedIncarnations.isEmpty()
             || listOtherMembers().stream()
-                .filter(raft.getMembership().voters()::contains)
+                .filter(findLatestMembership(collectReports()).voters()::contains)
                 .allMatch(voterId -> witnesses.apply(voterId).uncheckedPosition == null);
     raft.describeDisk(diskId, isExamined && !isLost);
   }
@@ -124,19 +127,22 @@ final class ReplicaCheck {
   /** Returns whether the reachable voters have no leader, and would be a quorum once confirmed. */
   private boolean isBlockedByAbsentVoter() {
     Map<Integer, ReplicaReport> reports = collectReports();
-    Membership membership =
-        reports.values().stream()
-            .reduce(
-                (first, second) ->
-                    first.lastPosition().isBehind(second.lastPosition()) ? second : first)
-            .orElseThrow()
-            .membership();
+    Membership membership = findLatestMembership(reports);
     return !isKnownToLackData()
         && reports.values().stream().noneMatch(ReplicaReport::isLeader)
         && !confirmedIncarnations.containsAll(listIncarnations(reports))
         && membership.voters().contains(raft.getMemberId())
         && !reports.keySet().containsAll(membership.voters())
         && membership.isQuorum(id -> reports.containsKey(id) && !reports.get(id).isLost());
+  }
+
+  private static Membership findLatestMembership(Map<Integer, ReplicaReport> reports) {
+    return reports.values().stream()
+        .reduce(
+            (first, second) ->
+                first.lastPosition().isBehind(second.lastPosition()) ? second : first)
+        .orElseThrow()
+        .membership();
   }
 
   private List<Long> listIncarnations(Map<Integer, ReplicaReport> reports) {
