@@ -49,6 +49,10 @@ log matching property a group is complete if a later record continues it. That a
 of the log is most of them. Entries have their own CRC-32C, and its linearity proves whether the damage of a batch lies inside entries only
 (`DamagedBatch`). Then only their groups are lost. Correcting single bits by the checksum was rejected, since it covers no other damage.
 
+Two holes remained. A flipped group id named another group, so the true one lost its last entry unreported; that field alone is corrected by the checksum.
+And a gap could hide the hard state of a follower that then stored entries of an earlier term. Treating each group without a later hard state as lost would
+lose nearly all of them, so such entries repeat it instead, which costs nothing in the current term.
+
 ## Left open
 
 An install still deletes the receiver's old state before the new one is complete. That state is behind the leader's log, or damaged and kept in the

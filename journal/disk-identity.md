@@ -82,8 +82,15 @@ Tests are those of `RecoveryModeTest` and `DiskIdentityTest`.
 | The router's reconnect | not run | 1 |
 
 The rule that a move's target ignores candidates from before the move has only a unit test; no scenario reaches it.
+- Step 6 was also applied to admitted processes. But a restart forgets the commit index, so a replaced process completed a unanimous quorum with a lagging
+  voter and an empty disk, and a commit was lost. The random test had never damaged a disk beside a replaced process; once it did, 40 of 60,000 seeds
+  failed. Such a process now counts only under the log's latest admission, and exits on any later one.
+- Any response in recovery mode caused an admission, also a delayed one of an ended process: 14 of 30,000 Raft seeds never had a leader again. A process now
+  replaces another only once it acknowledges that one's admission and the first entry of the term. A challenge in each heartbeat would prove the same, with a new field.
+- A disk was examined once the voters of its own log had answered. If only a longer log had dropped a dead voter, no election succeeded and no
+  confirmation was requested. The longest log now decides both.
 
 ## Known limits
 
-With two live processes and a partition, different shards can admit different ones, and both exit. If an admission of a second process stays uncommitted
-because the third member is lost at that moment, the first process must be restarted before it can be confirmed.
+With two live processes and a partition, different shards can admit different ones, and both exit. A virtual machine that is restored with its
+memory keeps its admission, so it is a process that breaks the protocol.

@@ -168,7 +168,7 @@ public final class Peer {
     return isReachable && getSilenceNanos() <= getElectionTimeoutNanos();
   }
 
-  /** Sends the committed admissions, from which a replaced process learns that it must stop. */
+  /** Sends the admissions, from which a replaced process learns that it must stop. */
   private void refuseContender(long contenderIncarnation, Connection contender) {
     // Silence is counted in ticks, so an idle loop would be slow to notice a dead process.
     monitor.getTickTimer().recordActivity();

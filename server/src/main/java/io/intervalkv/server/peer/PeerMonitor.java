@@ -47,7 +47,7 @@ public final class PeerMonitor {
   private boolean isReplicationThrottled;
 
   /**
-   * @param reportFactory reports the committed admissions to a process that may have been replaced
+   * @param reportFactory reports the admissions to a process that may have been replaced
    */
   public PeerMonitor(
       EventLoop loop,
