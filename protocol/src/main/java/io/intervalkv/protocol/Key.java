@@ -157,6 +157,11 @@ public final class Key implements Encodable, Comparable<Key> {
     return computeHash(partition, 0, partition.length);
   }
 
+  /** Like {@link #computeHashPosition(byte[])}, for a part of {@code bytes}. */
+  public static int computeHashPosition(byte[] bytes, int offset, int length) {
+    return computeHash(bytes, offset, length);
+  }
+
   /**
    * Computes CRC-32C of a part of {@code bytes}, followed by the 32-bit finalizer of MurmurHash3,
    * which removes the linear structure of a CRC. This function is part of the durable format.

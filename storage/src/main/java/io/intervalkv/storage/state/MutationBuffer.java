@@ -1,7 +1,5 @@
 package io.intervalkv.storage.state;
 
-import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,18 +39,9 @@ final class MutationBuffer {
     outcomes.releaseSlabs();
   }
 
-  void addMutation(Mutation mutation) {
-    switch (mutation) {
-      case Mutation.PutRow(Key key, long version, byte[] value, long previousVersion) -> {
-        rows.addRow(key, version, value, previousVersion);
-        sizeBytes +=
-            RowBuffer.ROW_OVERHEAD_BYTES + key.getSizeBytes() + (value == null ? 0 : value.length);
-      }
-      case Mutation.PutOutcome(OutcomeClass outcomeClass, AttemptId id, long version) -> {
-        outcomes.addRecord(outcomeClass, id, version);
-        sizeBytes += OutcomeBuffer.RECORD_BYTES;
-      }
-      case Mutation.PutHeader(Encodable newHeader) -> header = newHeader;
-    }
+  void addRow(RowSlice row) {
+    rows.addRow(row);
+    sizeBytes +=
+        RowBuffer.ROW_OVERHEAD_BYTES + row.key.getSizeBytes() + Math.max(row.valueLength, 0);
   }
 }

@@ -57,20 +57,21 @@ final class OutcomeBuffer {
     this.pool = pool;
   }
 
-  void addRecord(OutcomeClass outcomeClass, AttemptId id, long version) {
+  void addRecord(
+      OutcomeClass outcomeClass, long creationMicros, long nonce, int homePosition, long version) {
     if (slabs.isEmpty() || slabs.getLast().endOffset == SLAB_BYTES) {
       slabs.add(new Slab(pool.acquireSlab()));
     }
     Slab slab = slabs.getLast();
     slab.records
-        .putLong(slab.endOffset + CREATION_OFFSET, id.creationMicros())
-        .putLong(slab.endOffset + NONCE_OFFSET, id.nonce())
+        .putLong(slab.endOffset + CREATION_OFFSET, creationMicros)
+        .putLong(slab.endOffset + NONCE_OFFSET, nonce)
         .putLong(slab.endOffset + VERSION_OFFSET, version)
-        .putInt(slab.endOffset + HOME_OFFSET, id.homePosition())
+        .putInt(slab.endOffset + HOME_OFFSET, homePosition)
         .putInt(slab.endOffset + CLASS_OFFSET, outcomeClass.ordinal());
     slab.endOffset += RECORD_BYTES;
-    slab.minCreationMicros = Math.min(slab.minCreationMicros, id.creationMicros());
-    slab.maxCreationMicros = Math.max(slab.maxCreationMicros, id.creationMicros());
+    slab.minCreationMicros = Math.min(slab.minCreationMicros, creationMicros);
+    slab.maxCreationMicros = Math.max(slab.maxCreationMicros, creationMicros);
   }
 
   /** See {@link ShardState#findOutcome}. */

@@ -12,7 +12,6 @@ import io.intervalkv.raft.Membership;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,8 +55,7 @@ public final class ReplicaState implements ShardState {
   /** The generation of the latest install whose deletion of the old data has been written. */
   private int clearedGeneration;
 
-  /** Those of the entry that is being applied. */
-  private final List<Mutation> entryMutations = new ArrayList<>();
+  private final EntryMutations entryMutations = new EntryMutations();
 
   private MutationBuffer buffer;
 
@@ -111,14 +109,23 @@ public final class ReplicaState implements ShardState {
 
   @Override
   public void putRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
-    if (previousVersion < 0
-        || previousVersion >= version
-        || !keys.hashRange().contains(key.getHashPosition())) {
-      throw new InvariantViolationError(
-          "invalid row for %s: key=%s, version=%d, previousVersion=%d"
-              .formatted(keys, key, version, previousVersion));
-    }
-    addMutation(new Mutation.PutRow(key, version, value, previousVersion));
+    addRow(key.encodeToBytes(), 0, version, previousVersion).setValue(value);
+  }
+
+  @Override
+  public void putEncodedRow(
+      byte[] source,
+      int keyOffset,
+      int valueOffset,
+      int valueLength,
+      long version,
+      long previousVersion) {
+    addRow(source, keyOffset, version, previousVersion).setValue(source, valueOffset, valueLength);
+  }
+
+  private RowSlice addRow(byte[] keyArray, int keyOffset, long version, long previousVersion) {
+    requirePhase(Phase.READY);
+    return entryMutations.addRow(keys, keyArray, keyOffset, version, previousVersion);
   }
 
   @Override
@@ -140,17 +147,15 @@ public final class ReplicaState implements ShardState {
 
   @Override
   public void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version) {
-    addMutation(new Mutation.PutOutcome(outcomeClass, id, version));
+    requirePhase(Phase.READY);
+    entryMutations.addOutcome(
+        outcomeClass, id.creationMicros(), id.nonce(), id.homePosition(), version);
   }
 
   @Override
   public void putHeader(Encodable header) {
-    addMutation(new Mutation.PutHeader(header));
-  }
-
-  private void addMutation(Mutation mutation) {
     requirePhase(Phase.READY);
-    entryMutations.add(mutation);
+    entryMutations.setHeader(header);
   }
 
   @Override
@@ -176,11 +181,8 @@ public final class ReplicaState implements ShardState {
     }
     appliedPosition = new AppliedPosition(position, membership);
     long previousBytes = buffer.sizeBytes;
-    for (Mutation mutation : entryMutations) {
-      buffer.addMutation(mutation);
-    }
+    entryMutations.moveToBuffer(buffer);
     votes.finishEntry();
-    entryMutations.clear();
     appliedBounds = bounds;
     if (!isDirty) {
       isDirty = true;
@@ -385,7 +387,7 @@ public final class ReplicaState implements ShardState {
     }
     phase = newPhase;
     generation++;
-    entryMutations.clear();
+    entryMutations.clearMutations();
     writeScheduler.markClean(this, buffer.sizeBytes);
     buffer.releaseMemory();
     buffers.clear();

@@ -35,6 +35,7 @@ final class RowBuffer {
 
   private static final int MAX_SEARCHED_ROW_COUNT = 1024;
 
+  private static final int MAX_NAMESPACE_PREFIX_COUNT = 8;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
   private static final int PREFETCH_ROW_COUNT = 32;
@@ -66,10 +67,11 @@ final class RowBuffer {
   private final SlabPool pool;
   private final List<byte[]> slabs = new ArrayList<>();
   private final Set<String> namespaces = new HashSet<>();
-  private final BinaryWriter encodedKey = new BinaryWriter();
+  private final BinaryWriter queryWriter = new BinaryWriter();
+  private final EncodedKey queryKey = new EncodedKey();
 
-  /** The start of the encoding of the last key, through its namespace; empty before the first. */
-  private byte[] namespacePrefix = {};
+  /** The encodings of some of the {@link #namespaces}, which spare most rows the decoding. */
+  private final List<byte[]> namespacePrefixes = new ArrayList<>();
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
@@ -92,57 +94,56 @@ final class RowBuffer {
     this.pool = pool;
   }
 
-  void addRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
-    minVersion = Math.min(minVersion, version);
-    int hash = prepareKey(key);
+  void addRow(RowSlice row) {
+    EncodedKey key = row.key;
+    minVersion = Math.min(minVersion, row.version);
+    int hash = computeHash(key);
+    int hashPosition = key.hasSortKey() ? key.computeHashPosition() : hash;
     recordNamespace(key);
-    if (hash != key.getHashPosition()) {
-      claimSlot(key.getHashPosition());
+    if (hash != hashPosition) {
+      claimSlot(hashPosition);
     }
     int slot = claimSlot(hash);
-    int address = allocateRecord(HEADER_BYTES + encodedKey.getSize());
+    int keyLength = key.getEncodedLength();
+    int address = allocateRecord(HEADER_BYTES + keyLength);
     byte[] slab = getSlab(address);
     int offset = getOffset(address);
-    LONG_VIEW.set(slab, offset + VERSION_OFFSET, version);
-    LONG_VIEW.set(slab, offset + PREVIOUS_VERSION_OFFSET, previousVersion);
+    LONG_VIEW.set(slab, offset + VERSION_OFFSET, row.version);
+    LONG_VIEW.set(slab, offset + PREVIOUS_VERSION_OFFSET, row.previousVersion);
     INT_VIEW.set(slab, offset + LINK_OFFSET, getAddress(slot));
-    INT_VIEW.set(slab, offset + KEY_LENGTH_OFFSET, encodedKey.getSize());
-    INT_VIEW.set(
-        slab, offset + VALUE_LENGTH_OFFSET, value == null ? StoredRow.ABSENT : value.length);
-    System.arraycopy(encodedKey.getBuffer(), 0, slab, offset + HEADER_BYTES, encodedKey.getSize());
-    if (value != null) {
-      appendValue(value);
-    }
+    INT_VIEW.set(slab, offset + KEY_LENGTH_OFFSET, keyLength);
+    INT_VIEW.set(slab, offset + VALUE_LENGTH_OFFSET, row.valueLength);
+    System.arraycopy(key.getArray(), key.getStartOffset(), slab, offset + HEADER_BYTES, keyLength);
+    appendValue(row);
     setSlot(slot, hash, address);
     if (rowCount == sortEntries.length) {
       sortEntries = Arrays.copyOf(sortEntries, 2 * rowCount);
     }
-    sortEntries[rowCount++] =
-        ((long) (key.getHashPosition() ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
+    sortEntries[rowCount++] = ((long) (hashPosition ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
   }
 
   /**
-   * Encodes {@code key} into {@link #encodedKey}, and returns its hash. Without a sort key, that is
-   * the hash position, whose slot also marks the partition as present.
+   * Without a sort key, the hash is the hash position, whose slot also marks the partition as
+   * present.
    */
-  private int prepareKey(Key key) {
-    encodedKey.clear();
-    key.encode(encodedKey);
-    return key.getSort().length == 0 ? key.getHashPosition() : key.hashCode();
+  private static int computeHash(EncodedKey key) {
+    return key.hasSortKey() ? key.computeKeyHash() : key.computeHashPosition();
   }
 
-  /** Follows {@link #prepareKey}. */
-  private void recordNamespace(Key key) {
-    byte[] encoding = encodedKey.getBuffer();
-    int length = namespacePrefix.length;
-    if (length == 0
-        || length > encodedKey.getSize()
-        || !Arrays.equals(namespacePrefix, 0, length, encoding, 0, length)) {
-      namespaces.add(key.getNamespace());
-      BinaryReader reader = new BinaryReader(encoding);
-      reader.skipBytes(reader.readVarInt());
-      namespacePrefix = Arrays.copyOf(encoding, reader.getPosition());
+  private void recordNamespace(EncodedKey key) {
+    int start = key.getStartOffset();
+    int end = key.getNamespaceEndOffset();
+    for (int index = 0; index < namespacePrefixes.size(); index++) {
+      byte[] prefix = namespacePrefixes.get(index);
+      if (Arrays.equals(prefix, 0, prefix.length, key.getArray(), start, end)) {
+        return;
+      }
     }
+    if (namespacePrefixes.size() == MAX_NAMESPACE_PREFIX_COUNT) {
+      namespacePrefixes.removeFirst();
+    }
+    namespacePrefixes.add(Arrays.copyOfRange(key.getArray(), start, end));
+    namespaces.add(key.toKey().getNamespace());
   }
 
   private int allocateRecord(int contiguousBytes) {
@@ -155,13 +156,18 @@ final class RowBuffer {
     return address;
   }
 
-  private void appendValue(byte[] value) {
-    for (int copiedBytes = 0; copiedBytes < value.length; ) {
+  private void appendValue(RowSlice row) {
+    for (int copiedBytes = 0; copiedBytes < row.valueLength; ) {
       if (endAddress == getCapacityBytes()) {
         slabs.add(pool.acquireSlab());
       }
-      int length = Math.min(value.length - copiedBytes, getCapacityBytes() - endAddress);
-      System.arraycopy(value, copiedBytes, getSlab(endAddress), getOffset(endAddress), length);
+      int length = Math.min(row.valueLength - copiedBytes, getCapacityBytes() - endAddress);
+      System.arraycopy(
+          row.valueArray,
+          row.valueOffset + copiedBytes,
+          getSlab(endAddress),
+          getOffset(endAddress),
+          length);
       copiedBytes += length;
       endAddress += length;
     }
@@ -209,13 +215,15 @@ final class RowBuffer {
 
   /** Returns the address of the selected row, {@link #NO_ROW} or {@link #TOO_MANY_ROWS}. */
   int findRow(RowQuery query) {
-    int address = getAddress(findSlot(prepareKey(query.key())));
+    queryWriter.clear();
+    query.key().encode(queryWriter);
+    int address = getAddress(findSlot(computeHash(queryKey.wrapBytes(queryWriter.getBuffer(), 0))));
     for (int searchedCount = 0; address != NO_ROW; searchedCount++) {
       if (searchedCount == MAX_SEARCHED_ROW_COUNT) {
         return TOO_MANY_ROWS;
       }
       if (getVersion(address) <= query.maxVersion()
-          && compareKey(address, encodedKey.getBuffer(), 0, encodedKey.getSize()) == 0) {
+          && compareKey(address, queryWriter.getBuffer(), 0, queryWriter.getSize()) == 0) {
         return address;
       }
       address = getInt(address, LINK_OFFSET);
@@ -379,7 +387,7 @@ final class RowBuffer {
       sortEntries = new long[MIN_SLOT_COUNT];
     }
     namespaces.clear();
-    namespacePrefix = new byte[0];
+    namespacePrefixes.clear();
     minVersion = Long.MAX_VALUE;
     endAddress = 0;
     usedSlotCount = 0;

@@ -45,6 +45,20 @@ public interface ShardState {
   void putRow(Key key, long version, byte @Nullable [] value, long previousVersion);
 
   /**
+   * Like {@link #putRow}, for a row in {@code source}, which must not change before the entry ends.
+   *
+   * @param keyOffset the position of the result of {@link Key#encode}
+   * @param valueLength {@link StoredRow#ABSENT} for a tombstone
+   */
+  void putEncodedRow(
+      byte[] source,
+      int keyOffset,
+      int valueOffset,
+      int valueLength,
+      long version,
+      long previousVersion);
+
+  /**
    * Stores an undecided vote, and returns the one that it replaces. A vote is immutable, and is
    * encoded on another thread unless it is removed within the same batch.
    */

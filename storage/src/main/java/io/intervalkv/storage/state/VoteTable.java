@@ -4,7 +4,6 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +19,11 @@ final class VoteTable {
     static final Changes NONE = new Changes(Map.of(), List.of());
   }
 
-  private record Undo(AttemptId id, @Nullable Encodable previousVote) {}
+  private final VoteMap votes = new VoteMap();
 
-  private final Map<AttemptId, Encodable> votes = new HashMap<>();
-
-  /** The changes of the entry that is being applied, which a batch must not contain. */
-  private final List<Undo> undoLog = new ArrayList<>();
+  // The changes of the entry that is being applied, which a batch must not contain.
+  private final AttemptIdArray undoIds = new AttemptIdArray(16);
+  private final List<@Nullable Encodable> undoVotes = new ArrayList<>();
 
   private Map<AttemptId, Encodable> sealedVotes = new HashMap<>();
 
@@ -33,37 +31,47 @@ final class VoteTable {
   void restoreVotes(List<AttemptId> ids, List<byte[]> encodings) {
     for (int index = 0; index < ids.size(); index++) {
       byte[] encoding = encodings.get(index);
-      votes.put(ids.get(index), writer -> writer.writeRawBytes(encoding, 0, encoding.length));
+      sealedVotes.put(ids.get(index), writer -> writer.writeRawBytes(encoding, 0, encoding.length));
     }
-    sealedVotes = new HashMap<>(votes);
+    votes.replaceEntries(sealedVotes);
   }
 
   @Nullable Encodable putVote(AttemptId id, Encodable vote) {
-    Encodable previousVote = votes.put(id, vote);
-    undoLog.add(new Undo(id, previousVote));
-    return previousVote;
+    return changeVote(id.creationMicros(), id.nonce(), id.homePosition(), vote);
   }
 
   @Nullable Encodable removeVote(AttemptId id) {
-    Encodable previousVote = votes.remove(id);
-    undoLog.add(new Undo(id, previousVote));
+    return changeVote(id.creationMicros(), id.nonce(), id.homePosition(), null);
+  }
+
+  private @Nullable Encodable changeVote(
+      long creationMicros, long nonce, int homePosition, @Nullable Encodable vote) {
+    Encodable previousVote =
+        vote == null
+            ? votes.removeVote(creationMicros, nonce, homePosition)
+            : votes.putVote(creationMicros, nonce, homePosition, vote);
+    undoIds.setId(undoVotes.size(), creationMicros, nonce, homePosition);
+    undoVotes.add(previousVote);
     return previousVote;
   }
 
   Collection<Encodable> getVotes() {
-    return Collections.unmodifiableCollection(votes.values());
+    return votes.copyEntries().values();
   }
 
   void finishEntry() {
-    undoLog.clear();
+    undoVotes.clear();
   }
 
   /** Returns the changes of the entries that have ended since the previous call. */
   @SuppressWarnings("ReferenceEquality") // An equal vote would only be written again.
   Changes sealChanges() {
-    Map<AttemptId, Encodable> appliedVotes = new HashMap<>(votes);
-    for (Undo undo : undoLog.reversed()) {
-      appliedVotes.compute(undo.id(), (_, _) -> undo.previousVote());
+    Map<AttemptId, Encodable> appliedVotes = votes.copyEntries();
+    // Shrinks the table after a burst.
+    votes.replaceEntries(appliedVotes);
+    for (int index = undoVotes.size() - 1; index >= 0; index--) {
+      Encodable previousVote = undoVotes.get(index);
+      appliedVotes.compute(undoIds.getId(index), (_, _) -> previousVote);
     }
     Map<AttemptId, Encodable> addedVotes = new HashMap<>();
     appliedVotes.forEach(

@@ -173,6 +173,10 @@ public sealed interface ShardCommand extends Encodable {
       writer.writeLong(version);
       writer.writeBoolean(isFromResolver);
     }
+
+    static Finish decodeFields(BinaryReader reader) {
+      return new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+    }
   }
 
   /** Makes the promise durable that no later leader accepts a write at or below {@code version}. */
@@ -330,8 +334,7 @@ public sealed interface ShardCommand extends Encodable {
     return switch (type) {
       case ACCEPT_TAG -> Accept.decodeFields(reader);
       case REJECT_TAG -> new Reject(AttemptId.decode(reader), reader.readBoolean());
-      case FINISH_TAG ->
-          new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+      case FINISH_TAG -> Finish.decodeFields(reader);
       case BARRIER_TAG -> new Barrier(reader.readLong());
       case SET_BOUNDS_TAG -> new SetBounds(LoggedBounds.decode(reader));
       case SETTLE_TAG ->

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.Barrier;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a data shard. Applying a command validates nothing and reads nothing from
@@ -79,17 +81,9 @@ public final class ShardStateMachine {
     while (reader.hasRemaining()) {
       // Nearly all commands have one of these two types, which are applied without a command
       // object.
-      int offset = reader.getPosition();
-      switch (payload[offset]) {
-        case ShardCommand.ACCEPT_TAG -> {
-          reader.skipBytes(1);
-          applyAccept(
-              AttemptId.decode(reader), StoredVote.Slice.readAfterId(payload, offset, reader));
-        }
-        case ShardCommand.FINISH_TAG -> {
-          reader.skipBytes(1);
-          applyFinish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
-        }
+      switch (payload[reader.getPosition()]) {
+        case ShardCommand.ACCEPT_TAG -> applyAccept(payload, reader);
+        case ShardCommand.FINISH_TAG -> applyFinish(reader);
         default -> applyDecodedCommand(ShardCommand.decode(reader));
       }
     }
@@ -108,9 +102,7 @@ public final class ShardStateMachine {
 
   private void applyDecodedCommand(ShardCommand command) {
     switch (command) {
-      case Accept accept -> applyAccept(accept.id(), new StoredVote.Decoded(accept));
       case Reject reject -> applyReject(reject);
-      case Finish finish -> applyFinish(finish.id(), finish.version(), finish.isFromResolver());
       case Barrier barrier -> maxVersion = Math.max(maxVersion, barrier.version());
       case SetBounds setBounds -> applyBounds(setBounds.bounds());
       case ShardCommand.SetElapsedTime time ->
@@ -124,17 +116,28 @@ public final class ShardStateMachine {
       case ShardCommand.Fragment fragment -> applyFragment(fragment);
       case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
       case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
-      case ShardCommand.CommittedAdds adds -> throw createViolation("the log holds " + adds);
-      case StoredFragments stored -> throw createViolation("the log holds " + stored);
+      case Accept _, Finish _, ShardCommand.CommittedAdds _, StoredFragments _ ->
+          throw createViolation("unexpected " + command.getClass().getSimpleName());
     }
   }
 
-  private void applyAccept(AttemptId id, StoredVote vote) {
-    if (store.putVote(id, vote) != null) {
-      throw createViolation("second vote for id=" + id);
+  private void applyAccept(byte[] entry, BinaryReader reader) {
+    int startOffset = reader.getPosition();
+    reader.skipBytes(1);
+    AttemptId id = AttemptId.decode(reader);
+    StoredVote vote = StoredVote.Slice.readAfterId(entry, startOffset, reader);
+    recordNewVote(vote, id.creationMicros(), store.putVote(id, vote));
+  }
+
+  /** Takes no id, which lets the compiler eliminate the allocation of the caller's. */
+  private void recordNewVote(
+      StoredVote vote, long creationMicros, @Nullable Encodable replacedVote) {
+    if (replacedVote != null) {
+      throw createViolation("second vote for id=" + vote.getId());
     }
-    if (vote.lower() <= bounds.gcVersion() || id.creationMicros() < bounds.prepareHorizonMicros()) {
-      throw createViolation("id=" + id + " with lower=" + vote.lower() + " is below " + bounds);
+    if (vote.lower() <= bounds.gcVersion() || creationMicros < bounds.prepareHorizonMicros()) {
+      throw createViolation(
+          "id=" + vote.getId() + " with lower=" + vote.lower() + " is below " + bounds);
     }
     undecidedCount++;
   }
@@ -148,7 +151,8 @@ public final class ShardStateMachine {
   private void applyStagedAccept(ShardCommand.StagedAccept staged) {
     AttemptId id = staged.accept().id();
     ByteSequence values = new ByteSequence(removeFragments(id));
-    applyAccept(id, new StoredVote.Decoded(staged.restoreValues(values)));
+    StoredVote vote = new StoredVote.Decoded(staged.restoreValues(values));
+    recordNewVote(vote, id.creationMicros(), store.putVote(id, vote));
     if (values.getRemainingBytes() != 0) {
       throw createViolation("the fragments of id=" + id + " are longer than its values");
     }
@@ -168,7 +172,11 @@ public final class ShardStateMachine {
     recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
   }
 
-  private void applyFinish(AttemptId id, long version, boolean isFromResolver) {
+  private void applyFinish(BinaryReader reader) {
+    reader.skipBytes(1);
+    Finish finish = Finish.decodeFields(reader);
+    AttemptId id = finish.id();
+    long version = finish.version();
     if (!(store.removeVote(id) instanceof StoredVote vote)) {
       throw createViolation("no undecided vote for id=" + id);
     }
@@ -185,7 +193,7 @@ public final class ShardStateMachine {
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    recordOutcome(id, version, isFromResolver);
+    recordOutcome(id, version, finish.isFromResolver());
   }
 
   private void recordOutcome(AttemptId id, long version, boolean isFromResolver) {

@@ -12,6 +12,7 @@ import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
 import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.storage.state.StoredRow;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,8 +40,7 @@ sealed interface StoredVote extends Encodable {
   record Slice(
       byte[] entry, int startOffset, int writesOffset, int endOffset, long lower, long upper)
       implements StoredVote {
-    /** The size of two empty lists. */
-    private static final int NO_MODIFICATION_BYTES = 2;
+    private static final int EMPTY_LIST_BYTES = 1;
 
     /**
      * Consumes the fields that follow the id of the command at {@code startOffset} of {@code
@@ -94,15 +94,22 @@ sealed interface StoredVote extends Encodable {
 
     @Override
     public List<PendingAdd> installWrites(ShardState store, long version) {
-      if (endOffset - writesOffset == NO_MODIFICATION_BYTES) {
+      if (endOffset - writesOffset == 2 * EMPTY_LIST_BYTES) {
         return List.of();
       }
       BinaryReader reader = createReader(writesOffset);
       for (int count = reader.readVarInt(); count > 0; count--) {
-        PendingWrite write = PendingWrite.decode(reader);
-        store.putRow(write.key(), version, write.value(), write.previousVersion());
+        int keyOffset = reader.getPosition();
+        Key.skipEncoding(reader);
+        long previousVersion = reader.readLong();
+        int valueLength = reader.readBoolean() ? reader.readVarInt() : StoredRow.ABSENT;
+        store.putEncodedRow(
+            entry, keyOffset, reader.getPosition(), valueLength, version, previousVersion);
+        reader.skipBytes(Math.max(valueLength, 0));
       }
-      return reader.readList(PendingAdd::decode);
+      return reader.getRemainingBytes() == EMPTY_LIST_BYTES
+          ? List.of()
+          : reader.readList(PendingAdd::decode);
     }
 
     private BinaryReader createReader(int offset) {

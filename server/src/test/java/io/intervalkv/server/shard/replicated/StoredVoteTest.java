@@ -14,8 +14,10 @@ import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
 import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.storage.state.StoredRow;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -67,11 +69,29 @@ class StoredVoteTest {
         Proxy.newProxyInstance(
             ShardState.class.getClassLoader(),
             new Class<?>[] {ShardState.class},
-            (_, _, arguments) -> {
+            (_, method, arguments) -> {
               writes.add(
-                  new PendingWrite((Key) arguments[0], (long) arguments[3], (byte[]) arguments[2]));
+                  method.getName().equals("putRow")
+                      ? new PendingWrite(
+                          (Key) arguments[0], (long) arguments[3], (byte[]) arguments[2])
+                      : decodeWrite(
+                          (byte[]) arguments[0],
+                          (int) arguments[1],
+                          (int) arguments[2],
+                          (int) arguments[3],
+                          (long) arguments[5]));
               return null;
             });
+  }
+
+  private static PendingWrite decodeWrite(
+      byte[] source, int keyOffset, int valueOffset, int valueLength, long previousVersion) {
+    return new PendingWrite(
+        Key.decode(new BinaryReader(source, keyOffset, source.length - keyOffset)),
+        previousVersion,
+        valueLength == StoredRow.ABSENT
+            ? null
+            : Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength));
   }
 
   private static byte[] encodeAll(List<? extends Encodable> elements) {

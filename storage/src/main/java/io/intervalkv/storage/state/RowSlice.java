@@ -1,0 +1,33 @@
+package io.intervalkv.storage.state;
+
+import org.jspecify.annotations.Nullable;
+
+/** A reusable reference to one version of a row, whose key and value are parts of other arrays. */
+final class RowSlice {
+  private static final byte[] NO_BYTES = {};
+
+  final EncodedKey key = new EncodedKey();
+  long version;
+  long previousVersion;
+  byte[] valueArray = NO_BYTES;
+  int valueOffset;
+
+  /** {@link StoredRow#ABSENT} for a tombstone. */
+  int valueLength;
+
+  void setValue(byte[] array, int offset, int length) {
+    valueArray = array;
+    valueOffset = offset;
+    valueLength = length;
+  }
+
+  /** {@code value} is null for a tombstone. */
+  void setValue(byte @Nullable [] value) {
+    setValue(value == null ? NO_BYTES : value, 0, value == null ? StoredRow.ABSENT : value.length);
+  }
+
+  void releaseArrays() {
+    key.releaseArray();
+    valueArray = NO_BYTES;
+  }
+}
