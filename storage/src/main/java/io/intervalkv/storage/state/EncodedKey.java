@@ -51,8 +51,24 @@ final class EncodedKey {
     return startOffset;
   }
 
+  int getNamespaceOffset() {
+    return namespaceOffset;
+  }
+
   int getNamespaceEndOffset() {
     return namespaceEndOffset;
+  }
+
+  int getPartitionEndOffset() {
+    return partitionEndOffset;
+  }
+
+  int getSortOffset() {
+    return sortOffset;
+  }
+
+  int getEndOffset() {
+    return endOffset;
   }
 
   int getEncodedLength() {

@@ -52,8 +52,9 @@ final class GarbageCollector {
   }
 
   /** Adds the entry at {@code rowKey} to the current record. */
-  void addDeletableEntry(byte[] rowKey, long requiredGcVersion) {
-    recordWriter.writeBytes(rowKey);
+  void addDeletableEntry(BinaryWriter rowKey, long requiredGcVersion) {
+    recordWriter.writeVarLong(rowKey.getSize());
+    recordWriter.writeRawBytes(rowKey.getBuffer(), 0, rowKey.getSize());
     recordVersion = Math.max(recordVersion, requiredGcVersion);
     appendedRowCount++;
   }

@@ -40,6 +40,15 @@ final class LargeEntries {
     batch.put(KeySpace.LARGE_ROWS, rowKey, entry);
   }
 
+  /** Like {@link #putEntry}, but the caller may reuse both writers after the call. */
+  static void putEntryCopy(EngineWriter batch, BinaryWriter rowKey, BinaryWriter entry) {
+    if (entry.getSize() < MIN_ENTRY_BYTES) {
+      batch.putCopy(KeySpace.ROWS, rowKey, entry);
+    } else {
+      putEntry(batch, rowKey.toByteArray(), entry.toByteArray());
+    }
+  }
+
   /** Returns the value length of the head if {@code entry} is a stub, and otherwise 0. */
   static int getStubValueLength(byte[] entry) {
     if (entry.length > MAX_STUB_BYTES) {

@@ -24,7 +24,8 @@ final class OutcomeBuffer {
   private static final OutcomeClass[] OUTCOME_CLASSES = OutcomeClass.values();
 
   interface RecordVisitor {
-    void visitRecord(OutcomeClass outcomeClass, AttemptId id, long version);
+    void visitRecord(
+        OutcomeClass outcomeClass, long creationMicros, long nonce, int homePosition, long version);
   }
 
   /** Records arrive roughly in the order of their creation, so a search skips most slabs. */
@@ -97,7 +98,9 @@ final class OutcomeBuffer {
       for (int offset = 0; offset < slab.endOffset; offset += RECORD_BYTES) {
         visitor.visitRecord(
             slab.getOutcomeClass(offset),
-            slab.getId(offset),
+            slab.records.getLong(offset + CREATION_OFFSET),
+            slab.records.getLong(offset + NONCE_OFFSET),
+            slab.records.getInt(offset + HOME_OFFSET),
             slab.records.getLong(offset + VERSION_OFFSET));
       }
     }

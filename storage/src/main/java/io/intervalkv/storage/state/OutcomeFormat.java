@@ -7,11 +7,11 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 
 /**
  * Packs outcome records into entries of {@link KeySpace#OUTCOMES}. An entry holds the records of
@@ -44,20 +44,10 @@ final class OutcomeFormat {
   @SuppressWarnings("EnumOrdinal")
   static void writeEntries(
       OutcomeBuffer outcomes, ReplicaKeys keys, long appliedIndex, EngineWriter batch) {
-    Map<Long, BinaryWriter[]> writersByBucket = new LinkedHashMap<>();
-    outcomes.visitRecords(
-        (outcomeClass, id, version) -> {
-          BinaryWriter[] writers =
-              writersByBucket.computeIfAbsent(
-                  getBucket(id.creationMicros()),
-                  _ ->
-                      Stream.generate(BinaryWriter::new)
-                          .limit(OUTCOME_CLASSES.length)
-                          .toArray(BinaryWriter[]::new));
-          appendRecord(writers[outcomeClass.ordinal()], id, version);
-        });
+    BucketWriters buckets = new BucketWriters();
+    outcomes.visitRecords(buckets);
     for (OutcomeClass outcomeClass : OUTCOME_CLASSES) {
-      writersByBucket.forEach(
+      buckets.writersByBucket.forEach(
           (bucket, writers) -> {
             BinaryWriter writer = writers[outcomeClass.ordinal()];
             if (writer.getSize() > 0) {
@@ -68,15 +58,49 @@ final class OutcomeFormat {
     }
   }
 
-  private static void appendRecord(BinaryWriter writer, AttemptId id, long version) {
-    writer.writeByte((int) (id.creationMicros() >>> Byte.SIZE));
-    writer.writeByte((int) id.creationMicros());
-    writer.writeLong(id.nonce());
-    writer.writeInt(id.homePosition());
-    // Versions follow the clock, so the zigzag-encoded difference is short. 0 denotes an abort.
-    long difference = version - id.creationMicros();
-    long zigzag = (difference << 1) ^ (difference >> (Long.SIZE - 1));
-    writer.writeVarLong(version == ShardState.ABORTED ? 0 : zigzag + 1);
+  /** Encodes records into one writer for each bucket and class. */
+  private static final class BucketWriters implements OutcomeBuffer.RecordVisitor {
+    final Map<Long, BinaryWriter[]> writersByBucket = new LinkedHashMap<>();
+
+    // Most records have the bucket of their predecessor.
+    private long lastBucket = -1;
+    private BinaryWriter[] lastWriters = {};
+
+    /** Sizes the writers like those of the preceding bucket, which spares most a resize. */
+    private BinaryWriter[] createWriters(long bucket) {
+      BinaryWriter[] precedingWriters = writersByBucket.get(bucket - 1);
+      BinaryWriter[] writers = new BinaryWriter[OUTCOME_CLASSES.length];
+      Arrays.setAll(
+          writers,
+          index ->
+              precedingWriters == null
+                  ? new BinaryWriter()
+                  : new BinaryWriter(precedingWriters[index].getSize() / 4 * 5));
+      return writers;
+    }
+
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public void visitRecord(
+        OutcomeClass outcomeClass,
+        long creationMicros,
+        long nonce,
+        int homePosition,
+        long version) {
+      if (getBucket(creationMicros) != lastBucket) {
+        lastBucket = getBucket(creationMicros);
+        lastWriters = writersByBucket.computeIfAbsent(lastBucket, this::createWriters);
+      }
+      BinaryWriter writer = lastWriters[outcomeClass.ordinal()];
+      writer.writeByte((int) (creationMicros >>> Byte.SIZE));
+      writer.writeByte((int) creationMicros);
+      writer.writeLong(nonce);
+      writer.writeInt(homePosition);
+      // Versions follow the clock, so the zigzag-encoded difference is short. 0 denotes an abort.
+      long difference = version - creationMicros;
+      long zigzag = (difference << 1) ^ (difference >> (Long.SIZE - 1));
+      writer.writeVarLong(version == ShardState.ABORTED ? 0 : zigzag + 1);
+    }
   }
 
   /** Passes the id and the version of each record in an entry to {@code visitor}. */

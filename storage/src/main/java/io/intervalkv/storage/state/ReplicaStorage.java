@@ -101,7 +101,7 @@ final class ReplicaStorage {
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {
     MutationBuffer mutations = replicaBatch.mutations();
     long appliedIndex = replicaBatch.position().position().index();
-    encodeRows(mutations.rows, appliedIndex, batch);
+    new RowEncoder(mutations.rows, garbageCollector, appliedIndex, batch).writeRows();
     mutations
         .voteChanges
         .removedIds()
@@ -122,41 +122,6 @@ final class ReplicaStorage {
     }
     putMetadata(
         ReplicaKeys.POSITION, PositionFormat.encodePosition(replicaBatch.position()), batch);
-  }
-
-  /** Writes in key order, in which the engine inserts fastest, and mostly one entry per key. */
-  private void encodeRows(RowBuffer rows, long appliedIndex, EngineWriter batch) {
-    VersionChain.Builder chain = new VersionChain.Builder();
-    rows.visitKeys(
-        (addresses, startIndex, endIndex) -> {
-          int newestAddress = addresses[startIndex];
-          byte[] userKey = RowFormat.encodeUserKey(rows.getKey(newestAddress));
-          long newestVersion = rows.getVersion(newestAddress);
-          byte[] rowKey = RowFormat.encodeRowKey(userKey, newestVersion);
-          chain.startChain(newestVersion, rows.getValue(newestAddress));
-          if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
-            garbageCollector.addDeletableEntry(rowKey, newestVersion);
-          }
-          for (int index = startIndex + 1; index < endIndex; index++) {
-            long version = rows.getVersion(addresses[index]);
-            byte[] value = rows.getValue(addresses[index]);
-            if (!chain.addOlderVersion(version, value)) {
-              LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
-              rowKey = RowFormat.encodeRowKey(userKey, version);
-              chain.startChain(version, value);
-              garbageCollector.addDeletableEntry(rowKey, newestVersion);
-            }
-          }
-          LargeEntries.putEntry(batch, rowKey, chain.toByteArray());
-          // The latest version of an earlier batch is the head of its entry.
-          long previousVersion = rows.getPreviousVersion(addresses[endIndex - 1]);
-          if (previousVersion != 0) {
-            garbageCollector.addDeletableEntry(
-                RowFormat.encodeRowKey(userKey, previousVersion), newestVersion);
-          }
-          garbageCollector.finishKey(appliedIndex, batch);
-        });
-    garbageCollector.finishRecord(appliedIndex, batch);
   }
 
   private void putMetadata(int type, byte[] value, EngineWriter batch) {

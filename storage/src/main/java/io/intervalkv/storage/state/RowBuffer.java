@@ -4,7 +4,6 @@ import static io.intervalkv.storage.state.SlabPool.SLAB_BITS;
 import static io.intervalkv.storage.state.SlabPool.SLAB_BYTES;
 
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -337,12 +336,9 @@ final class RowBuffer {
         otherOffset + otherLength);
   }
 
-  Key getKey(int address) {
-    return Key.decode(
-        new BinaryReader(
-            getSlab(address),
-            getOffset(address) + HEADER_BYTES,
-            getInt(address, KEY_LENGTH_OFFSET)));
+  /** Moves {@code key} to the key of the row. */
+  void wrapKey(int address, EncodedKey key) {
+    key.wrapBytes(getSlab(address), getOffset(address) + HEADER_BYTES);
   }
 
   long getVersion(int address) {
@@ -364,14 +360,20 @@ final class RowBuffer {
       return null;
     }
     byte[] value = new byte[getValueLength(address)];
+    copyValue(address, value);
+    return value;
+  }
+
+  /** Copies the value, if any, to the start of {@code target}. */
+  void copyValue(int address, byte[] target) {
+    int valueLength = getValueLength(address);
     int valueAddress = address + HEADER_BYTES + getInt(address, KEY_LENGTH_OFFSET);
-    for (int copiedBytes = 0; copiedBytes < value.length; ) {
+    for (int copiedBytes = 0; copiedBytes < valueLength; ) {
       int offset = getOffset(valueAddress + copiedBytes);
-      int length = Math.min(value.length - copiedBytes, SLAB_BYTES - offset);
-      System.arraycopy(getSlab(valueAddress + copiedBytes), offset, value, copiedBytes, length);
+      int length = Math.min(valueLength - copiedBytes, SLAB_BYTES - offset);
+      System.arraycopy(getSlab(valueAddress + copiedBytes), offset, target, copiedBytes, length);
       copiedBytes += length;
     }
-    return value;
   }
 
   /** Empties this buffer, which no other thread may use any more. It keeps a well-used index. */

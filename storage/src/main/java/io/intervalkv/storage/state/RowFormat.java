@@ -40,22 +40,43 @@ final class RowFormat {
   }
 
   private static byte[] encodeUserKey(Key partition, byte[] sort, int terminator) {
+    BinaryWriter encoding = new BinaryWriter(partition.getSizeBytes() + MIN_KEY_BYTES);
+    partition.encode(encoding);
     BinaryWriter writer = new BinaryWriter(partition.getSizeBytes() + MIN_KEY_BYTES);
-    boolean isDefault = partition.getNamespace().equals(Key.DEFAULT_NAMESPACE);
-    byte[] namespace = (isDefault ? "" : partition.getNamespace()).getBytes(StandardCharsets.UTF_8);
-    writer.writeInt(isDefault ? DEFAULT_NAMESPACE_HASH : computeHash(namespace));
-    writer.writeInt(partition.getHashPosition());
-    writer.writeBytes(namespace);
-    writer.writeBytes(partition.getPartition());
-    for (byte sortByte : sort) {
-      writer.writeByte(sortByte);
-      if (sortByte == 0) {
+    writePartition(writer, new EncodedKey().wrapBytes(encoding.getBuffer(), 0));
+    writeSort(writer, sort, 0, sort.length, terminator);
+    return writer.toByteArray();
+  }
+
+  /** Replaces the content of {@code writer} with the row key of {@code key} at {@code version}. */
+  static void writeRowKey(BinaryWriter writer, EncodedKey key, long version) {
+    writer.clear();
+    writePartition(writer, key);
+    writeSort(writer, key.getArray(), key.getSortOffset(), key.getEndOffset(), SORT_TERMINATOR);
+    writer.writeLong(Long.MAX_VALUE - version);
+  }
+
+  private static void writePartition(BinaryWriter writer, EncodedKey key) {
+    writer.writeInt(
+        key.isInDefaultNamespace()
+            ? DEFAULT_NAMESPACE_HASH
+            : computeHash(key.getArray(), key.getNamespaceOffset(), key.getNamespaceEndOffset()));
+    writer.writeInt(key.computeHashPosition());
+    // The namespace and the partition key have the same encoding as in a key.
+    writer.writeRawBytes(
+        key.getArray(), key.getStartOffset(), key.getPartitionEndOffset() - key.getStartOffset());
+  }
+
+  private static void writeSort(
+      BinaryWriter writer, byte[] sort, int startOffset, int endOffset, int terminator) {
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      writer.writeByte(sort[offset]);
+      if (sort[offset] == 0) {
         writer.writeByte(0xFF);
       }
     }
     writer.writeByte(0);
     writer.writeByte(terminator);
-    return writer.toByteArray();
   }
 
   static Key decodeUserKey(byte[] userKey) {
@@ -95,12 +116,13 @@ final class RowFormat {
   }
 
   static int computeNamespaceHash(String namespace) {
-    return computeHash(namespace.getBytes(StandardCharsets.UTF_8));
+    byte[] name = namespace.getBytes(StandardCharsets.UTF_8);
+    return computeHash(name, 0, name.length);
   }
 
-  private static int computeHash(byte[] bytes) {
+  private static int computeHash(byte[] bytes, int startOffset, int endOffset) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
+    checksum.update(bytes, startOffset, endOffset - startOffset);
     return (int) checksum.getValue();
   }
 

@@ -94,73 +94,101 @@ final class VersionChain {
     private final BinaryWriter writer = new BinaryWriter();
     private int maxSize;
     private long lastVersion;
+
+    /** Starts with the value that is being added. */
+    private byte[] value = EMPTY;
+
+    /** Starts with the nearest newer value, which has {@link #referenceLength} bytes. */
     private byte[] referenceValue = EMPTY;
 
-    void startChain(long version, byte @Nullable [] value) {
+    private int referenceLength;
+
+    /** Makes the row at {@code address} the head of a new chain. */
+    void startChain(RowBuffer rows, int address) {
       writer.clear();
-      lastVersion = version;
-      if (value == null) {
-        referenceValue = EMPTY;
+      lastVersion = rows.getVersion(address);
+      int length = loadValue(rows, address);
+      if (length == StoredRow.ABSENT) {
+        referenceLength = 0;
         writer.writeVarLong(0);
         maxSize = MAX_HISTORY_BYTES;
       } else {
-        referenceValue = value;
-        writer.writeVarLong(value.length + 1L);
-        writer.writeRawBytes(value, 0, value.length);
-        maxSize =
-            writer.getSize() + Math.clamp(value.length / 2, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
+        writer.writeVarLong(length + 1L);
+        writer.writeRawBytes(value, 0, length);
+        maxSize = writer.getSize() + Math.clamp(length / 2, MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
+        replaceReference(length);
       }
     }
 
     /** Adds the next older version, and returns true, unless the chain has no room for it. */
-    boolean addOlderVersion(long version, byte @Nullable [] value) {
+    boolean addOlderVersion(RowBuffer rows, int address) {
+      long version = rows.getVersion(address);
       if (version >= lastVersion) {
         throw new InvariantViolationError(
             "version=%d was written before version=%d".formatted(version, lastVersion));
       }
-      byte[] content = value == null ? EMPTY : value;
-      int mismatchIndex = Arrays.mismatch(content, referenceValue);
-      int prefixLength = mismatchIndex < 0 ? content.length : mismatchIndex;
-      int suffixLength = computeSuffixLength(content, prefixLength);
-      int literalLength = content.length - prefixLength - suffixLength;
+      int valueLength = loadValue(rows, address);
+      int length = Math.max(valueLength, 0);
+      int mismatchIndex = Arrays.mismatch(value, 0, length, referenceValue, 0, referenceLength);
+      int prefixLength = mismatchIndex < 0 ? length : mismatchIndex;
+      int suffixLength = computeSuffixLength(length, prefixLength);
+      int literalLength = length - prefixLength - suffixLength;
       if (writer.getSize() + DIFFERENCE_OVERHEAD_BYTES + literalLength > maxSize) {
         return false;
       }
       writer.writeVarLong(lastVersion - version);
       lastVersion = version;
-      if (value == null) {
+      if (valueLength == StoredRow.ABSENT) {
         writer.writeVarLong(0);
       } else {
         writer.writeVarLong(literalLength + 1L);
         writer.writeVarLong(prefixLength);
         writer.writeVarLong(suffixLength);
         writer.writeRawBytes(value, prefixLength, literalLength);
-        referenceValue = value;
+        replaceReference(length);
       }
       return true;
     }
 
+    /** Returns the value's length, or {@link StoredRow#ABSENT}. */
+    private int loadValue(RowBuffer rows, int address) {
+      int length = rows.getValueLength(address);
+      if (length > value.length) {
+        value = new byte[length];
+      }
+      rows.copyValue(address, value);
+      return length;
+    }
+
+    private void replaceReference(int valueLength) {
+      byte[] unusedArray = referenceValue;
+      referenceValue = value;
+      referenceLength = valueLength;
+      value = unusedArray;
+    }
+
     /** Returns the length of the common suffix that does not overlap the common prefix. */
-    private int computeSuffixLength(byte[] value, int prefixLength) {
-      int maxLength = Math.min(value.length, referenceValue.length) - prefixLength;
+    private int computeSuffixLength(int valueLength, int prefixLength) {
+      int maxLength = Math.min(valueLength, referenceLength) - prefixLength;
       int length = 0;
       for (int stepBytes = 64; stepBytes > 0; stepBytes /= 8) {
         while (length + stepBytes <= maxLength
             && Arrays.equals(
                 value,
-                value.length - length - stepBytes,
-                value.length - length,
+                valueLength - length - stepBytes,
+                valueLength - length,
                 referenceValue,
-                referenceValue.length - length - stepBytes,
-                referenceValue.length - length)) {
+                referenceLength - length - stepBytes,
+                referenceLength - length)) {
           length += stepBytes;
         }
       }
       return length;
     }
 
-    byte[] toByteArray() {
-      return writer.toByteArray();
+    /** Returns the encoded chain, which the next {@link #startChain} overwrites. */
+    BinaryWriter getEntry() {
+      return writer;
     }
   }
 }

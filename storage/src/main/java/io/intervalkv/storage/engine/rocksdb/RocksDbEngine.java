@@ -151,8 +151,8 @@ public final class RocksDbEngine implements StorageEngine {
   @Override
   public void write(Consumer<EngineWriter> batch) {
     backgroundErrors.throwIfStopped();
-    try (WriteBatch writeBatch = new WriteBatch()) {
-      RocksDbWriter writer = new RocksDbWriter(this, writeBatch);
+    try (WriteBatch writeBatch = new WriteBatch();
+        RocksDbWriter writer = new RocksDbWriter(this, writeBatch)) {
       batch.accept(writer);
       if (writeBatch.count() > 0) {
         updateCompactionRate();

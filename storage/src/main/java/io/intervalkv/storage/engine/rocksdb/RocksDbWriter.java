@@ -1,12 +1,22 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Copies each operation into a native batch, so that a large write keeps no Java object alive. */
-final class RocksDbWriter implements EngineWriter {
+final class RocksDbWriter implements EngineWriter, AutoCloseable {
+  private static final int COPY_BUFFER_BYTES = 8 << 10;
+
+  // RocksDB takes a part of a buffer only from native memory.
+  private final Arena arena = Arena.ofConfined();
+  private final ByteBuffer keyBuffer = arena.allocate(COPY_BUFFER_BYTES).asByteBuffer();
+  private final ByteBuffer valueBuffer = arena.allocate(COPY_BUFFER_BYTES).asByteBuffer();
+
   private final RocksDbEngine engine;
   private final WriteBatch batch;
   private boolean hasLargeDeletions;
@@ -30,6 +40,26 @@ final class RocksDbWriter implements EngineWriter {
   }
 
   @Override
+  public void putCopy(KeySpace keySpace, BinaryWriter key, BinaryWriter value) {
+    if (Math.max(key.getSize(), value.getSize()) > COPY_BUFFER_BYTES) {
+      EngineWriter.super.putCopy(keySpace, key, value);
+      return;
+    }
+    try {
+      batch.put(
+          engine.getColumnFamily(keySpace),
+          fillBuffer(keyBuffer, key),
+          fillBuffer(valueBuffer, value));
+    } catch (RocksDBException exception) {
+      throw engine.translateException("write", exception);
+    }
+  }
+
+  private static ByteBuffer fillBuffer(ByteBuffer buffer, BinaryWriter source) {
+    return buffer.clear().put(source.getBuffer(), 0, source.getSize()).flip();
+  }
+
+  @Override
   public void delete(KeySpace keySpace, byte[] key) {
     hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
     try {
@@ -47,5 +77,10 @@ final class RocksDbWriter implements EngineWriter {
     } catch (RocksDBException exception) {
       throw engine.translateException("write", exception);
     }
+  }
+
+  @Override
+  public void close() {
+    arena.close();
   }
 }

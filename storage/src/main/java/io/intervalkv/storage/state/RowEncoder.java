@@ -1,0 +1,63 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.storage.engine.EngineWriter;
+
+/**
+ * Writes the rows of one batch to the engine, mostly as one entry per key, without an object per
+ * row.
+ */
+final class RowEncoder implements RowBuffer.KeyVisitor {
+  private final RowBuffer rows;
+  private final GarbageCollector garbageCollector;
+  private final long appliedIndex;
+  private final EngineWriter batch;
+  private final EncodedKey key = new EncodedKey();
+  private final BinaryWriter rowKey = new BinaryWriter();
+  private final VersionChain.Builder chain = new VersionChain.Builder();
+
+  RowEncoder(
+      RowBuffer rows, GarbageCollector garbageCollector, long appliedIndex, EngineWriter batch) {
+    this.rows = rows;
+    this.garbageCollector = garbageCollector;
+    this.appliedIndex = appliedIndex;
+    this.batch = batch;
+  }
+
+  /** Writes in key order, in which the engine inserts fastest. */
+  void writeRows() {
+    rows.visitKeys(this);
+    garbageCollector.finishRecord(appliedIndex, batch);
+  }
+
+  @Override
+  public void visitKey(int[] addresses, int startIndex, int endIndex) {
+    int newestAddress = addresses[startIndex];
+    long newestVersion = rows.getVersion(newestAddress);
+    rows.wrapKey(newestAddress, key);
+    startEntry(newestAddress);
+    if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
+      garbageCollector.addDeletableEntry(rowKey, newestVersion);
+    }
+    for (int index = startIndex + 1; index < endIndex; index++) {
+      if (!chain.addOlderVersion(rows, addresses[index])) {
+        LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
+        startEntry(addresses[index]);
+        garbageCollector.addDeletableEntry(rowKey, newestVersion);
+      }
+    }
+    LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
+    // The latest version of an earlier batch is the head of its entry.
+    long previousVersion = rows.getPreviousVersion(addresses[endIndex - 1]);
+    if (previousVersion != 0) {
+      RowFormat.writeRowKey(rowKey, key, previousVersion);
+      garbageCollector.addDeletableEntry(rowKey, newestVersion);
+    }
+    garbageCollector.finishKey(appliedIndex, batch);
+  }
+
+  private void startEntry(int headAddress) {
+    RowFormat.writeRowKey(rowKey, key, rows.getVersion(headAddress));
+    chain.startChain(rows, headAddress);
+  }
+}
