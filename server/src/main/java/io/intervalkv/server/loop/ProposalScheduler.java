@@ -24,10 +24,11 @@ public final class ProposalScheduler {
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
+  private final RoundClock clock;
   private final IntToLongFunction intervalNanos;
   private final long lazyDelayNanos;
   private final Deque<Runnable> pendingProposals = new ArrayDeque<>();
-  private long nextRoundNanos;
+  private long lastRoundNumber;
   private int requestCount;
   private boolean isRoundScheduled;
   private boolean isLazyTimerScheduled;
@@ -39,16 +40,19 @@ public final class ProposalScheduler {
    *     for others
    */
   public ProposalScheduler(
-      EventLoop eventLoop, IntToLongFunction intervalNanos, long lazyDelayNanos) {
+      EventLoop eventLoop, RoundClock clock, IntToLongFunction intervalNanos, long lazyDelayNanos) {
     this.eventLoop = eventLoop;
+    this.clock = clock;
     this.intervalNanos = intervalNanos;
     this.lazyDelayNanos = lazyDelayNanos;
   }
 
   /** Creates a scheduler whose interval grows with the network round trip and with the load. */
-  public static ProposalScheduler createPaced(EventLoop eventLoop, LongSupplier roundTripNanos) {
+  public static ProposalScheduler createPaced(
+      EventLoop eventLoop, RoundClock clock, LongSupplier roundTripNanos) {
     return new ProposalScheduler(
         eventLoop,
+        clock,
         requestCount ->
             Math.min(
                 MAX_INTERVAL_NANOS,
@@ -76,14 +80,14 @@ public final class ProposalScheduler {
     }
   }
 
-  /** Starts a round after this loop iteration, or one interval after the previous round. */
+  /** Starts a round after this loop iteration, or one interval after the node's previous round. */
   public void requestRound() {
     requestCount++;
     if (isRoundScheduled) {
       return;
     }
     isRoundScheduled = true;
-    long delayNanos = nextRoundNanos - eventLoop.getMonotonicNanos();
+    long delayNanos = clock.computeDelayNanos(eventLoop.getMonotonicNanos(), lastRoundNumber);
     if (delayNanos > 0) {
       eventLoop.schedule(delayNanos, this::runRound);
     } else {
@@ -93,7 +97,8 @@ public final class ProposalScheduler {
 
   private void runRound() {
     isRoundScheduled = false;
-    nextRoundNanos = eventLoop.getMonotonicNanos() + intervalNanos.applyAsLong(requestCount);
+    lastRoundNumber =
+        clock.joinRound(eventLoop.getMonotonicNanos(), intervalNanos.applyAsLong(requestCount));
     requestCount = 0;
     while (!pendingProposals.isEmpty()) {
       pendingProposals.removeFirst().run();

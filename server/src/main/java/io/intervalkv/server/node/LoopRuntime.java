@@ -93,7 +93,8 @@ final class LoopRuntime
             new TickTimer(loop, tuning.failureDetection(), this::tick),
             this::routeFrame,
             peer -> getRestartCheck().createReport(peer, 0));
-    this.proposalScheduler = ProposalScheduler.createPaced(loop, this::getRoundTripNanos);
+    this.proposalScheduler =
+        ProposalScheduler.createPaced(loop, node.roundClock, this::getRoundTripNanos);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler =

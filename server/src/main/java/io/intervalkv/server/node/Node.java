@@ -13,6 +13,7 @@ import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
 import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.gossip.MapReceiver;
+import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.storage.file.StorageDirectory;
@@ -44,6 +45,8 @@ public final class Node {
 
   /** See {@link DiskSpaceMonitor}. */
   final AtomicLong writtenBytesPerSecond = new AtomicLong();
+
+  final RoundClock roundClock = new RoundClock();
 
   /** Is 0 while a joining node has none. */
   private volatile int nodeId;

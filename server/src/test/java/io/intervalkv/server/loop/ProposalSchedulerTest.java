@@ -12,7 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ProposalSchedulerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final ProposalScheduler scheduler = ProposalScheduler.createPaced(loop, () -> 2_000_000);
+  private final RoundClock clock = new RoundClock();
+  private final ProposalScheduler scheduler =
+      ProposalScheduler.createPaced(loop, clock, () -> 2_000_000);
   private final long startNanos = loop.getMonotonicNanos();
   private final List<Long> proposalMicros = new ArrayList<>();
 
@@ -28,6 +30,20 @@ class ProposalSchedulerTest {
       loop.advanceTime(Duration.ofNanos(400_000));
     }
     assertThat(proposalMicros).containsExactly(0L, 525L, 1050L);
+  }
+
+  @Test
+  void sharesRoundsWithTheOtherLoopsOfItsNode() {
+    ProposalScheduler other = ProposalScheduler.createPaced(loop, clock, () -> 2_000_000);
+    for (int index = 0; index < 2; index++) {
+      other.requestRound();
+      loop.advanceTime(Duration.ofNanos(100_000));
+      addProposal();
+      scheduler.requestRound();
+      loop.advanceTime(Duration.ofNanos(50_000));
+    }
+    loop.advanceMillis(1);
+    assertThat(proposalMicros).containsExactly(100L, 525L);
   }
 
   @ParameterizedTest

@@ -29,6 +29,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.server.loop.ProposalScheduler;
+import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
@@ -156,7 +157,8 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
           List.of(
               new ShardInfo(1, new HashRange(0, MIDDLE), List.of(ENDPOINT)),
               new ShardInfo(2, new HashRange(MIDDLE, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
-  private final ProposalScheduler proposalScheduler = new ProposalScheduler(loop, _ -> 0, 0);
+  private final ProposalScheduler proposalScheduler =
+      new ProposalScheduler(loop, new RoundClock(), _ -> 0, 0);
   private final MemoryEngine engine = new MemoryEngine();
   private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
   private StateStore store;

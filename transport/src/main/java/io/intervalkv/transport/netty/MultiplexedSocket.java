@@ -54,7 +54,8 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       return SocketOutput.Batching.PER_PASS;
     }
     return switch (handshake.purpose()) {
-      case REQUESTS, REPLICATION -> SocketOutput.Batching.UNTIL_COMPLETE;
+      case REPLICATION -> SocketOutput.Batching.BRIEFLY;
+      case REQUESTS -> SocketOutput.Batching.UNTIL_COMPLETE;
       case CONTROL, BOOTSTRAP, GOSSIP, INITIALIZATION -> SocketOutput.Batching.NONE;
     };
   }

@@ -36,6 +36,8 @@ final class SocketOutput {
     NONE,
     /** The other connections that have work from the same read, or are encoding frames. */
     UNTIL_COMPLETE,
+    /** The same with the lowest limit, because rounds already keep the packets of peers few. */
+    BRIEFLY,
     /** The frames of a proxy's other sessions. */
     PER_PASS
   }

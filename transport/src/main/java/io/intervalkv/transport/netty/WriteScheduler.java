@@ -113,6 +113,7 @@ final class WriteScheduler {
   private long computeDelayNanos(SocketOutput.Batching batching) {
     return switch (batching) {
       case NONE -> 0;
+      case BRIEFLY -> group.minWriteDelayNanos;
       case UNTIL_COMPLETE ->
           Math.max(
               group.minWriteDelayNanos,

@@ -1,0 +1,40 @@
+package io.intervalkv.server.loop;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The times of a node's replication rounds. All its loops use the same ones, so that their entries,
+ * and then their replies, share packets. Thread-safe.
+ */
+public final class RoundClock {
+  /** Covers the time in which the requests of one packet reach their loops. */
+  private static final long JOIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private long roundNumber;
+  private long startNanos;
+  private long nextStartNanos;
+
+  /** The longest interval that a loop has asked for since the present round started. */
+  private long requestedIntervalNanos;
+
+  /**
+   * Returns the time until the next proposals of a loop whose last ones were in {@code
+   * lastRoundNumber}.
+   */
+  synchronized long computeDelayNanos(long nowNanos, long lastRoundNumber) {
+    boolean canJoin = lastRoundNumber != roundNumber && nowNanos - startNanos < JOIN_PERIOD_NANOS;
+    return canJoin ? 0 : nextStartNanos - nowNanos;
+  }
+
+  /** Starts a round if one is due, and returns the number of the present one. */
+  synchronized long joinRound(long nowNanos, long intervalNanos) {
+    requestedIntervalNanos = Math.max(requestedIntervalNanos, intervalNanos);
+    if (nowNanos >= nextStartNanos) {
+      roundNumber++;
+      startNanos = nowNanos;
+      nextStartNanos = nowNanos + requestedIntervalNanos;
+      requestedIntervalNanos = 0;
+    }
+    return roundNumber;
+  }
+}
