@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.intervalkv</groupId>
-      <artifactId>intervalkv-cli</artifactId>
+      <artifactId>intervalkv-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

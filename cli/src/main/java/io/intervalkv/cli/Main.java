@@ -97,12 +97,8 @@ public final class Main {
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
-  /** Returns the exit code of {@code intervalkv} with {@code arguments}. */
-  public static int runCommand(String[] arguments) {
-    return runCommand(SUBCOMMANDS, arguments);
-  }
-
-  private static int runCommand(List<Class<?>> subcommands, String[] arguments) {
+  /** Like {@link #runAndExit}, but returns the exit code. */
+  public static int runCommand(List<Class<?>> subcommands, String[] arguments) {
     try {
       CommandLine commandLine = new CommandLine(new Main());
       selectSubcommands(subcommands, arguments).forEach(commandLine::addSubcommand);

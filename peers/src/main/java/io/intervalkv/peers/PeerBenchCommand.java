@@ -4,6 +4,7 @@ import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.cli.Main;
 import io.intervalkv.peers.cluster.PeerProcesses;
 import io.intervalkv.peers.cluster.PeerSettings;
+import io.intervalkv.tools.bench.BenchCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ public final class PeerBenchCommand implements Callable<Integer> {
       // The check needs the version of each value that was read, which the peers do not return.
       arguments.add("--no-check-history");
       arguments.addAll(benchArguments);
-      return Main.runCommand(arguments.toArray(String[]::new));
+      return Main.runCommand(List.of(BenchCommand.class), arguments.toArray(String[]::new));
     }
   }
 }
