@@ -11,20 +11,20 @@ import java.util.concurrent.TimeUnit;
 /**
  * Follows a bound that never decreases, with a delay in {@link RetentionClock elapsed time}.
  *
- * @param value the bound had reached this value at least one delay ago; 0 at first
+ * @param boundMicros the bound had reached this value at least one delay ago; 0 at first
  * @param samples the later values of the bound, oldest first
  */
-public record DelayedBound(long value, List<Sample> samples) implements Encodable {
+public record DelayedBound(long boundMicros, List<Sample> samples) implements Encodable {
   static final DelayedBound INITIAL = new DelayedBound(0, List.of());
 
   /** Bounds the sample count. The value is late by up to this fraction of the delay. */
   static final int SAMPLES_PER_DELAY = 32;
 
-  record Sample(long elapsedMicros, long value) implements Encodable {
+  record Sample(long elapsedMicros, long boundMicros) implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeLong(elapsedMicros);
-      writer.writeLong(value);
+      writer.writeLong(boundMicros);
     }
 
     static Sample decode(BinaryReader reader) {
@@ -35,28 +35,28 @@ public record DelayedBound(long value, List<Sample> samples) implements Encodabl
   /** Returns the state at {@code elapsedMicros}, when the bound has reached {@code bound}. */
   public DelayedBound advanceTo(long elapsedMicros, long bound, Duration delay) {
     long delayMicros = TimeUnit.MICROSECONDS.convert(delay);
-    long newValue = value;
+    long newBoundMicros = boundMicros;
     List<Sample> newSamples = new ArrayList<>(samples);
     while (!newSamples.isEmpty()
         && elapsedMicros - newSamples.getFirst().elapsedMicros() >= delayMicros) {
-      newValue = newSamples.removeFirst().value();
+      newBoundMicros = newSamples.removeFirst().boundMicros();
     }
     if (newSamples.isEmpty()
         || elapsedMicros - newSamples.getLast().elapsedMicros()
             >= delayMicros / SAMPLES_PER_DELAY) {
       newSamples.add(new Sample(elapsedMicros, bound));
     }
-    return new DelayedBound(newValue, newSamples);
+    return new DelayedBound(newBoundMicros, newSamples);
   }
 
   /** Returns the bound below which records are {@code delay} old by both kinds of time. */
   public long computeHorizon(long clusterMicros, Duration delay) {
-    return Math.min(value, clusterMicros - TimeUnit.MICROSECONDS.convert(delay));
+    return Math.min(boundMicros, clusterMicros - TimeUnit.MICROSECONDS.convert(delay));
   }
 
   @Override
   public void encode(BinaryWriter writer) {
-    writer.writeLong(value);
+    writer.writeLong(boundMicros);
     writer.writeList(samples);
   }
 

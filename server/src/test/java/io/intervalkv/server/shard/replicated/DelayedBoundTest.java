@@ -22,7 +22,7 @@ class DelayedBoundTest {
     long elapsedMicros = 0;
     for (int step = 0; step < 2000; step++) {
       bound = bound.advanceTo(elapsedMicros, elapsedMicros, Duration.ofNanos(1000 * delayMicros));
-      assertThat(bound.value())
+      assertThat(bound.boundMicros())
           .isBetween(
               elapsedMicros - delayMicros - intervalMicros - maxStepMicros,
               Math.max(0, elapsedMicros - delayMicros));
