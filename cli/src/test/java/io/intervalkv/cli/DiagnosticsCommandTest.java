@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,10 +107,11 @@ class DiagnosticsCommandTest {
               "Slow transaction: duration_ms=\\d+ phase=read phase_ms=\\d+ shard=" + pausedShardId);
 
       assertThat(Signals.trySendSignal(servers.get(1).toHandle(), "CONT")).isTrue();
-      assertThat(Polling.waitUntil(() -> readLog().contains("id=" + blocker.getId()), TIMEOUT))
+      Pattern decisionLine = Pattern.compile("phase=decision_wait .* id=" + blocker.getId());
+      assertThat(Polling.waitUntil(() -> decisionLine.matcher(readLog()).find(), TIMEOUT))
           .as(this::readLog)
           .isTrue();
-      assertThat(readLog()).contains("phase=decision_wait").doesNotContain(SECRET, "\033");
+      assertThat(readLog()).doesNotContain(SECRET, "\033");
       assertThat(
               Polling.waitUntil(
                   () -> database.listUndecidedTransactions(Duration.ZERO).transactions().isEmpty(),
