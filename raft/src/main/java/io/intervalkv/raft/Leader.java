@@ -179,7 +179,22 @@ final class Leader {
       follower.isVoteFloorRaised = response.isVoteFloorRaised();
       if (response.isSnapshotRequired()) {
         follower.stream.requestSnapshot();
+      } else if (!context.isStateMachineUsable()) {
+        offerLeadership(follower);
       }
+    }
+  }
+
+  /**
+   * Lets one voter per heartbeat campaign, once it holds the whole log. A leader without a usable
+   * state machine cannot wait for a commit, since its quorum may need a snapshot.
+   */
+  private void offerLeadership(FollowerProgress follower) {
+    if (!isTimeoutNowSent
+        && follower.isVoter
+        && follower.getReportedIndex() == log.getLastIndex()) {
+      isTimeoutNowSent = true;
+      context.host.sendMessage(follower.memberId, new TimeoutNow(context.getTerm()));
     }
   }
 

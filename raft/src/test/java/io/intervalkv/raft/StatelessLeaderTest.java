@@ -1,0 +1,38 @@
+package io.intervalkv.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.raft.RaftMessage.VoteRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A leader without a usable state machine cannot send the snapshots that its quorum may need. */
+class StatelessLeaderTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(5);
+
+  @Test
+  void transfersLeadershipIfItsQuorumNeedsSnapshot() {
+    SimulatedMember firstLeader = cluster.waitForLeader();
+    List<SimulatedMember> currentMembers = cluster.listOtherMembers(firstLeader).subList(0, 2);
+    List<SimulatedMember> laggingMembers = cluster.listOtherMembers(firstLeader).subList(2, 4);
+    laggingMembers.forEach(member -> cluster.isolateMember(member.id));
+    long index = cluster.proposeCommands(firstLeader, 50, 36);
+    cluster.waitUntilApplied(firstLeader, index);
+    firstLeader.saveCheckpoint();
+    firstLeader.disk.compactLog();
+    firstLeader.disk.isInstalling = true;
+
+    cluster.isConfirmingDisks = false;
+    SimulatedMember statelessMember = cluster.restartMember(firstLeader);
+    cluster.dropFilter =
+        envelope ->
+            envelope.message() instanceof VoteRequest
+                && currentMembers.contains(cluster.getMember(envelope.senderId()));
+    cluster.unblockLinks();
+    cluster.waitUntil(() -> statelessMember.replica.getRole() == RaftRole.LEADER);
+    cluster.dropFilter = _ -> false;
+
+    assertThat(cluster.waitForLeader()).isIn(currentMembers);
+    cluster.listMembers().forEach(member -> cluster.waitUntilApplied(member, index));
+  }
+}
