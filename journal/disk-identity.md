@@ -45,7 +45,7 @@ most false confirmations. A loop now publishes none before all its replicas are 
 | 5 replicas, one dead, one restart | No wait: three admitted processes admit the fourth |
 | A dead learner | No wait: it is in no quorum |
 | A dead voter of a joint membership | Waits. It and one rolled-back disk may have committed under the old or the new voters |
-| The longest log belongs to a replica without a usable state | No wait: it leads until that log is committed, and steps down |
+| The longest log belongs to a replica without a usable state | No wait: it leads until [another voter holds that log](admission-liveness.md) |
 | A voter needs a snapshot | No wait, by the promise of step 4 |
 | 3 replicas, one dead, and the leader survives the other's restart | Waits. The two others may have elected a leader and committed behind its back; only clocks could exclude that |
 | 5 replicas, all restart, one stays dead | Waits. It and two rolled-back disks are a majority |

@@ -264,7 +264,7 @@ final class RoleMachine {
   /**
    * A member that is no voter by its own log, or that needs a snapshot, campaigns once its log has
    * made it refuse a candidate, which may be unable to win without it. It then leads only until
-   * that log is committed.
+   * that log is committed or, without a usable state machine, until another voter holds it.
    */
   private boolean canCampaign() {
     return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm()
