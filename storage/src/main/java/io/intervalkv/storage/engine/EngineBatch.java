@@ -7,9 +7,16 @@ import java.util.function.Consumer;
 /** Records operations, and repeats them in order on each writer that it accepts. */
 public final class EngineBatch implements EngineWriter, Consumer<EngineWriter> {
   private final List<Consumer<EngineWriter>> operations = new ArrayList<>();
+  private long putBytes;
+
+  /** Returns the size of the keys and values of all puts. */
+  public long getPutBytes() {
+    return putBytes;
+  }
 
   @Override
   public void put(KeySpace keySpace, byte[] key, byte[] value) {
+    putBytes += key.length + value.length;
     operations.add(writer -> writer.put(keySpace, key, value));
   }
 

@@ -32,6 +32,7 @@ public final class ReplaceableEngine implements StorageEngine {
   private volatile @Nullable StorageEngine replacement;
   private Generation cachedCursorGeneration;
   private volatile boolean isReclamationUrgent;
+  private long mirroredBytes;
 
   /** Opens the current engine of {@code directory}. */
   public ReplaceableEngine(EngineDirectory directory) {
@@ -49,6 +50,13 @@ public final class ReplaceableEngine implements StorageEngine {
   /** Returns the replacement, for the writes that the current engine must not get. */
   public StorageEngine getReplacement() {
     return Objects.requireNonNull(replacement);
+  }
+
+  /** Returns the size of the puts that went to both engines since the previous call. */
+  public long takeMirroredBytes() {
+    long sizeBytes = mirroredBytes;
+    mirroredBytes = 0;
+    return sizeBytes;
   }
 
   /** Durably switches to the replacement. Open cursors and snapshots keep their engine. */
@@ -115,6 +123,7 @@ public final class ReplaceableEngine implements StorageEngine {
       batch.accept(operations);
       current.engine.write(operations);
       secondEngine.write(operations);
+      mirroredBytes += operations.getPutBytes();
     }
   }
 

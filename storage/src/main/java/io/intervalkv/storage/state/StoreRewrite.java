@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreRewrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRewrite.class);
-  private static final int MAX_STEP_BYTES = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long SPACE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -103,7 +103,7 @@ public final class StoreRewrite {
 
   private void continueCopy(ReplicaState replica, ReplicaScanner scanner) {
     writeScheduler.submitReadingTask(
-        () -> copyEntries(replica.getKeys(), scanner),
+        () -> runCopyStep(replica.getKeys(), scanner),
         isComplete ->
             store
                 .getLoop()
@@ -116,32 +116,52 @@ public final class StoreRewrite {
         });
   }
 
-  /** Returns whether the replica is complete. */
-  private boolean copyEntries(ReplicaKeys keys, ReplicaScanner scanner) {
-    EngineBatch batch = new EngineBatch();
-    boolean isComplete;
+  /**
+   * Copies at least one batch more than the store has written since the previous step. Those writes
+   * may lie ahead of {@code scanner}, so steps of a fixed size might never reach the end. Returns
+   * whether the replica is complete.
+   */
+  private boolean runCopyStep(ReplicaKeys keys, ReplicaScanner scanner) {
+    long backlogBytes = engine.takeMirroredBytes();
+    while (true) {
+      EngineBatch batch = new EngineBatch();
+      boolean isComplete = readEntries(scanner, batch);
+      long scannedBytes = batch.getPutBytes();
+      if (isComplete) {
+        readPosition(keys, batch);
+      }
+      engine.getReplacement().write(batch);
+      if (isComplete || backlogBytes <= 0) {
+        return isComplete;
+      }
+      backlogBytes -= scannedBytes;
+    }
+  }
+
+  /** Returns whether {@code scanner} has reached its end. */
+  private boolean readEntries(ReplicaScanner scanner, EngineBatch batch) {
     // The cursors of a snapshot do not fill the block cache.
     try (EngineSnapshot snapshot = engine.openSnapshot()) {
-      isComplete =
-          scanner.scanEntries(
-              snapshot,
-              (int) Math.min(MAX_STEP_BYTES, store.getSettings().batchBytes()),
-              (keySpace, key, value) -> {
-                if (keySpace == KeySpace.ROWS) {
-                  LargeEntries.putEntry(batch, key, value);
-                } else {
-                  batch.put(keySpace, key, value);
-                }
-              });
+      return scanner.scanEntries(
+          snapshot,
+          (int) Math.min(MAX_BATCH_BYTES, store.getSettings().batchBytes()),
+          (keySpace, key, value) -> {
+            if (keySpace == KeySpace.ROWS) {
+              LargeEntries.putEntry(batch, key, value);
+            } else {
+              batch.put(keySpace, key, value);
+            }
+          });
     }
-    // A snapshot lacks these entries.
+  }
+
+  /** Reads the entries that a {@link ReplicaScanner} omits. */
+  private void readPosition(ReplicaKeys keys, EngineBatch batch) {
     for (int type : List.of(ReplicaKeys.POSITION, ReplicaKeys.INSTALL_MARKER)) {
       byte[] value = engine.get(KeySpace.METADATA, keys.createKey(type));
       if (value != null) {
         batch.put(KeySpace.METADATA, keys.createKey(type), value);
       }
     }
-    engine.getReplacement().write(batch);
-    return isComplete;
   }
 }
