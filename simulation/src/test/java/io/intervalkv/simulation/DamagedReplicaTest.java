@@ -66,6 +66,20 @@ class DamagedReplicaTest {
   }
 
   @Test
+  void nextScrubPassCoversARewrittenDatabase() {
+    corruptState(nodes.getFirst(), 2);
+    readAllStates();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS)).isZero();
+
+    nodes.getFirst().getDisk().engines().getFirst().corruptFilter();
+    // This ends after the first pass, and before the second.
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(20));
+
+    assertThat(cluster.getServerEventCount(CounterNames.STATE_REWRITES)).isEqualTo(2);
+  }
+
+  @Test
   void scrubProgressSurvivesARestart() {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
     long completionSum = cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS);

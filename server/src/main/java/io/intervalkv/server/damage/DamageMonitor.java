@@ -179,17 +179,20 @@ public final class DamageMonitor {
   }
 
   private void scrubState(ScrubPosition position, Consumer<ScrubStep> callback) {
-    // A rewrite reads all entries itself, and its files have other numbers.
-    if (rewrite.findDamage() != null || scrubbedRewriteCount < rewrite.getRewriteCount()) {
-      scrubbedRewriteCount = rewrite.getRewriteCount();
+    if (rewrite.findDamage() != null) {
+      // The rewrite reads all entries itself.
       callback.accept(ScrubStep.END);
-    } else {
-      submitCheck(
-          () -> storage.engine.scrubFile(position),
-          ScrubStep.END,
-          this::handleScrubError,
-          callback);
+      return;
     }
+    // The files of a new database have other numbers.
+    ScrubPosition startPosition =
+        scrubbedRewriteCount < rewrite.getRewriteCount() ? ScrubPosition.START : position;
+    scrubbedRewriteCount = rewrite.getRewriteCount();
+    submitCheck(
+        () -> storage.engine.scrubFile(startPosition),
+        ScrubStep.END,
+        this::handleScrubError,
+        callback);
   }
 
   private void handleScrubError(CorruptStorageException error) {
