@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BinaryReader {
   private final byte[] buffer;
-  private final int limit;
+  private int limit;
   private int position;
 
   public BinaryReader(byte[] buffer) {
@@ -22,10 +22,15 @@ public final class BinaryReader {
   }
 
   public BinaryReader(byte[] buffer, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, buffer.length);
     this.buffer = buffer;
-    this.position = offset;
-    this.limit = offset + length;
+    selectRange(offset, length);
+  }
+
+  /** Makes another part of the same buffer the input. */
+  public void selectRange(int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, buffer.length);
+    position = offset;
+    limit = offset + length;
   }
 
   /** Returns the next byte, unsigned. */

@@ -23,12 +23,23 @@ public record ReplyFrame(
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
+    encodeHeader(writer, requestId, serverMicros, maxClockSkewMicros, mapEpoch, isSaturated);
+    reply.encode(writer);
+  }
+
+  /** Writes what precedes the reply, for a sender that creates no frame object. */
+  public static void encodeHeader(
+      BinaryWriter writer,
+      long requestId,
+      long serverMicros,
+      long maxClockSkewMicros,
+      long mapEpoch,
+      boolean isSaturated) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
     writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
     writer.writeBoolean(isSaturated);
-    reply.encode(writer);
   }
 
   public static ReplyFrame decode(BinaryReader reader) {

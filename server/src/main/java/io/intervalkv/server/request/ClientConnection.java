@@ -3,6 +3,8 @@ package io.intervalkv.server.request;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -13,6 +15,8 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,7 @@ final class ClientConnection implements ConnectionListener {
   private final RequestDispatcher dispatcher;
   private final Connection connection;
   private final long connectionId;
+  private final ReplyEncoder replyEncoder = new ReplyEncoder();
   private int pendingReplyCount;
   private boolean isClosed;
 
@@ -109,7 +114,9 @@ final class ClientConnection implements ConnectionListener {
 
   void completeRequest(InboundRequest request, long requestId, Reply reply) {
     long nowNanos = getMonotonicNanos();
-    dispatcher.timer.recordReply(request, reply, nowNanos);
+    if (request instanceof TimedRequest timedRequest) {
+      dispatcher.timer.recordReply(timedRequest, reply, nowNanos);
+    }
     dispatcher.releaseRequest(request.countedBytes);
     sendReply(requestId, reply, nowNanos);
   }
@@ -124,14 +131,7 @@ final class ClientConnection implements ConnectionListener {
       closeUnreadConnection();
       return;
     }
-    connection.send(
-        new ReplyFrame(
-            requestId,
-            dispatcher.getServerMicros(),
-            dispatcher.getMaxClockSkewMicros(),
-            dispatcher.getMapEpoch(),
-            dispatcher.isSaturated(nowNanos),
-            reply));
+    replyEncoder.sendFrame(requestId, reply, nowNanos);
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 
@@ -147,6 +147,33 @@ final class ClientConnection implements ConnectionListener {
     if (!isClosed) {
       isClosed = true;
       dispatcher.reportConnectionClosed(connectionId);
+    }
+  }
+
+  /** Replaces a new {@link ReplyFrame} for each reply. */
+  private final class ReplyEncoder implements Encodable {
+    private long requestId;
+    private long nowNanos;
+    private @Nullable Reply reply;
+
+    void sendFrame(long newRequestId, Reply newReply, long newNowNanos) {
+      requestId = newRequestId;
+      nowNanos = newNowNanos;
+      reply = newReply;
+      connection.send(this);
+      reply = null;
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      ReplyFrame.encodeHeader(
+          writer,
+          requestId,
+          dispatcher.getServerMicros(),
+          dispatcher.getMaxClockSkewMicros(),
+          dispatcher.getMapEpoch(),
+          dispatcher.isSaturated(nowNanos));
+      Objects.requireNonNull(reply).encode(writer);
     }
   }
 }

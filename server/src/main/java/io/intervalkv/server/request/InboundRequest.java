@@ -4,19 +4,16 @@ import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
-import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.statemachine.Responder;
-import io.intervalkv.transport.diagnostics.Blocker;
-import io.intervalkv.transport.diagnostics.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** A received request. While it is unanswered, it is in at most one list. */
-public final class InboundRequest extends IntrusiveList.Node<InboundRequest> implements Responder {
+public class InboundRequest extends IntrusiveList.Node<InboundRequest> implements Responder {
   private final RequestFrame frame;
   private final int frameBytes;
 
   /** What the request adds to the unanswered bytes of its loop. */
-  final long countedBytes;
+  final int countedBytes;
 
   // Copies, which spare the reply two cache misses on the frame and its request.
   private final long requestId;
@@ -26,16 +23,8 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
 
-  // For the RequestTimer.
-  @Nullable LatencyHistogram histogram;
-  long arrivalNanos;
-  Phase longestPhase = Phase.QUEUE;
-  long longestPhaseNanos = -1;
-  @Nullable Blocker longestBlocker;
-  private long phaseStartNanos;
-
   InboundRequest(
-      RequestFrame frame, int frameBytes, long countedBytes, ClientConnection connection) {
+      RequestFrame frame, int frameBytes, int countedBytes, ClientConnection connection) {
     this.frame = frame;
     this.frameBytes = frameBytes;
     this.countedBytes = countedBytes;
@@ -48,29 +37,11 @@ public final class InboundRequest extends IntrusiveList.Node<InboundRequest> imp
   public InboundRequest detachResponder() {
     isAnswered = true;
     releaseTransfer();
-    InboundRequest successor = new InboundRequest(frame, frameBytes, countedBytes, connection);
-    successor.startTiming(histogram, arrivalNanos);
-    return successor;
+    return createSuccessor();
   }
 
-  void startTiming(@Nullable LatencyHistogram newHistogram, long nowNanos) {
-    histogram = newHistogram;
-    arrivalNanos = nowNanos;
-    phaseStartNanos = nowNanos;
-  }
-
-  @Override
-  public void endPhase(Phase phase, @Nullable Blocker blocker) {
-    if (histogram == null) {
-      return;
-    }
-    long nowNanos = getConnection().getMonotonicNanos();
-    if (nowNanos - phaseStartNanos > longestPhaseNanos) {
-      longestPhaseNanos = nowNanos - phaseStartNanos;
-      longestPhase = phase;
-      longestBlocker = blocker;
-    }
-    phaseStartNanos = nowNanos;
+  InboundRequest createSuccessor() {
+    return new InboundRequest(frame, frameBytes, countedBytes, connection);
   }
 
   public RequestFrame getFrame() {

@@ -101,13 +101,13 @@ public final class RequestDispatcher {
   }
 
   void dispatchRequest(RequestFrame frame, int frameBytes, ClientConnection connection) {
-    InboundRequest request =
-        new InboundRequest(
-            frame, frameBytes, estimateBytes(frame.request(), frameBytes), connection);
+    int countedBytes = estimateBytes(frame.request(), frameBytes);
     LatencyHistogram histogram = timer.selectHistogram(frame.request());
-    if (histogram != null) {
-      request.startTiming(histogram, loop.getMonotonicNanos());
-    }
+    InboundRequest request =
+        histogram == null
+            ? new InboundRequest(frame, frameBytes, countedBytes, connection)
+            : new TimedRequest(
+                frame, frameBytes, countedBytes, connection, histogram, loop.getMonotonicNanos());
     // Prepares complete running transactions, so the upper half of the count is reserved for them.
     int maxCount =
         frame.request() instanceof Request.Prepare
@@ -188,9 +188,9 @@ public final class RequestDispatcher {
   }
 
   /** Large prepares have their own bound, so that they cannot get small requests refused. */
-  private long estimateBytes(Request request, int frameBytes) {
+  private int estimateBytes(Request request, int frameBytes) {
     if (request instanceof Request.Read read) {
-      return frameBytes + (long) ESTIMATED_BYTES_PER_READ_KEY * read.keys().size();
+      return frameBytes + ESTIMATED_BYTES_PER_READ_KEY * read.keys().size();
     }
     return isLargePrepare(request, frameBytes) ? 0 : frameBytes;
   }

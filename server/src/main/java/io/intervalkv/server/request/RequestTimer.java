@@ -22,16 +22,13 @@ final class RequestTimer {
     this.clusterIdSource = clusterIdSource;
   }
 
-  void recordReply(InboundRequest request, Reply reply, long nowNanos) {
-    LatencyHistogram histogram = request.histogram;
-    if (histogram == null) {
-      return;
-    }
+  void recordReply(TimedRequest request, Reply reply, long nowNanos) {
+
     long durationNanos = nowNanos - request.arrivalNanos;
     // Immediate refusals and redirects would lower the percentiles during an incident.
     boolean isSlow = diagnostics.slowLog().isSlow(durationNanos);
     if (isSlow || !(reply instanceof Reply.Failure)) {
-      histogram.recordMicros(durationNanos / 1000);
+      request.histogram.recordMicros(durationNanos / 1000);
     }
     if (isSlow) {
       logRequest(request, reply, durationNanos);
@@ -48,7 +45,7 @@ final class RequestTimer {
         : null;
   }
 
-  private void logRequest(InboundRequest request, Reply reply, long durationNanos) {
+  private void logRequest(TimedRequest request, Reply reply, long durationNanos) {
     Request body = request.getFrame().request();
     request.endPhase(findLastPhase(request, reply), null);
     if (body instanceof Request.Prepare prepare) {
@@ -61,7 +58,7 @@ final class RequestTimer {
   }
 
   /** The phase that ends with the reply is not reported, which saves a clock read. */
-  private static Phase findLastPhase(InboundRequest request, Reply reply) {
+  private static Phase findLastPhase(TimedRequest request, Reply reply) {
     if (reply instanceof Reply.Failure failure) {
       return failure.code() == ErrorCode.NOT_LEADER ? Phase.LEADER_CHANGE : Phase.QUEUE;
     }
@@ -72,7 +69,7 @@ final class RequestTimer {
 
   private void addEntry(
       String step,
-      InboundRequest request,
+      TimedRequest request,
       long durationNanos,
       @Nullable AttemptId id,
       TransactionTag tag) {

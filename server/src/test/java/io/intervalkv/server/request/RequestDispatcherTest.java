@@ -260,7 +260,7 @@ class RequestDispatcherTest {
   private final class ReplyRecorder implements Connection {
     @Override
     public void send(Encodable frame) {
-      replies.add(((ReplyFrame) frame).reply());
+      replies.add(ReplyFrame.decode(new BinaryReader(frame.encodeToBytes())).reply());
     }
 
     @Override

@@ -13,6 +13,7 @@ final class FrameDecoder {
   static final int LARGE_FRAME_BYTES = 256 * 1024;
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private BinaryReader reader = new BinaryReader(buffer.array());
   private int start;
   private int end;
 
@@ -72,7 +73,10 @@ final class FrameDecoder {
     return (buffer.getInt(start) & WireFormat.CONTROL_FLAG) != 0;
   }
 
-  /** Consumes the next frame, whose header has arrived. Returns null if it is incomplete. */
+  /**
+   * Consumes the next frame, whose header has arrived. Returns null if it is incomplete, or else a
+   * reader that the next call reuses.
+   */
   @Nullable BinaryReader pollFrame(int maxBytes) {
     int payloadBytes = getPayloadBytes();
     if (payloadBytes > maxBytes) {
@@ -84,7 +88,8 @@ final class FrameDecoder {
       return null;
     }
     start = payloadStart + payloadBytes;
-    return new BinaryReader(buffer.array(), payloadStart, payloadBytes);
+    reader.selectRange(payloadStart, payloadBytes);
+    return reader;
   }
 
   /** Reuses the memory of consumed frames, which invalidates their readers. */
@@ -113,6 +118,7 @@ final class FrameDecoder {
   private void moveBytes(ByteBuffer target) {
     System.arraycopy(buffer.array(), start, target.array(), 0, end - start);
     buffer = target;
+    reader = new BinaryReader(target.array());
     end -= start;
     start = 0;
   }

@@ -1,8 +1,9 @@
 package io.intervalkv.transport.routing;
 
-import java.util.concurrent.TimeUnit;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Detects a connection that leads to a replaced machine: other replicas keep naming its endpoint as
  * their leader, but it answers no request as one.
@@ -30,9 +31,10 @@ final class LeaderContradiction {
       return false;
     }
     boolean isFailure = reply instanceof Reply.Failure;
-    boolean isContradicted = reply instanceof Reply.Failure failure
-        && (failure.code() == ErrorCode.NOT_LEADER || failure.code() == ErrorCode.WRONG_SHARD)
-        && lastHintNanos - firstHintNanos > PERIOD_NANOS;
+    boolean isContradicted =
+        reply instanceof Reply.Failure failure
+            && (failure.code() == ErrorCode.NOT_LEADER || failure.code() == ErrorCode.WRONG_SHARD)
+            && lastHintNanos - firstHintNanos > PERIOD_NANOS;
     hasHint = isFailure && !isContradicted;
     return isContradicted;
   }

@@ -34,7 +34,8 @@ final class RequestChannel {
   private final NodeAddress address;
   private final Handshake handshake;
   private final Listener listener;
-  private final EndpointCongestion congestion = new EndpointCongestion(); private final LeaderContradiction contradiction = new LeaderContradiction();
+  private final EndpointCongestion congestion = new EndpointCongestion();
+  private final LeaderContradiction contradiction = new LeaderContradiction();
   private @Nullable Connection connection;
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -96,9 +97,11 @@ final class RequestChannel {
     return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
   }
 
-  void recordLeaderHint(long nowNanos) { contradiction.recordHint(nowNanos); }
+  void recordLeaderHint(long nowNanos) {
+    contradiction.recordHint(nowNanos);
+  }
 
-boolean isBackingOff(long nowNanos) {
+  boolean isBackingOff(long nowNanos) {
     return connection == null && nowNanos < reconnectNanos;
   }
 
@@ -172,7 +175,10 @@ boolean isBackingOff(long nowNanos) {
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);
-if (contradiction.recordReply(reply.reply())) { close(); listener.handleClose(RequestChannel.this); }
+      if (contradiction.recordReply(reply.reply())) {
+        close();
+        listener.handleClose(RequestChannel.this);
+      }
     }
 
     @Override

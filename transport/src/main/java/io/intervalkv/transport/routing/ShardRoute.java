@@ -218,8 +218,10 @@ final class ShardRoute implements ShardCapacity {
       return; // The hint may be older than what is known about the presumed leader.
     }
     RequestChannel hinted = findReplica(failure.leaderHint());
-    if (hinted != null && hinted != source) { hinted.recordLeaderHint(nowNanos); }
-if (!canFollowHint || hinted == source) {
+    if (hinted != null && hinted != source) {
+      hinted.recordLeaderHint(nowNanos);
+    }
+    if (!canFollowHint || hinted == source) {
       hinted = null;
     }
     if (hinted != null

@@ -1,0 +1,50 @@
+package io.intervalkv.server.request;
+
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.server.metrics.LatencyHistogram;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request whose latency the {@link RequestTimer} records. Others, such as decisions, need less
+ * memory.
+ */
+final class TimedRequest extends InboundRequest {
+  final LatencyHistogram histogram;
+  final long arrivalNanos;
+  Phase longestPhase = Phase.QUEUE;
+  long longestPhaseNanos = -1;
+  @Nullable Blocker longestBlocker;
+  private long phaseStartNanos;
+
+  TimedRequest(
+      RequestFrame frame,
+      int frameBytes,
+      int countedBytes,
+      ClientConnection connection,
+      LatencyHistogram histogram,
+      long arrivalNanos) {
+    super(frame, frameBytes, countedBytes, connection);
+    this.histogram = histogram;
+    this.arrivalNanos = arrivalNanos;
+    this.phaseStartNanos = arrivalNanos;
+  }
+
+  @Override
+  InboundRequest createSuccessor() {
+    return new TimedRequest(
+        getFrame(), getFrameBytes(), countedBytes, getConnection(), histogram, arrivalNanos);
+  }
+
+  @Override
+  public void endPhase(Phase phase, @Nullable Blocker blocker) {
+    long nowNanos = getConnection().getMonotonicNanos();
+    if (nowNanos - phaseStartNanos > longestPhaseNanos) {
+      longestPhaseNanos = nowNanos - phaseStartNanos;
+      longestPhase = phase;
+      longestBlocker = blocker;
+    }
+    phaseStartNanos = nowNanos;
+  }
+}
