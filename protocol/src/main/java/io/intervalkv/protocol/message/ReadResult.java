@@ -18,6 +18,11 @@ public record ReadResult(
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeNullableBytes(value);
+    encodeVersions(writer);
+  }
+
+  /** Writes what follows the value. */
+  public void encodeVersions(BinaryWriter writer) {
     writer.writeLong(writeVersion);
     writer.writeVarLong(validFrom - writeVersion);
     writer.writeLong(validThrough);

@@ -39,8 +39,14 @@ public sealed interface Reply extends Encodable {
   record ReadReply(List<ReadResult> results) implements Reply {
     @Override
     public void encode(BinaryWriter writer) {
+      encodeHeader(writer, results.size());
+      results.forEach(result -> result.encode(writer));
+    }
+
+    /** Writes what precedes the results, for a sender that creates no reply object. */
+    public static void encodeHeader(BinaryWriter writer, int resultCount) {
       writer.writeByte(2);
-      writer.writeList(results);
+      writer.writeVarLong(resultCount);
     }
   }
 

@@ -15,6 +15,7 @@ public class CachedRow {
   /** A result of {@link #findSuccessorVersion}: no acceptable version has the observed value. */
   public static final long STALE = 0;
 
+  static final long NO_POSITION = 0;
   static final int OLDER_VERSION_COUNT = 6;
 
   private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
@@ -31,6 +32,9 @@ public class CachedRow {
 
   /** Whether the row cache has the latest row, and will keep it for some time. */
   boolean isCached;
+
+  /** Where the row cache has the value that {@link #latestRow} omits, or {@link #NO_POSITION}. */
+  long valuePosition = NO_POSITION;
 
   public CachedRow(Key key) {
     this.key = key;
@@ -60,6 +64,7 @@ public class CachedRow {
     }
     latestRow = row;
     isCached = false;
+    valuePosition = NO_POSITION;
   }
 
   /** Returns the array itself, which the cache fills before {@link #restoreLatestRow}. */

@@ -1,6 +1,8 @@
 package io.intervalkv.server.loop;
 
+import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.state.StoredRow;
 import java.nio.ByteBuffer;
@@ -95,7 +97,11 @@ public final class RowCache {
     return turnNanos - nowNanos;
   }
 
-  /** Loads {@code row} if the cache has its key. */
+  /**
+   * Loads {@code row} if the cache has its key. A value that is longer than a counter is usually
+   * not copied: see {@link #retainValue}. Until the last use of {@code row}, no other object may be
+   * stored for its owner and key.
+   */
   public void loadRow(long ownerId, CachedRow row) {
     int slot = findSlot(ownerId, row.getKey());
     if (slot < 0) {
@@ -111,15 +117,67 @@ public final class RowCache {
     for (int index = 0; index < olderVersions.length; index++) {
       olderVersions[index] = slab.getLong();
     }
-    byte[] value = null;
-    if (storedLength != NO_VALUE) {
-      value = new byte[storedLength];
-      slab.get(value);
+    row.restoreLatestRow(
+        new StoredRow(version, valueLength, storedLength == 0 ? new byte[0] : null));
+    row.isCached = true;
+    if (storedLength > 0) {
+      row.valuePosition = position + slab.position() - getOffset(position);
     }
-    row.restoreLatestRow(new StoredRow(version, valueLength, value));
-    // Storing it again moves it to the append position, which approximates least-recently-used
-    // eviction.
-    row.isCached = !isAboutToExpire(position);
+    if (isAboutToExpire(position)) {
+      detachRow(row);
+    } else if (storedLength <= TaggedValues.COUNTER_BYTES) {
+      copyValue(row);
+    }
+  }
+
+  /**
+   * Storing the row again moves it to the append position, which approximates least-recently-used
+   * eviction.
+   */
+  private void detachRow(CachedRow row) {
+    copyValue(row);
+    row.isCached = false;
+  }
+
+  /**
+   * Returns whether {@link #encodeValue} can write the value of the loaded {@code row}, until the
+   * next {@link #storeRow}. Copies a value that the cache is about to drop.
+   */
+  public boolean retainValue(CachedRow row) {
+    if (hasValue(row) && isAboutToExpire(row.valuePosition)) {
+      detachRow(row);
+    }
+    return hasValue(row) || row.getLatestRow().isAbsent() || row.getLatestRow().value() != null;
+  }
+
+  /** Writes the value like {@link BinaryWriter#writeNullableBytes}. See {@link #retainValue}. */
+  public void encodeValue(CachedRow row, BinaryWriter writer) {
+    StoredRow latestRow = row.getLatestRow();
+    if (hasValue(row)) {
+      ByteBuffer slab = getSlab(row.valuePosition);
+      writer.writeBoolean(true);
+      writer.writeVarLong(latestRow.valueLength());
+      writer.writeRawBytes(
+          slab.array(), slab.arrayOffset() + getOffset(row.valuePosition), latestRow.valueLength());
+    } else if (latestRow.isAbsent() || latestRow.value() != null) {
+      writer.writeNullableBytes(latestRow.value());
+    } else {
+      throw new InvariantViolationError("the value of key " + row.getKey() + " is not in memory");
+    }
+  }
+
+  /** Completes the latest row of {@code row} with its value, if only the cache has that. */
+  public void copyValue(CachedRow row) {
+    if (hasValue(row)) {
+      byte[] value = new byte[row.getLatestRow().valueLength()];
+      getSlab(row.valuePosition).get(getOffset(row.valuePosition), value);
+      row.restoreLatestRow(StoredRow.createRow(row.getLatestRow().version(), value));
+      row.valuePosition = CachedRow.NO_POSITION;
+    }
+  }
+
+  private boolean hasValue(CachedRow row) {
+    return row.valuePosition >= minValidPosition && row.valuePosition < appendPosition;
   }
 
   /** Adds or replaces the entry of the loaded {@code row}. */

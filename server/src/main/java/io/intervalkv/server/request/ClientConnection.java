@@ -112,7 +112,7 @@ final class ClientConnection implements ConnectionListener {
     return dispatcher.getMonotonicNanos();
   }
 
-  void completeRequest(InboundRequest request, long requestId, Reply reply) {
+  void completeRequest(InboundRequest request, long requestId, Encodable reply) {
     long nowNanos = getMonotonicNanos();
     if (request instanceof TimedRequest timedRequest) {
       dispatcher.timer.recordReply(timedRequest, reply, nowNanos);
@@ -121,7 +121,7 @@ final class ClientConnection implements ConnectionListener {
     sendReply(requestId, reply, nowNanos);
   }
 
-  private void sendReply(long requestId, Reply reply, long nowNanos) {
+  private void sendReply(long requestId, Encodable reply, long nowNanos) {
     pendingReplyCount--;
     if (isClosed) {
       return;
@@ -154,9 +154,9 @@ final class ClientConnection implements ConnectionListener {
   private final class ReplyEncoder implements Encodable {
     private long requestId;
     private long nowNanos;
-    private @Nullable Reply reply;
+    private @Nullable Encodable reply;
 
-    void sendFrame(long newRequestId, Reply newReply, long newNowNanos) {
+    void sendFrame(long newRequestId, Encodable newReply, long newNowNanos) {
       requestId = newRequestId;
       nowNanos = newNowNanos;
       reply = newReply;

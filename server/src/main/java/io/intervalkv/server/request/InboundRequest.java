@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.cluster.RequestOrigin;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
@@ -60,9 +61,14 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     return hasReply;
   }
 
-  /** Sends the first reply and ignores later ones, such as those of a stopped leader. */
   @Override
   public void sendReply(Reply reply) {
+    sendEncodedReply(reply);
+  }
+
+  /** Sends the first reply and ignores later ones, such as those of a stopped leader. */
+  @Override
+  public void sendEncodedReply(Encodable reply) {
     if (isAnswered) {
       return;
     }

@@ -2,6 +2,7 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -22,7 +23,7 @@ final class RequestTimer {
     this.clusterIdSource = clusterIdSource;
   }
 
-  void recordReply(TimedRequest request, Reply reply, long nowNanos) {
+  void recordReply(TimedRequest request, Encodable reply, long nowNanos) {
 
     long durationNanos = nowNanos - request.arrivalNanos;
     // Immediate refusals and redirects would lower the percentiles during an incident.
@@ -45,7 +46,7 @@ final class RequestTimer {
         : null;
   }
 
-  private void logRequest(TimedRequest request, Reply reply, long durationNanos) {
+  private void logRequest(TimedRequest request, Encodable reply, long durationNanos) {
     Request body = request.getFrame().request();
     request.endPhase(findLastPhase(request, reply), null);
     if (body instanceof Request.Prepare prepare) {
@@ -58,7 +59,7 @@ final class RequestTimer {
   }
 
   /** The phase that ends with the reply is not reported, which saves a clock read. */
-  private static Phase findLastPhase(TimedRequest request, Reply reply) {
+  private static Phase findLastPhase(TimedRequest request, Encodable reply) {
     if (reply instanceof Reply.Failure failure) {
       return failure.code() == ErrorCode.NOT_LEADER ? Phase.LEADER_CHANGE : Phase.QUEUE;
     }

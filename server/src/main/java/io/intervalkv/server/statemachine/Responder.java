@@ -1,5 +1,7 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.transport.diagnostics.Blocker;
@@ -10,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 public interface Responder {
   /** Sends the reply. Called at most once, and never for a request that has no reply. */
   void sendReply(Reply reply);
+
+  /**
+   * Like {@link #sendReply}. {@code encoder} writes the encoding of a reply, and is valid only
+   * during this call.
+   */
+  default void sendEncodedReply(Encodable encoder) {
+    sendReply(Reply.decode(new BinaryReader(encoder.encodeToBytes())));
+  }
 
   /**
    * Runs {@code lookup} once the loop has memory for {@code valueBytes} in the reply, which may be

@@ -3,7 +3,10 @@ package io.intervalkv.server.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.state.StoredRow;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,13 @@ class RowCacheTest {
       cache.loadRow(ownerId, actual);
       if (actual.isLoaded()) {
         hitCount++;
+        byte[] expectedValue = expected.getLatestRow().value();
+        assertThat(cache.retainValue(actual))
+            .isEqualTo(expectedValue != null || expected.getLatestRow().isAbsent());
+        if (cache.retainValue(actual)) {
+          assertThat(readValue(cache, actual)).isEqualTo(expectedValue);
+        }
+        cache.copyValue(actual);
         assertThat(actual.getLatestRow().version()).isEqualTo(expected.getLatestRow().version());
         assertThat(actual.getLatestRow().valueLength())
             .isEqualTo(expected.getLatestRow().valueLength());
@@ -65,6 +75,39 @@ class RowCacheTest {
         cache.storeRow(ownerId, row);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsValueOfLoadedRowOnlyIfItIsUsed(boolean isUsed) {
+    RowCache cache = new RowCache(100_000);
+    long ownerId = cache.createOwnerId();
+    byte[] value = new byte[100];
+    Arrays.fill(value, (byte) 7);
+    CachedRow storedRow = new CachedRow(Key.of("pinned"));
+    storedRow.addLatestRow(StoredRow.createRow(1, value));
+    cache.storeRow(ownerId, storedRow);
+    CachedRow row = new CachedRow(storedRow.getKey());
+    cache.loadRow(ownerId, row);
+
+    for (int index = 0; index < 1000; index++) {
+      cache.storeRow(ownerId, createRow(Key.of("cold" + index)));
+      if (isUsed) {
+        assertThat(cache.retainValue(row)).isTrue();
+        assertThat(readValue(cache, row)).isEqualTo(value);
+      }
+    }
+
+    assertThat(cache.retainValue(row)).isEqualTo(isUsed);
+    cache.copyValue(row);
+    assertThat(row.getLatestRow().value()).isEqualTo(isUsed ? value : null);
+    assertThat(row.needsCaching()).isEqualTo(isUsed);
+  }
+
+  private static byte[] readValue(RowCache cache, CachedRow row) {
+    BinaryWriter writer = new BinaryWriter();
+    cache.encodeValue(row, writer);
+    return new BinaryReader(writer.toByteArray()).readNullableBytes();
   }
 
   private static CachedRow createRow(Key key) {

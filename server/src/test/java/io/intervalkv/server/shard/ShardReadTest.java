@@ -41,6 +41,7 @@ class ShardReadTest {
     for (Key storedKey : keys.subList(1, keys.size())) {
       CachedRow row = new CachedRow(storedKey);
       shard.rowCache.loadRow(ownerId, row);
+      shard.rowCache.copyValue(row);
       assertThat(row.getLatestRow().value()).isEqualTo(FIRST);
     }
     assertThat(shard.readLatest(keys.getFirst()).getResult().value()).isEqualTo(SECOND);

@@ -78,6 +78,11 @@ public final class KeyTable {
     }
   }
 
+  /** Returns the cache, which may have the values of loaded states. */
+  public RowCache getCache() {
+    return cache;
+  }
+
   public static boolean areLoaded(KeyState[] keyStates) {
     for (KeyState state : keyStates) {
       if (!state.isLoaded()) {

@@ -1,10 +1,11 @@
 package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.KeyState;
@@ -20,7 +21,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single keys, from the key table where possible. */
-final class PointRead extends ReadOperation {
+final class PointRead extends ReadOperation implements Encodable {
   /** Applies to the values from memory and to those from the store separately. */
   private static final int MAX_REPLY_VALUE_BYTES = TaggedValues.MAX_TAGGED_BYTES;
 
@@ -90,32 +91,69 @@ final class PointRead extends ReadOperation {
         && TaggedValues.isCounter(row.value());
   }
 
-  /** Takes the rows of a prefix of the keys from memory, and the missing ones from the store. */
+  /** Returns whether the read returns {@code latestRow}, and not an older row. */
+  private boolean isSelected(StoredRow latestRow) {
+    return latestRow.version() <= getVersion() || (isLatest && !isProvisionalCounter(latestRow));
+  }
+
   @Override
   void sendResult() {
+    if (!hasAllRowsInMemory()) {
+      collectRows();
+    } else if (!refuseIfUnreadable()) {
+      responder.sendEncodedReply(this);
+    }
+  }
+
+  private boolean hasAllRowsInMemory() {
+    long valueBytes = 0;
+    for (KeyState state : states) {
+      if (!isSelected(state.getLatestRow()) || !keys.getCache().retainValue(state)) {
+        return false;
+      }
+      valueBytes += Math.max(state.getLatestRow().valueLength(), 0);
+    }
+    return valueBytes <= MAX_REPLY_VALUE_BYTES;
+  }
+
+  /**
+   * Writes a reply with the latest rows, whose values go from the cache directly to {@code writer}.
+   */
+  @Override
+  public void encode(BinaryWriter writer) {
+    Reply.ReadReply.encodeHeader(writer, states.length);
+    for (KeyState state : states) {
+      keys.getCache().encodeValue(state, writer);
+      createResult(state.getLatestRow()).encodeVersions(writer);
+    }
+  }
+
+  /** Takes the rows of a prefix of the keys from memory, and the missing ones from the store. */
+  private void collectRows() {
     long version = getVersion();
-    List<StoredRow> rows = List.of();
+    List<StoredRow> rows = new ArrayList<>(states.length);
     StoreLookup lookup = null;
     long valueBytes = 0;
     for (KeyState state : states) {
+      keys.getCache().copyValue(state);
       StoredRow row = state.getLatestRow();
-      boolean isSelected = row.version() <= version || (isLatest && !isProvisionalCounter(row));
+      boolean isSelected = isSelected(row);
       valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
       if (valueBytes > MAX_REPLY_VALUE_BYTES) {
         break;
       }
       if (!isSelected || (!row.isAbsent() && row.value() == null)) {
         if (lookup == null) {
-          lookup = new StoreLookup();
+          lookup = new StoreLookup(rows);
         }
         lookup.addQuery(rows.size(), isSelected ? Math.max(row.version(), version) : version);
       }
-      rows = SmallLists.appendElement(rows, row);
+      rows.add(row);
     }
     if (lookup == null) {
       sendRows(rows);
     } else {
-      lookup.startLookup(rows);
+      lookup.finishStep();
     }
   }
 
@@ -144,14 +182,9 @@ final class PointRead extends ReadOperation {
   }
 
   private void sendRows(List<StoredRow> rows) {
-    if (refuseIfUnreadable()) {
-      return;
+    if (!refuseIfUnreadable()) {
+      responder.sendReply(new Reply.ReadReply(rows.stream().map(this::createResult).toList()));
     }
-    List<ReadResult> results = List.of();
-    for (int index = 0; index < rows.size(); index++) {
-      results = SmallLists.appendElement(results, createResult(rows.get(index)));
-    }
-    responder.sendReply(new Reply.ReadReply(results));
   }
 
   private ReadResult createResult(StoredRow row) {
@@ -166,11 +199,15 @@ final class PointRead extends ReadOperation {
 
   /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */
   private final class StoreLookup {
-    private final List<StoredRow> rows = new ArrayList<>();
+    private final List<StoredRow> rows;
     private final List<RowQuery> queries = new ArrayList<>();
     private final List<Integer> rowIndexes = new ArrayList<>();
     private int pendingWriteCount = 1;
     private long expectedBytes;
+
+    StoreLookup(List<StoredRow> rows) {
+      this.rows = rows;
+    }
 
     void addQuery(int keyIndex, long maxVersion) {
       KeyState state = states[keyIndex];
@@ -184,12 +221,7 @@ final class PointRead extends ReadOperation {
       }
     }
 
-    void startLookup(List<StoredRow> latestRows) {
-      rows.addAll(latestRows);
-      finishStep();
-    }
-
-    private void finishStep() {
+    void finishStep() {
       if (--pendingWriteCount == 0) {
         coordinator.countEvent("reads_from_store");
         readRows(expectedBytes);
