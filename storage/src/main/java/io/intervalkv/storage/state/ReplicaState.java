@@ -129,15 +129,16 @@ public final class ReplicaState implements ShardState {
   }
 
   @Override
-  public @Nullable Encodable putVote(AttemptId id, Encodable vote) {
+  public @Nullable Encodable putVote(
+      long creationMicros, long nonce, int homePosition, Encodable vote) {
     requirePhase(Phase.READY);
-    return votes.putVote(id, vote);
+    return votes.changeVote(creationMicros, nonce, homePosition, vote);
   }
 
   @Override
-  public @Nullable Encodable removeVote(AttemptId id) {
+  public @Nullable Encodable removeVote(long creationMicros, long nonce, int homePosition) {
     requirePhase(Phase.READY);
-    return votes.removeVote(id);
+    return votes.changeVote(creationMicros, nonce, homePosition, null);
   }
 
   @Override
@@ -146,10 +147,10 @@ public final class ReplicaState implements ShardState {
   }
 
   @Override
-  public void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version) {
+  public void putOutcome(
+      OutcomeClass outcomeClass, long creationMicros, long nonce, int homePosition, long version) {
     requirePhase(Phase.READY);
-    entryMutations.addOutcome(
-        outcomeClass, id.creationMicros(), id.nonce(), id.homePosition(), version);
+    entryMutations.addOutcome(outcomeClass, creationMicros, nonce, homePosition, version);
   }
 
   @Override

@@ -62,16 +62,30 @@ public interface ShardState {
    * Stores an undecided vote, and returns the one that it replaces. A vote is immutable, and is
    * encoded on another thread unless it is removed within the same batch.
    */
-  @Nullable Encodable putVote(AttemptId id, Encodable vote);
+  default @Nullable Encodable putVote(AttemptId id, Encodable vote) {
+    return putVote(id.creationMicros(), id.nonce(), id.homePosition(), vote);
+  }
+
+  /** Takes the fields of the id, so that the caller need not allocate one. */
+  @Nullable Encodable putVote(long creationMicros, long nonce, int homePosition, Encodable vote);
 
   /** Removes and returns the vote of {@code id}. */
-  @Nullable Encodable removeVote(AttemptId id);
+  default @Nullable Encodable removeVote(AttemptId id) {
+    return removeVote(id.creationMicros(), id.nonce(), id.homePosition());
+  }
+
+  @Nullable Encodable removeVote(long creationMicros, long nonce, int homePosition);
 
   /** Returns the votes in a deterministic order. Those of the memory image are opaque bytes. */
   Collection<Encodable> getVotes();
 
   /** Records a commit version or {@link #ABORTED}. Called at most once per id. */
-  void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version);
+  default void putOutcome(OutcomeClass outcomeClass, AttemptId id, long version) {
+    putOutcome(outcomeClass, id.creationMicros(), id.nonce(), id.homePosition(), version);
+  }
+
+  void putOutcome(
+      OutcomeClass outcomeClass, long creationMicros, long nonce, int homePosition, long version);
 
   /** Replaces the state machine's scalar fields. {@code header} is immutable and encoded later. */
   void putHeader(Encodable header);

@@ -36,15 +36,10 @@ final class VoteTable {
     votes.replaceEntries(sealedVotes);
   }
 
-  @Nullable Encodable putVote(AttemptId id, Encodable vote) {
-    return changeVote(id.creationMicros(), id.nonce(), id.homePosition(), vote);
-  }
-
-  @Nullable Encodable removeVote(AttemptId id) {
-    return changeVote(id.creationMicros(), id.nonce(), id.homePosition(), null);
-  }
-
-  private @Nullable Encodable changeVote(
+  /**
+   * Replaces the vote of an id, or removes it if {@code vote} is null. Returns the previous one.
+   */
+  @Nullable Encodable changeVote(
       long creationMicros, long nonce, int homePosition, @Nullable Encodable vote) {
     Encodable previousVote =
         vote == null

@@ -126,7 +126,10 @@ public final class ShardStateMachine {
     reader.skipBytes(1);
     AttemptId id = AttemptId.decode(reader);
     StoredVote vote = StoredVote.Slice.readAfterId(entry, startOffset, reader);
-    recordNewVote(vote, id.creationMicros(), store.putVote(id, vote));
+    recordNewVote(
+        vote,
+        id.creationMicros(),
+        store.putVote(id.creationMicros(), id.nonce(), id.homePosition(), vote));
   }
 
   /** Takes no id, which lets the compiler eliminate the allocation of the caller's. */
@@ -168,8 +171,14 @@ public final class ShardStateMachine {
   }
 
   private void applyReject(Reject reject) {
-    removeFragments(reject.id());
-    recordOutcome(reject.id(), ShardState.ABORTED, reject.isFromResolver());
+    AttemptId id = reject.id();
+    removeFragments(id);
+    recordOutcome(
+        id.creationMicros(),
+        id.nonce(),
+        id.homePosition(),
+        ShardState.ABORTED,
+        reject.isFromResolver());
   }
 
   private void applyFinish(BinaryReader reader) {
@@ -177,7 +186,8 @@ public final class ShardStateMachine {
     Finish finish = Finish.decodeFields(reader);
     AttemptId id = finish.id();
     long version = finish.version();
-    if (!(store.removeVote(id) instanceof StoredVote vote)) {
+    if (!(store.removeVote(id.creationMicros(), id.nonce(), id.homePosition())
+        instanceof StoredVote vote)) {
       throw createViolation("no undecided vote for id=" + id);
     }
     undecidedCount--;
@@ -193,16 +203,18 @@ public final class ShardStateMachine {
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    recordOutcome(id, version, finish.isFromResolver());
+    recordOutcome(
+        id.creationMicros(), id.nonce(), id.homePosition(), version, finish.isFromResolver());
   }
 
-  private void recordOutcome(AttemptId id, long version, boolean isFromResolver) {
+  private void recordOutcome(
+      long creationMicros, long nonce, int homePosition, long version, boolean isFromResolver) {
     OutcomeClass outcomeClass = OutcomeClass.PARTICIPANT;
-    if (isHome(id)) {
+    if (shard.range().contains(homePosition)) {
       outcomeClass = isFromResolver ? OutcomeClass.HOME_RESOLVED : OutcomeClass.HOME;
     }
-    store.putOutcome(outcomeClass, id, version);
-    outcomeCreationTimes.addTime(id.creationMicros());
+    store.putOutcome(outcomeClass, creationMicros, nonce, homePosition, version);
+    outcomeCreationTimes.addTime(creationMicros);
   }
 
   private void applyBounds(LoggedBounds newBounds) {

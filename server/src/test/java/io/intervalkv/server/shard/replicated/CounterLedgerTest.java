@@ -14,6 +14,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.server.shard.replicated.ShardCommand.CommittedAdds;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.storage.state.ShardState;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,18 +72,20 @@ class CounterLedgerTest {
         Proxy.newProxyInstance(
             ShardState.class.getClassLoader(),
             new Class<?>[] {ShardState.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("removeVote")) {
-                Object vote = votes.remove(arguments[0]);
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              } else if (method.getName().equals("removeVote")) {
+                Object vote = votes.remove(List.of(arguments).subList(0, 3));
                 if (vote instanceof CommittedAdds) {
                   storedAddCounts.add(0);
                 }
                 return vote;
               } else if (method.getName().equals("putVote")) {
-                if (arguments[1] instanceof CommittedAdds record) {
+                if (arguments[3] instanceof CommittedAdds record) {
                   storedAddCounts.add(record.adds().size());
                 }
-                return votes.put(arguments[0], arguments[1]);
+                return votes.put(List.of(arguments).subList(0, 3), arguments[3]);
               }
               return null;
             });
