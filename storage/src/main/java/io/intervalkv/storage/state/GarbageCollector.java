@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Deletes the superseded rows and expired outcome records of one replica. Runs in writer tasks.
@@ -73,7 +74,7 @@ final class GarbageCollector {
     }
     recordWriter.writeLong(recordVersion);
     byte[] key = keys.createKey(ReplicaKeys.GC_QUEUE, appliedIndex, nextRecordNumber++);
-    batch.put(KeySpace.METADATA, key, recordWriter.toByteArray());
+    batch.putCopy(KeySpace.METADATA, key, key.length, recordWriter);
     if (headVersion == EMPTY_QUEUE) {
       headVersion = recordVersion;
     }
@@ -109,6 +110,7 @@ final class GarbageCollector {
       EngineReader reader, long gcVersion, long maxRowCount, EngineWriter batch) {
     long rowCount = 0;
     Map<Integer, Boolean> hasLargeEntriesByNamespace = new HashMap<>();
+    Function<Integer, Boolean> hasLargeEntries = hash -> LargeEntries.hasEntries(reader, hash);
     try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
       byte[] endKey = keys.createKey(ReplicaKeys.GC_QUEUE + 1);
       for (boolean isValid = cursor.seek(nextQueueKey, endKey); isValid; isValid = cursor.next()) {
@@ -120,12 +122,14 @@ final class GarbageCollector {
         }
         BinaryReader rowKeyReader = new BinaryReader(queueRecord, 0, rowKeyBytes);
         while (rowKeyReader.hasRemaining()) {
-          byte[] rowKey = rowKeyReader.readBytes();
-          batch.delete(KeySpace.ROWS, rowKey);
+          int length = rowKeyReader.readVarInt();
+          int offset = rowKeyReader.getPosition();
+          rowKeyReader.skipBytes(length);
+          batch.deleteSlice(KeySpace.ROWS, queueRecord, offset, length);
           // The size of a superseded entry is unknown, but most namespaces have no large one.
           if (hasLargeEntriesByNamespace.computeIfAbsent(
-              RowFormat.getNamespaceHash(rowKey), hash -> LargeEntries.hasEntries(reader, hash))) {
-            batch.delete(KeySpace.LARGE_ROWS, rowKey);
+              RowFormat.getNamespaceHash(queueRecord, offset), hasLargeEntries)) {
+            batch.deleteSlice(KeySpace.LARGE_ROWS, queueRecord, offset, length);
           }
           rowCount++;
         }

@@ -43,7 +43,7 @@ final class LargeEntries {
   /** Like {@link #putEntry}, but the caller may reuse both writers after the call. */
   static void putEntryCopy(EngineWriter batch, BinaryWriter rowKey, BinaryWriter entry) {
     if (entry.getSize() < MIN_ENTRY_BYTES) {
-      batch.putCopy(KeySpace.ROWS, rowKey, entry);
+      batch.putCopy(KeySpace.ROWS, rowKey.getBuffer(), rowKey.getSize(), entry);
     } else {
       putEntry(batch, rowKey.toByteArray(), entry.toByteArray());
     }

@@ -52,7 +52,7 @@ final class OutcomeFormat {
             BinaryWriter writer = writers[outcomeClass.ordinal()];
             if (writer.getSize() > 0) {
               byte[] key = createKey(keys, outcomeClass, bucket, appliedIndex);
-              batch.put(KeySpace.OUTCOMES, key, writer.toByteArray());
+              batch.putCopy(KeySpace.OUTCOMES, key, key.length, writer);
             }
           });
     }

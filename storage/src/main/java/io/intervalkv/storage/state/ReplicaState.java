@@ -109,7 +109,8 @@ public final class ReplicaState implements ShardState {
 
   @Override
   public void putRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
-    addRow(key.encodeToBytes(), 0, version, previousVersion).setValue(value);
+    requirePhase(Phase.READY);
+    entryMutations.addRow(keys, key.encodeToBytes(), 0, version, previousVersion).setValue(value);
   }
 
   @Override
@@ -120,12 +121,10 @@ public final class ReplicaState implements ShardState {
       int valueLength,
       long version,
       long previousVersion) {
-    addRow(source, keyOffset, version, previousVersion).setValue(source, valueOffset, valueLength);
-  }
-
-  private RowSlice addRow(byte[] keyArray, int keyOffset, long version, long previousVersion) {
     requirePhase(Phase.READY);
-    return entryMutations.addRow(keys, keyArray, keyOffset, version, previousVersion);
+    entryMutations
+        .addRow(keys, source, keyOffset, version, previousVersion)
+        .setValue(source, valueOffset, valueLength);
   }
 
   @Override
@@ -192,7 +191,6 @@ public final class ReplicaState implements ShardState {
     writeScheduler.addBufferedBytes(this, buffer.sizeBytes - previousBytes, buffer.sizeBytes);
   }
 
-  /** Returns the index of the last {@link #markApplied} or install, or 0. */
   @Override
   public long getAppliedIndex() {
     return appliedPosition == null ? 0 : appliedPosition.position().index();

@@ -148,7 +148,11 @@ final class RowFormat {
   }
 
   static int getNamespaceHash(byte[] rowKey) {
-    return ByteBuffer.wrap(rowKey).getInt(0);
+    return getNamespaceHash(rowKey, 0);
+  }
+
+  static int getNamespaceHash(byte[] source, int rowKeyOffset) {
+    return ByteBuffer.wrap(source).getInt(rowKeyOffset);
   }
 
   static int getHashPosition(byte[] rowKey) {

@@ -10,12 +10,13 @@ import org.rocksdb.WriteBatch;
 
 /** Copies each operation into a native batch, so that a large write keeps no Java object alive. */
 final class RocksDbWriter implements EngineWriter, AutoCloseable {
-  private static final int COPY_BUFFER_BYTES = 8 << 10;
+  private static final int KEY_BUFFER_BYTES = 1 << 10;
+  private static final int VALUE_BUFFER_BYTES = 64 << 10;
 
   // RocksDB takes a part of a buffer only from native memory.
   private final Arena arena = Arena.ofConfined();
-  private final ByteBuffer keyBuffer = arena.allocate(COPY_BUFFER_BYTES).asByteBuffer();
-  private final ByteBuffer valueBuffer = arena.allocate(COPY_BUFFER_BYTES).asByteBuffer();
+  private final ByteBuffer keyBuffer = arena.allocate(KEY_BUFFER_BYTES).asByteBuffer();
+  private final ByteBuffer valueBuffer = arena.allocate(VALUE_BUFFER_BYTES).asByteBuffer();
 
   private final RocksDbEngine engine;
   private final WriteBatch batch;
@@ -40,23 +41,23 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   }
 
   @Override
-  public void putCopy(KeySpace keySpace, BinaryWriter key, BinaryWriter value) {
-    if (Math.max(key.getSize(), value.getSize()) > COPY_BUFFER_BYTES) {
-      EngineWriter.super.putCopy(keySpace, key, value);
+  public void putCopy(KeySpace keySpace, byte[] key, int keyLength, BinaryWriter value) {
+    if (keyLength > KEY_BUFFER_BYTES || value.getSize() > VALUE_BUFFER_BYTES) {
+      EngineWriter.super.putCopy(keySpace, key, keyLength, value);
       return;
     }
     try {
       batch.put(
           engine.getColumnFamily(keySpace),
-          fillBuffer(keyBuffer, key),
-          fillBuffer(valueBuffer, value));
+          fillBuffer(keyBuffer, key, 0, keyLength),
+          fillBuffer(valueBuffer, value.getBuffer(), 0, value.getSize()));
     } catch (RocksDBException exception) {
       throw engine.translateException("write", exception);
     }
   }
 
-  private static ByteBuffer fillBuffer(ByteBuffer buffer, BinaryWriter source) {
-    return buffer.clear().put(source.getBuffer(), 0, source.getSize()).flip();
+  private static ByteBuffer fillBuffer(ByteBuffer buffer, byte[] source, int offset, int length) {
+    return buffer.clear().put(source, offset, length).flip();
   }
 
   @Override
@@ -64,6 +65,20 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
     hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
     try {
       batch.delete(engine.getColumnFamily(keySpace), key);
+    } catch (RocksDBException exception) {
+      throw engine.translateException("write", exception);
+    }
+  }
+
+  @Override
+  public void deleteSlice(KeySpace keySpace, byte[] source, int offset, int length) {
+    if (length > KEY_BUFFER_BYTES) {
+      EngineWriter.super.deleteSlice(keySpace, source, offset, length);
+      return;
+    }
+    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    try {
+      batch.delete(engine.getColumnFamily(keySpace), fillBuffer(keyBuffer, source, offset, length));
     } catch (RocksDBException exception) {
       throw engine.translateException("write", exception);
     }
