@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
@@ -149,7 +150,27 @@ final class ShardModel {
         latestRow.value() == null && latestVersion <= bounds.gcVersion() && random.nextBoolean();
     long version = Math.max(latestVersion, bounds.gcVersion()) + 1 + random.nextInt(100);
     rowsByKey.get(key).add(new Row(index, version, value));
-    return state -> state.putRow(key, version, value, isForgotten ? 0 : latestVersion);
+    long previousVersion = isForgotten ? 0 : latestVersion;
+    return version % 2 == 0
+        ? state -> state.putRow(key, version, value, previousVersion)
+        : state -> putEncodedRow(state, key, version, value, previousVersion);
+  }
+
+  private static void putEncodedRow(
+      ShardState state, Key key, long version, byte[] value, long previousVersion) {
+    BinaryWriter source = new BinaryWriter();
+    source.writeNullableBytes(value);
+    int keyOffset = source.getSize();
+    key.encode(source);
+    source.writeLong(-1);
+    int valueLength = value == null ? StoredRow.ABSENT : value.length;
+    state.putEncodedRow(
+        source.toByteArray(),
+        keyOffset,
+        keyOffset - valueLength,
+        valueLength,
+        version,
+        previousVersion);
   }
 
   private byte[] replaceRandomPart(byte[] value, byte[] part) {

@@ -3,6 +3,7 @@ package io.intervalkv.storage.engine.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.CacheMissException;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
@@ -80,6 +81,32 @@ class RocksDbEngineTest {
       assertThat(countEntries(engine, KeySpace.METADATA)).isEqualTo(rowCount);
       assertThat(countEntries(engine, KeySpace.OUTCOMES)).isEqualTo(rowCount);
       assertThat(engine.get(KeySpace.ROWS, createKey(rowCount - 1, 0))).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void writesAndDeletesFromReusedBuffersOfAnySize() {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      for (int keyLength : new int[] {20, 1024, 1025}) {
+        for (int valueLength : new int[] {0, 64 << 10, (64 << 10) + 1}) {
+          byte[] source = new byte[keyLength + 2];
+          Arrays.fill(source, 1, keyLength + 1, (byte) 7);
+          byte[] key = Arrays.copyOfRange(source, 1, keyLength + 1);
+          BinaryWriter value = new BinaryWriter();
+          value.writeRawBytes(new byte[valueLength], 0, valueLength);
+
+          engine.write(
+              batch -> {
+                batch.putCopy(KeySpace.ROWS, Arrays.copyOf(key, keyLength + 1), keyLength, value);
+                Arrays.fill(value.getBuffer(), (byte) 1);
+                batch.putCopy(KeySpace.ROWS, source, keyLength, value);
+              });
+          assertThat(engine.get(KeySpace.ROWS, key)).isEqualTo(new byte[valueLength]);
+
+          engine.write(batch -> batch.deleteSlice(KeySpace.ROWS, source, 1, keyLength));
+          assertThat(engine.get(KeySpace.ROWS, key)).isNull();
+        }
+      }
     }
   }
 
