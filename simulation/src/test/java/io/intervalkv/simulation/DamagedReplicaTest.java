@@ -123,11 +123,41 @@ class DamagedReplicaTest {
 
   @Test
   void recoversFromDamagedLogEntriesOfDifferentShardsOnAllNodes() {
+    // The states may already hold the earlier values, and then need none of their entries.
+    commitValues();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(200));
     nodes.forEach(SimulatedNode::kill);
     SHARD_IDS.forEach(shardId -> corruptLogEntry(nodes.get(shardId - 1), shardId));
     nodes.forEach(SimulatedNode::start);
 
     verifyRecovery();
+  }
+
+  @Test
+  void keepsDamagedLogUntilItsReplicaHasCaughtUp() {
+    // The states may already hold the earlier values, and then need none of their entries.
+    commitValues();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(200));
+    SimulatedNode node = nodes.getFirst();
+    InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+    nodes.forEach(SimulatedNode::kill);
+    corruptLogEntry(node, 1);
+    List<String> copyNames =
+        log.listFiles().stream()
+            .filter(name -> name.endsWith(".log"))
+            .map(name -> "damaged-" + name)
+            .toList();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      node.start();
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+      assertThat(log.listFiles()).containsAll(copyNames);
+      node.cutPower();
+    }
+
+    nodes.forEach(SimulatedNode::start);
+    verifyRecovery();
+    cluster.waitUntil(
+        "the deletion of the copy", () -> log.listFiles().stream().noneMatch(copyNames::contains));
   }
 
   @Test
