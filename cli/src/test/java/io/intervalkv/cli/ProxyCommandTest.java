@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(300)
 class ProxyCommandTest {
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
   private static final List<Key> KEYS =
       IntStream.range(0, 40).mapToObj(index -> Key.of("count/" + index)).toList();
 

@@ -43,6 +43,13 @@ final class SocketOutput {
   }
 
   final Batching batching;
+
+  /**
+   * Held during a direct write, and taken before this object's lock, so that other loops can append
+   * meanwhile.
+   */
+  private final Object writeLock = new Object();
+
   private final NettyEventLoop owner;
   private final AtomicInteger unflushedConnectionCount = new AtomicInteger();
   private final List<NettyConnection> blockedConnections = new ArrayList<>();
@@ -160,20 +167,10 @@ final class SocketOutput {
   }
 
   void writePendingBytes(NettyEventLoop caller) {
-    synchronized (this) {
-      finishDelay();
-      if (pending == null || channel == null || isPipelineWriteScheduled) {
+    synchronized (writeLock) {
+      if (!writeOrScheduleBytes(caller)) {
         return;
       }
-      if (descriptor != null
-          && pipelineBytes == 0
-          && tryWriteDirectly(descriptor, pending, caller)) {
-        pending.release();
-        pending = null;
-        resumeBlockedConnections();
-        return;
-      }
-      isPipelineWriteScheduled = true;
     }
     if (caller == owner) {
       writeToPipeline();
@@ -182,14 +179,50 @@ final class SocketOutput {
     }
   }
 
+  /** Returns whether the caller must arrange a call of {@link #writeToPipeline}. */
+  private boolean writeOrScheduleBytes(NettyEventLoop caller) {
+    ByteBuf bytes;
+    FileDescriptor target;
+    synchronized (this) {
+      finishDelay();
+      bytes = pending;
+      target = descriptor;
+      if (bytes == null || channel == null || isPipelineWriteScheduled) {
+        return false;
+      }
+      if (target == null || pipelineBytes > 0) {
+        isPipelineWriteScheduled = true;
+        return true;
+      }
+      pending = null;
+    }
+    boolean isWritten = tryWriteDirectly(target, bytes, caller);
+    synchronized (this) {
+      if (isWritten) {
+        bytes.release();
+        resumeBlockedConnections();
+        return false;
+      }
+      if (pending != null) {
+        bytes.writeBytes(pending);
+        pending.release();
+      }
+      pending = bytes;
+      isPipelineWriteScheduled = true;
+      return true;
+    }
+  }
+
   /** Passes the pending bytes to the channel, and discards later ones. Called on the owner. */
   void close() {
-    synchronized (this) {
-      isClosed = true;
-      descriptor = null;
-      if (channel == null && pending != null) {
-        pending.release();
-        pending = null;
+    synchronized (writeLock) {
+      synchronized (this) {
+        isClosed = true;
+        descriptor = null;
+        if (channel == null && pending != null) {
+          pending.release();
+          pending = null;
+        }
       }
     }
     writeToPipeline();
