@@ -53,8 +53,11 @@ class ArchitectureTest {
           .and(DescribedPredicate.not(resideInAnyPackage(REAL_IO_PACKAGES)))
           .and(
               describe(
-                  "do not create the client's thread",
-                  type -> !type.getName().equals(DatabaseFactory.class.getName())));
+                  "do not create or watch the client's thread",
+                  type ->
+                      !type.getName().equals(DatabaseFactory.class.getName())
+                          && !type.getName()
+                              .startsWith("io.intervalkv.client.internal.LoopWatchdog")));
 
   /** Matches the start of a member's full name, such as {@code java.lang.System.nanoTime()}. */
   private static final Pattern NONDETERMINISTIC_MEMBER =

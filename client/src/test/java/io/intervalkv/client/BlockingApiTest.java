@@ -32,6 +32,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,7 +44,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BlockingApiTest {
   private static final Key KEY = Key.of("key");
+  private static final String BLOCKED_LOOP_TEXT = "blocks the client's event loop";
 
+  private final AtomicInteger prepareCount = new AtomicInteger();
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request> decisions = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request.UpdateIntents> intentUpdates = new LinkedBlockingQueue<>();
@@ -134,6 +137,123 @@ class BlockingApiTest {
       }
       assertThat(database.beginTransaction().get(KEY)).isEmpty();
     }
+  }
+
+  @Test
+  void failsOnlyTheBodyThatWaitsForAllOfItsReads() throws InterruptedException {
+    try (Database database = Database.connect(address.toString())) {
+      CountDownLatch bodySignal = new CountDownLatch(1);
+      var result =
+          database.runTransactionAsync(
+              transaction -> {
+                bodySignal.countDown();
+                CompletableFuture.allOf(
+                        transaction.getAsync(KEY), transaction.getAsync(Key.of("other")))
+                    .join();
+                return CompletableFuture.completedFuture(true);
+              });
+      bodySignal.await();
+      assertThat(database.beginTransaction().get(KEY)).isEmpty();
+      assertThatThrownBy(result::join)
+          .hasCauseInstanceOf(IllegalStateException.class)
+          .hasMessageContainingAll(BLOCKED_LOOP_TEXT, "BlockingApiTest.java");
+    }
+  }
+
+  @Test
+  void reportsACommitThatTheLoopWaitsForAsUnknown() {
+    try (Database database = Database.connect(address.toString())) {
+      var result =
+          database.runTransactionAsync(
+              outer -> {
+                var commit = database.runTransactionAsync(BlockingApiTest::writeKey);
+                CompletableFuture.allOf(commit).join();
+                return commit;
+              });
+      assertThatThrownBy(result::join)
+          .hasCauseInstanceOf(OutcomeUnknownException.class)
+          .hasMessageContaining(BLOCKED_LOOP_TEXT);
+    }
+  }
+
+  @Test
+  void interruptsAWaitThatTheFailureOfAReadDoesNotEnd() {
+    try (Database database = Database.connect(address.toString())) {
+      var result =
+          database.runTransactionAsync(
+              transaction -> {
+                CountDownLatch readSignal = new CountDownLatch(1);
+                var read = transaction.getAsync(KEY).thenRun(readSignal::countDown);
+                try {
+                  readSignal.await();
+                } catch (InterruptedException exception) {
+                  Thread.currentThread().interrupt();
+                }
+                return read;
+              });
+      assertThatThrownBy(result::join).hasMessageContaining(BLOCKED_LOOP_TEXT);
+      var isInterrupted =
+          database.runTransactionAsync(
+              transaction -> transaction.getAsync(KEY).thenApply(value -> Thread.interrupted()));
+      assertThat(isInterrupted.join()).isFalse();
+    }
+  }
+
+  @Test
+  void endsABusyWaitForARead() {
+    try (Database database = Database.connect(address.toString())) {
+      var result =
+          database.runTransactionAsync(
+              transaction -> {
+                var read = transaction.getAsync(KEY);
+                while (!read.isDone()) {
+                  Thread.onSpinWait();
+                }
+                return read;
+              });
+      assertThatThrownBy(result::join).hasMessageContaining(BLOCKED_LOOP_TEXT);
+    }
+  }
+
+  @Test
+  void failsOtherCallsWhileTheLoopStaysBlockedAndNeverCommitsThem() {
+    try (Database database = Database.connect(address.toString())) {
+      CompletableFuture<Boolean> signal = new CompletableFuture<>();
+      var result =
+          database.runTransactionAsync(
+              transaction -> CompletableFuture.completedFuture(signal.join()));
+      var write = database.runTransactionAsync(BlockingApiTest::writeKey);
+      List<Runnable> calls =
+          List.of(
+              result::join,
+              write::join,
+              () -> database.beginTransaction().get(KEY),
+              () -> database.runTransaction(transaction -> writeKey(transaction).join()));
+      for (Runnable call : calls) {
+        assertThatThrownBy(call::run).hasMessageContaining(BLOCKED_LOOP_TEXT);
+      }
+      TransactionOptions options =
+          TransactionOptions.DEFAULT.withIdempotencyKey("scope", "name", new byte[0]);
+      assertThatThrownBy(
+              () -> database.runTransaction(options, ResultCodec.STRING, transaction -> ""))
+          .isInstanceOf(UnsettledRequestException.class);
+
+      signal.complete(true);
+      // A call fails until the loop has run its queued tasks.
+      while (database
+          .beginTransaction()
+          .getAsync(KEY)
+          .handle((value, error) -> error != null)
+          .join()) {
+        Thread.onSpinWait();
+      }
+    }
+    assertThat(prepareCount).hasValue(0);
+  }
+
+  private static CompletableFuture<Boolean> writeKey(Transaction transaction) {
+    transaction.put(KEY, new byte[1]);
+    return CompletableFuture.completedFuture(true);
   }
 
   @Test
@@ -238,6 +358,7 @@ class BlockingApiTest {
       return new Reply.ReadReply(List.of(new ReadResult(null, 0, 0, read.sessionVersion() + 1)));
     }
     if (request instanceof Request.Prepare prepare) {
+      prepareCount.incrementAndGet();
       return new Reply.StateReply(
           prepare.attemptNumber() == 1
               ? ParticipantState.Aborted.UNSPECIFIED

@@ -143,6 +143,17 @@ class CancellationTest extends ScriptedSessionFixture {
     }
   }
 
+  /** The caller would take the abort of the exception's id for the outcome of the call. */
+  @Test
+  void commitsNoLaterAttemptAfterATimeoutDuringTheCommit() {
+    var result = database.runTransactionAsync(this::writeKey).orTimeout(1, TimeUnit.MILLISECONDS);
+    assertThatThrownBy(() -> CompletableFuture.allOf(result).get(30, TimeUnit.SECONDS))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    answerState(Prepare.class, 1, ParticipantState.Aborted.UNSPECIFIED);
+    assertNoPrepareFollows();
+    assertThat(bodyRunCount).isEqualTo(1);
+  }
+
   @Test
   void reportsACloseDuringTheCommitAsAnUnknownOutcome() {
     var result = database.runTransactionAsync(this::writeKey);

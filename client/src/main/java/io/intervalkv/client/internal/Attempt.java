@@ -93,7 +93,7 @@ final class Attempt implements Transaction {
   @Override
   public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitRead(updateKeys, plainKeys));
+    return session.awaitCall(submitRead(updateKeys, plainKeys));
   }
 
   @Override
@@ -254,7 +254,7 @@ final class Attempt implements Transaction {
     }
     CompletableFuture<TransactionId> result = new CompletableFuture<>();
     session.submitOperation(result, () -> result.complete(getOrCreateId()));
-    return Futures.awaitResult(result);
+    return session.awaitCall(result);
   }
 
   @Override

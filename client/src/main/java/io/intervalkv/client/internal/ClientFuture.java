@@ -34,6 +34,33 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
     this.isCancellable = isCancellable;
   }
 
+  private static <T extends @Nullable Object> ClientFuture<T> createRoot(
+      FutureRuntime runtime, @Nullable CommitGate gate, boolean isCancellable) {
+    ClientFuture<T> future = new ClientFuture<>(runtime, gate, isCancellable);
+    runtime.callListener().accept(future, gate);
+    return future;
+  }
+
+  /**
+   * Fails {@code result} on any thread. It gets {@code error} if the transaction of {@code gate}
+   * then never commits, and otherwise an unknown outcome.
+   */
+  static void failCall(
+      CompletableFuture<?> result, @Nullable CommitGate gate, RuntimeException error) {
+    if (result.isDone()) {
+      return;
+    }
+    RuntimeException failure = gate == null ? error : gate.abandonCall(error);
+    if (result instanceof ClientFuture<?> future) {
+      future.publishError(failure);
+    } else {
+      result.completeExceptionally(failure);
+    }
+    if (gate != null && failure.equals(error)) {
+      gate.runCancellationHandler();
+    }
+  }
+
   /** Wraps the result of a call that cannot lead to a commit. */
   static <T extends @Nullable Object> CompletableFuture<T> wrapCall(
       Session session, CompletableFuture<T> source) {
@@ -43,7 +70,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** Wraps a read. Its dependent stages may commit the transaction of {@code gate}. */
   static <T extends @Nullable Object> CompletableFuture<T> wrapRead(
       Session session, CompletableFuture<T> source, @Nullable CommitGate gate) {
-    ClientFuture<T> future = new ClientFuture<>(session.getFutureRuntime(), gate, false);
+    ClientFuture<T> future = createRoot(session.getFutureRuntime(), gate, false);
     source.handle(future::publishResult);
     return future;
   }
@@ -52,7 +79,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   static <S extends @Nullable Object, T extends @Nullable Object>
       CompletableFuture<T> wrapCancellable(
           Session session, CompletableFuture<S> source, CommitGate gate, Function<S, T> getter) {
-    ClientFuture<T> future = new ClientFuture<>(session.getFutureRuntime(), gate, true);
+    ClientFuture<T> future = createRoot(session.getFutureRuntime(), gate, true);
     source.handle(
         (value, error) -> {
           gate.recordEnd();
@@ -66,7 +93,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** Wraps a resource, which {@code closer} gets if the application has stopped waiting for it. */
   static <T> CompletableFuture<T> wrapResource(
       FutureRuntime runtime, CompletableFuture<T> source, Consumer<T> closer) {
-    ClientFuture<T> future = new ClientFuture<>(runtime, null, false);
+    ClientFuture<T> future = createRoot(runtime, null, false);
     source.whenComplete(
         (resource, error) -> {
           if (!future.publishResult(resource, error) && error == null) {
@@ -182,7 +209,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
     timer.thenAccept(
         isExpired -> {
           if (isExpired && !completion.getAsBoolean() && gate != null) {
-            publishError(gate.createTimeoutException());
+            publishError(gate.abandonAfterTimeout());
           }
         });
     return this;

@@ -51,6 +51,10 @@ final class CommitGate {
     committingId = null;
   }
 
+  synchronized boolean isCancelled() {
+    return isCancelled;
+  }
+
   /** Refuses later cancellations: a dependent stage may then have begun another transaction. */
   synchronized void recordEnd() {
     isEnded = true;
@@ -67,8 +71,20 @@ final class CommitGate {
     cancellationHandler.run();
   }
 
-  /** Returns the exception for a timeout of a future after {@link #tryCancel} has failed. */
-  synchronized Exception createTimeoutException() {
+  /**
+   * Refuses all later attempts. Returns {@code error}, or an unknown outcome if the present attempt
+   * may commit, whose id then decides the outcome of the call.
+   */
+  synchronized RuntimeException abandonCall(RuntimeException error) {
+    isCancelled = true;
+    return committingId == null
+        ? error
+        : new OutcomeUnknownException(committingId, String.valueOf(error.getMessage()));
+  }
+
+  /** Like {@link #abandonCall}, for a timeout of a future after {@link #tryCancel} has failed. */
+  synchronized Exception abandonAfterTimeout() {
+    isCancelled = true;
     return committingId == null
         ? new TimeoutException("a dependent stage timed out after the transaction had ended")
         : new OutcomeUnknownException(committingId, "the timeout of its future expired");

@@ -14,13 +14,12 @@ import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates sessions. Only this class knows about threads and sockets. */
+/** Creates sessions. Only this class and {@link LoopWatchdog} know about threads and sockets. */
 public final class DatabaseFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseFactory.class);
 
@@ -35,18 +34,12 @@ public final class DatabaseFactory {
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
-    LoopAccess access =
-        new LoopAccess(
-            loop::isLoopThread,
-            createCounterSource(loop),
-            loop::close,
-            createFutureRuntime(loop::isLoopThread));
     loop.execute(
         () ->
             openSession(
                 loop,
                 loop,
-                access,
+                createWatchedAccess(loop),
                 connectString,
                 options,
                 database,
@@ -59,6 +52,18 @@ public final class DatabaseFactory {
     }
   }
 
+  /** Must be called on {@code loop}. */
+  private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
+    return new LoopAccess(
+        loop::isLoopThread,
+        createCounterSource(loop),
+        loop::close,
+        new FutureRuntime(
+            loop::isLoopThread,
+            DatabaseFactory::startTimer,
+            LoopWatchdog.watchLoop(loop)::addCall));
+  }
+
   public static CompletableFuture<Database> connectOnLoop(
       EventLoop loop, Connector connector, ConnectString connectString, DatabaseOptions options) {
     if (options.tlsDirectory() != null) {
@@ -67,7 +72,12 @@ public final class DatabaseFactory {
     }
     CompletableFuture<Database> database = new CompletableFuture<>();
     Thread loopThread = Thread.currentThread();
-    FutureRuntime runtime = createFutureRuntime(() -> Thread.currentThread().equals(loopThread));
+    // No watchdog: the caller owns this thread, and its callbacks may run on no other.
+    FutureRuntime runtime =
+        new FutureRuntime(
+            () -> Thread.currentThread().equals(loopThread),
+            DatabaseFactory::startTimer,
+            (result, gate) -> {});
     LoopAccess access =
         new LoopAccess(() -> true, createCounterSource(connector), () -> {}, runtime);
     openSession(loop, connector, access, connectString, options, database, router -> {});
@@ -115,12 +125,9 @@ public final class DatabaseFactory {
     }
   }
 
-  private static FutureRuntime createFutureRuntime(BooleanSupplier isLoopThread) {
-    return new FutureRuntime(
-        isLoopThread,
-        delayNanos ->
-            new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS));
+  private static CompletableFuture<Boolean> startTimer(long delayNanos) {
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private static Supplier<NetworkCounters> createCounterSource(Connector connector) {

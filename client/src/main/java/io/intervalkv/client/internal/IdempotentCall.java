@@ -122,14 +122,17 @@ final class IdempotentCall<T extends @Nullable Object> {
     }
     TransactionOptions fenceOptions =
         new TransactionOptions(Duration.ofNanos(remainingNanos), null, null, null, options.tag());
-    return new TransactionRunner<ResultBuilder<T>>(session, fenceOptions)
-        .runAsync(
+    TransactionRunner<ResultBuilder<T>> fenceRunner =
+        new TransactionRunner<>(session, fenceOptions);
+    CompletableFuture<TransactionResult<ResultBuilder<T>>> fence =
+        fenceRunner.runAsync(
             attempt ->
                 readResultRow(attempt)
                     .thenApply(
                         row ->
-                            row.isPresent() ? replayRow(row.get()) : writeFence(attempt, failure)))
-        .exceptionallyCompose(fenceError -> createUnsettledFuture(failure));
+                            row.isPresent() ? replayRow(row.get()) : writeFence(attempt, failure)));
+    session.watchCall(fence, fenceRunner.getCommitGate());
+    return fence.exceptionallyCompose(fenceError -> createUnsettledFuture(failure));
   }
 
   private ResultBuilder<T> writeFence(Attempt attempt, Throwable failure) {

@@ -73,6 +73,17 @@ final class Session {
     return access.futureRuntime();
   }
 
+  /** Lets {@code result}, which is not a {@link ClientFuture}, fail while the loop is blocked. */
+  void watchCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
+    getFutureRuntime().callListener().accept(result, gate);
+  }
+
+  /** Waits for the internal result of a call that cannot lead to a commit. */
+  <T extends @Nullable Object> T awaitCall(CompletableFuture<T> result) {
+    watchCall(result, null);
+    return Futures.awaitResult(result);
+  }
+
   ShardRouter getRouter() {
     return router;
   }

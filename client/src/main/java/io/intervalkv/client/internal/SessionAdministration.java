@@ -39,7 +39,7 @@ final class SessionAdministration implements Administration, ToolAccess {
     Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
     CompletableFuture<ClusterMap> result = new CompletableFuture<>();
     session.submitOperation(result, () -> new NodeStateCall(session, result).sendRequest(request));
-    return Futures.awaitResult(result);
+    return session.awaitCall(result);
   }
 
   @Override
@@ -51,7 +51,7 @@ final class SessionAdministration implements Administration, ToolAccess {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     session.submitOperation(
         result, () -> new DiskConfirmation(nodeId, result).sendRequest(session));
-    Futures.awaitResult(result);
+    session.awaitCall(result);
   }
 
   @Override
@@ -64,7 +64,7 @@ final class SessionAdministration implements Administration, ToolAccess {
     CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
     session.submitOperation(
         result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
-    return Futures.awaitResult(result);
+    return session.awaitCall(result);
   }
 
   @Override

@@ -71,6 +71,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     if (session.isClosed()) {
       result.completeExceptionally(session.createClosedException());
     }
+    session.watchCall(result, gate);
     while (!result.isDone()) {
       Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
@@ -250,7 +251,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     chargedBudget = budget;
     long delayNanos = session.getLoop().getRandom().nextLong(backoffNanos);
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
-    if (delayNanos >= getRemainingNanos() || result.isDone()) {
+    if (delayNanos >= getRemainingNanos() || result.isDone() || gate.isCancelled()) {
       failWithAbort(aborted);
       return;
     }
