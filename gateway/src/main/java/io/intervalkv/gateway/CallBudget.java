@@ -20,6 +20,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
   /** Charged for each request and row besides its bytes, for the objects that represent it. */
   static final int OBJECT_OVERHEAD_BYTES = 128;
 
+  /** A refused call may receive this much, so that its answer can depend on its first request. */
+  private static final int MAX_REFUSED_BYTES = 16 << 10;
+
   private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
 
   private final int maxCallCount;
@@ -54,6 +57,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
   final class Account extends ServerStreamTracer {
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
+    private long receivedBytes;
     private int referenceCount = 1;
     private @Nullable RequestException refusal;
     private Consumer<RequestException> refusalHandler = _ -> {};
@@ -66,12 +70,22 @@ final class CallBudget extends ServerStreamTracer.Factory {
       }
     }
 
-    /** Sets a handler that runs on any thread, at most once, and must not block. */
+    /**
+     * Sets a handler that runs on any thread and must not block. It runs at the refusal, and again
+     * if {@link #canAwaitRequest} then becomes false.
+     */
     synchronized void setRefusalHandler(Consumer<RequestException> handler) {
       refusalHandler = handler;
       if (refusal != null) {
         handler.accept(refusal);
       }
+    }
+
+    /** Returns whether the call is refused for overload, but may receive its first request. */
+    synchronized boolean canAwaitRequest() {
+      return refusal != null
+          && refusal.getCode() == Code.OVERLOADED
+          && receivedBytes <= MAX_REFUSED_BYTES;
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */
@@ -138,7 +152,12 @@ final class CallBudget extends ServerStreamTracer.Factory {
     }
 
     @Override
-    public void inboundWireSize(long byteCount) {
+    public synchronized void inboundWireSize(long byteCount) {
+      boolean couldAwaitRequest = canAwaitRequest();
+      receivedBytes += byteCount;
+      if (couldAwaitRequest && !canAwaitRequest()) {
+        refusalHandler.accept(Objects.requireNonNull(refusal));
+      }
       chargeBytes(byteCount);
     }
 

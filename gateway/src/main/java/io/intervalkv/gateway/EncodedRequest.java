@@ -53,27 +53,31 @@ record EncodedRequest(ByteString bytes) {
   /** The fields of a message that are messages too, by their number in {@code gateway.proto}. */
   private record Schema(Map<Integer, Schema> messageFields) {
     static final Schema FLAT = new Schema(Map.of());
+    static final Schema OPTIONS =
+        new Schema(Map.of(TransactionOptions.IDEMPOTENCY_KEY_FIELD_NUMBER, FLAT));
     static final Schema TRANSACT =
         new Schema(
             Map.of(
                 TransactRequest.OPTIONS_FIELD_NUMBER,
-                    new Schema(Map.of(TransactionOptions.IDEMPOTENCY_KEY_FIELD_NUMBER, FLAT)),
+                OPTIONS,
                 TransactRequest.WRITES_FIELD_NUMBER,
-                    new Schema(
-                        Map.of(
-                            Write.KEY_FIELD_NUMBER,
-                            FLAT,
-                            Write.ADD_FIELD_NUMBER,
-                            FLAT,
-                            Write.DELETE_FIELD_NUMBER,
-                            FLAT)),
+                new Schema(
+                    Map.of(
+                        Write.KEY_FIELD_NUMBER,
+                        FLAT,
+                        Write.ADD_FIELD_NUMBER,
+                        FLAT,
+                        Write.DELETE_FIELD_NUMBER,
+                        FLAT)),
                 TransactRequest.READ_FIELD_NUMBER,
-                    new Schema(
-                        Map.of(Read.KEYS_FIELD_NUMBER, FLAT, Read.UPDATE_KEYS_FIELD_NUMBER, FLAT)),
+                new Schema(
+                    Map.of(Read.KEYS_FIELD_NUMBER, FLAT, Read.UPDATE_KEYS_FIELD_NUMBER, FLAT)),
                 TransactRequest.SCAN_FIELD_NUMBER,
-                    new Schema(Map.of(Scan.PARTITION_FIELD_NUMBER, FLAT)),
-                TransactRequest.COMMIT_FIELD_NUMBER, FLAT,
-                TransactRequest.ROLLBACK_FIELD_NUMBER, FLAT));
+                new Schema(Map.of(Scan.PARTITION_FIELD_NUMBER, FLAT)),
+                TransactRequest.COMMIT_FIELD_NUMBER,
+                FLAT,
+                TransactRequest.ROLLBACK_FIELD_NUMBER,
+                FLAT));
   }
 
   /**
@@ -83,6 +87,29 @@ record EncodedRequest(ByteString bytes) {
 
   Parsed<TransactRequest> parseTransact() {
     return parseMessage(TransactRequest.parser(), Schema.TRANSACT);
+  }
+
+  /** Parses only the options of a {@code TransactRequest}, up to its first malformed field. */
+  TransactionOptions extractOptions() {
+    TransactionOptions.Builder options = TransactionOptions.newBuilder();
+    try {
+      CodedInputStream input = bytes.newCodedInput();
+      int fieldCount = 0;
+      for (int tag; (tag = input.readTag()) != 0; ) {
+        if (WireFormat.getTagFieldNumber(tag) == TransactRequest.OPTIONS_FIELD_NUMBER
+            && fieldCount < MAX_FIELD_COUNT) {
+          ByteString field = input.readBytes();
+          fieldCount = countFields(field.newCodedInput(), Schema.OPTIONS, fieldCount + 1);
+          options.mergeFrom(TransactionOptions.parseFrom(field));
+        } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP
+            || !input.skipField(tag)) {
+          break;
+        }
+      }
+      return options.build();
+    } catch (IOException | RequestException invalidField) {
+      return options.build();
+    }
   }
 
   GetOutcomeRequest parseOutcomeQuery() {

@@ -40,6 +40,22 @@ final class Requests {
     if (message.getSnapshot()) {
       throw new IllegalArgumentException("a snapshot transaction cannot have an idempotency_key");
     }
+    return addIdempotencyKey(options, message);
+  }
+
+  /** Returns whether {@code message} has an idempotency key with which a stream can commit. */
+  static boolean hasValidIdempotencyKey(io.intervalkv.gateway.v1.TransactionOptions message) {
+    try {
+      return message.hasIdempotencyKey()
+          && !message.getSnapshot()
+          && addIdempotencyKey(TransactionOptions.DEFAULT, message).idempotencyKey() != null;
+    } catch (IllegalArgumentException invalidKey) {
+      return false;
+    }
+  }
+
+  private static TransactionOptions addIdempotencyKey(
+      TransactionOptions options, io.intervalkv.gateway.v1.TransactionOptions message) {
     return options.withIdempotencyKey(
         message.getIdempotencyKey().getScope(),
         message.getIdempotencyKey().getName(),

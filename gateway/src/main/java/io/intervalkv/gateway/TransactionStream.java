@@ -9,6 +9,7 @@ import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.gateway.v1.Committed;
@@ -49,6 +50,9 @@ final class TransactionStream implements GatewayCall {
     FENCING,
     CLOSED
   }
+
+  /** How long a refused stream waits for its first request, which may have an idempotency key. */
+  private static final Duration REFUSED_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   private final Database database;
   private final CallBudget.Account account;
@@ -99,10 +103,24 @@ final class TransactionStream implements GatewayCall {
       try {
         beginTransaction(request.parseTransact().message().getOptions());
       } catch (RuntimeException exception) {
-        failCall(exception);
+        refuseFirstRequest(request, exception);
       }
     }
     processRequests();
+  }
+
+  /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
+  private void refuseFirstRequest(EncodedRequest request, RuntimeException failure) {
+    if (!Requests.hasValidIdempotencyKey(request.extractOptions())) {
+      sendError(failure);
+      return;
+    }
+    var error = Responses.encodeError(failure);
+    reportFailure(
+        new OutcomeUnknownException(
+            TransactionId.createPlaceholder(database.getSessionToken().clusterId()),
+            "this stream wrote nothing, because it failed with %s: %s"
+                .formatted(error.getCode().name(), error.getMessage())));
   }
 
   @Override
@@ -127,6 +145,8 @@ final class TransactionStream implements GatewayCall {
       sendError(
           new RequestException(
               Code.OUTCOME_UNKNOWN, "the stream failed during the commit: " + failure));
+    } else if (state == State.NEW && account.canAwaitRequest()) {
+      timer.startTimeout(REFUSED_REQUEST_TIMEOUT, () -> sendError(failure));
     } else {
       rollBackStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     }
@@ -320,13 +340,22 @@ final class TransactionStream implements GatewayCall {
       transactionId = unknown.getTransactionId().toString();
       sendError(failure);
     } else if (state == State.FENCING) {
-      closeStream(responseAfterFence);
+      closeAfterFence(responseAfterFence);
     } else if (state == State.COMMITTING
         && Responses.encodeError(failure).getCode() == Code.FAILED) {
       failCall(failure); // For example, an internal error says nothing about the commit.
+    } else if (hasIdempotencyKey) {
+      closeAfterFence(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     } else {
       sendError(failure);
     }
+  }
+
+  private void closeAfterFence(TransactResponse.@Nullable Builder lastResponse) {
+    if (lastResponse != null && lastResponse.hasError()) {
+      lastResponse.setError(lastResponse.getError().toBuilder().setSettled(true));
+    }
+    closeStream(lastResponse);
   }
 
   /** Called after the first access, whose key then selects the id's home shard. */

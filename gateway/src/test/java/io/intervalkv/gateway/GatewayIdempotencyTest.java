@@ -6,6 +6,7 @@ import static io.intervalkv.gateway.TestGateway.createWrite;
 import static io.intervalkv.gateway.TestGateway.createWrites;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.TransactionId;
 import io.intervalkv.gateway.v1.Add;
 import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
@@ -14,7 +15,10 @@ import io.intervalkv.gateway.v1.Rollback;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
+import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.testkit.EmbeddedCluster;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,11 +81,49 @@ class GatewayIdempotencyTest {
   }
 
   @Test
+  void answersARepetitionAboveTheCallLimitWithAnUnknownOutcome() throws Exception {
+    try (TestGateway smallGateway = new TestGateway(CLUSTER, 1, 32 << 20)) {
+      TestGateway.Stream first = beginStream(smallGateway, "overload");
+      TransactRequest.Builder repetition =
+          createCommit().setOptions(createOptions("booking", "overload"));
+      assertUnknownOutcome(smallGateway.sendRequest(repetition), "limit of 1 calls");
+
+      // The gateway waits neither for a large first request, nor for a silent caller.
+      repetition.addWrites(createPut("large", "v".repeat(1 << 20)));
+      for (TransactResponse response :
+          List.of(smallGateway.sendRequest(repetition), smallGateway.openStream().readResponse())) {
+        assertErrorCode(response, Code.OVERLOADED);
+        assertThat(response.getError().getSettled()).isFalse();
+      }
+      first.call().halfClose();
+    }
+  }
+
+  @Test
+  void answersAnInvalidRepetitionWithAnUnknownOutcomeUnlessItHasFenced() throws Exception {
+    TransactionOptions options = createOptions("booking", "invalid").build();
+    assertUnknownOutcome(
+        gateway.sendRequest(createCommit().setOptions(options.toBuilder().setTimeoutMs(999_999))),
+        "INVALID_REQUEST: timeout_ms");
+    assertUnknownOutcome(
+        gateway.sendRequest(
+            createCommit()
+                .setOptions(options)
+                .addAllWrites(Collections.nCopies(400_000, Write.getDefaultInstance()))),
+        "LIMIT_EXCEEDED");
+    TransactResponse fenced =
+        gateway.sendRequest(createCommit(createWrite("no mutation")).setOptions(options));
+    assertErrorCode(fenced, Code.INVALID_REQUEST);
+    assertThat(fenced.getError().getSettled()).isTrue();
+  }
+
+  @Test
   void requiresAScopeAndSeparatesScopes() throws Exception {
     TransactResponse refusal =
         gateway.sendRequest(createCommit().setOptions(createOptions("", "id")));
     assertErrorCode(refusal, Code.INVALID_REQUEST);
     assertThat(refusal.getError().getMessage()).contains("scope");
+    assertThat(refusal.getError().getSettled()).isFalse();
     for (String scope : new String[] {"booking", "billing"}) {
       TransactResponse response =
           gateway.sendRequest(createCommit().setOptions(createOptions(scope, "id")));
@@ -107,6 +149,13 @@ class GatewayIdempotencyTest {
 
   private static TransactRequest.Builder createRollback() {
     return TransactRequest.newBuilder().setRollback(Rollback.getDefaultInstance());
+  }
+
+  private static void assertUnknownOutcome(TransactResponse response, String expectedCause) {
+    assertErrorCode(response, Code.OUTCOME_UNKNOWN);
+    assertThat(response.getError().getSettled()).isFalse();
+    assertThat(response.getError().getMessage()).contains(expectedCause);
+    assertThat(TransactionId.parse(response.getTransactionId()).isPlaceholder()).isTrue();
   }
 
   private static void assertErrorCode(TransactResponse response, Code expectedCode) {
