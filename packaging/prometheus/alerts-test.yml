@@ -281,3 +281,15 @@ tests:
           - exp_labels: {job: intervalkv, severity: critical}
             exp_annotations:
               summary: "The cluster refuses applications until a restore is complete. Run 'intervalkv status'."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_unconfirmed_replicas{job="intervalkv"}', values: 0x3 4x5}
+      - {series: 'intervalkv_unconfirmed_replicas{job="intervalkv-ok"}', values: 0x4 4 0x3}
+    alert_rule_test:
+      - {alertname: IntervalKvDiskUnconfirmed, eval_time: 4m}
+      - alertname: IntervalKvDiskUnconfirmed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: critical}
+            exp_annotations:
+              summary: "Shards wait for a missing member, or for 'intervalkv node confirm-disk'. Run 'intervalkv status'."

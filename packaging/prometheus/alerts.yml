@@ -77,6 +77,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node has found damaged files. Read its log, and check its disk."
+      - alert: IntervalKvDiskUnconfirmed
+        expr: intervalkv_unconfirmed_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards wait for a missing member, or for 'intervalkv node confirm-disk'. Run 'intervalkv status'."
       - alert: IntervalKvDiskSlow
         expr: max without (loop) (intervalkv_storage_delay_seconds) > 0.012
         for: 5m

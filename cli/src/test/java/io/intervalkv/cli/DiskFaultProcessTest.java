@@ -83,6 +83,10 @@ class DiskFaultProcessTest {
       cluster.getNodes().forEach(NodeProcess::kill);
       cluster.getNodes().subList(0, 2).forEach(NodeProcess::start);
       waitUntil(WAIT_TIMEOUT, () -> countUnconfirmedReplicas(database) == 2 * (SHARD_COUNT + 1));
+      assertThat(
+              HttpProbe.fetchPath(cluster.getNodes().getFirst().getAddress().port(), "/metrics")
+                  .body())
+          .contains("intervalkv_unconfirmed_replicas " + (SHARD_COUNT + 1));
 
       String addresses = cluster.getConnectString();
       assertThat(Commands.runCommand("status", "--connect=" + addresses, "--timeout=2").getStdout())

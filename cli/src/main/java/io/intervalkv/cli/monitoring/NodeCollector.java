@@ -289,6 +289,10 @@ final class NodeCollector {
         "damaged_stores",
         "Logs and state databases whose known damage is not repaired yet.",
         (double) counters.getOrDefault(CounterNames.DAMAGED_STORES, 0L));
+    metrics.addGauge(
+        "unconfirmed_replicas",
+        "Replicas whose shards wait for a missing member, or for 'node confirm-disk'.",
+        (double) counters.getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L));
     metrics.addCounters(
         "scrubbed_bytes",
         "File content that the scrub has verified.",
