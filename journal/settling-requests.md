@@ -59,3 +59,29 @@ A second reader found three counterexamples.
 | A repetition on a closed session, as after a `close` that made the first call's outcome unknown | `IllegalStateException`, which means "has not committed" | `UnsettledRequestException`. A retry loop without a deadline now never ends on that session; a wrong answer is worse |
 | The decoder of a stored result throws | Its own exception, for a committed request | The same exception as the cause of an `UnsettledRequestException` |
 | A third attempt polls one range every 30 ms for 3 s | Each scan counted as progress, and a writer waited 3,512 ms. Behind a sleeping body it waited 310 ms, its own commit included | A repeated range neither claims nor renews |
+
+## A blocked event loop
+
+`allOf(...).join()` in a body deadlocked its session, timers included.
+
+| Option | Result |
+|---|---|
+| Run the loop in a `ForkJoinPool` that refuses to block | Not built. It would also fail every short wait for an unrelated future, such as another session's commit, and misses latches |
+| Only interrupt the thread | `join` ignores interrupts |
+| Close the session | One slow callback would end it permanently |
+| Fail the open calls from another thread, through their `CommitGate` | Chosen. It costs a lock and one small record per call. One thread reads each loop's thread state four times a second |
+
+The watchdog cannot see which future the loop waits for, so it fails the newest calls first. `connectOnLoop` has none: its callers rely on callbacks on their own thread.
+
+This work exposed a fault of `orTimeout`. It named the committing attempt, but the runner retried after that attempt's abort. `getOutcome` then answered "aborted" for a call that
+committed. The gate now refuses later attempts.
+
+## Refusals of the gateway
+
+`OVERLOADED` for a repetition read as "not booked". An error without a fence is now `OUTCOME_UNKNOWN`, so a refused stream waits for its first request. That wait must be bounded,
+or refused streams would hold 20 MiB each. For the remaining streams, and for invalid keys, `Error.settled` is false, its default.
+
+## Calls that outlive a fence
+
+A call could stop when it sees a fence that is newer than its first read. But a call whose first read follows the fence looks like a later repetition, so that closes
+only part of the gap. And the fence of an abandoned stream would fail the live repetition that replaced it. We kept the retry, and the manual states when a failure is final.
