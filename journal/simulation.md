@@ -130,3 +130,20 @@ never corrected its time while those arrived in different ticks. The confirmatio
 That window is shorter than the idle tick of 500 ms. With samples 100 and 400 ms after each tick, a `ClusterClock` with a slow local clock kept
 its own time for all 60 s of a trial, and corrected it 260 ms after the ticks returned to 10 ms. A window of 1 s would cover idle loops, but
 lets older samples confirm a step, which cannot be undone. It was left, because load ends the error and a logged time limits it.
+
+## Repairs of damaged states that did not end
+
+Nine seeds ended with "the placement does not converge", and admissions were suspected. In all of them a state store was still damaged after 60 s.
+Each fix was tried alone, as patched classes on the failing build, because any other change alters what a seed does.
+
+| Seeds | Cause | Fix and test |
+|---|---|---|
+| 1001257, 1011569, 1012304 and 1013661 on `1008367`; 108712 and 109316 on `d994b38` | Each step of a rewrite copied a fixed amount from a new snapshot, so it had to pass the outcomes and queue records that the load appended. The loop's damaged replicas refused snapshots meanwhile | A step also copies as many bytes as the store has written since the previous one. `StoreRewriteTest` |
+| 1005946, 1011569 and 1013236 on `1008367`; 105686 on `d994b38` | The first scrub pass after a rewrite skipped the state, and counted as complete. Later damage was found after 65 s instead of 35 s | The pass starts at the new database's first file. `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` |
+
+The first fix alone passed all six seeds of `1008367`, but three needed over 66 simulated seconds, which revealed the second cause. One snapshot for the
+whole copy was not built: it retains obsolete data on a disk that already holds two databases, and a busy writer would still starve the copy.
+Pacing instead lowers the throughput of a saturated writer during a repair; that was not measured.
+
+Seeds 1001917, 1009408 and 1012870 on `1008367` reported a pin that expired early. In each, a deposed leader refused to renew a pin that its successor had
+created. All three passed with a barrier before only that refusal.
