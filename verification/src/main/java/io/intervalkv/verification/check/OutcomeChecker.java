@@ -74,6 +74,17 @@ final class OutcomeChecker {
             ViolationKind.WRONG_REPLAY, response + " differs from the request's commit: " + commit);
       }
     }
+    for (Event.Fence fence : history.getEvents(Event.Fence.class)) {
+      findings.addCount("fence_count", 1);
+      ResolvedAttempt commit = commitsByRequest.get(fence.requestId());
+      if (commit != null
+          && (fence.attemptId() == Event.Fence.ALL_ATTEMPTS
+              || fence.attemptId() == commit.attempt.id())) {
+        findings.addViolation(
+            ViolationKind.COMMIT_AFTER_FAILURE,
+            fence + " contradicts the request's commit: " + commit);
+      }
+    }
     for (Event.RestoredResponse response : history.getEvents(Event.RestoredResponse.class)) {
       findings.addCount("restored_replay_count", response.attemptId() == 0 ? 0 : 1);
       ResolvedAttempt commit = commitsByRequest.get(response.requestId());

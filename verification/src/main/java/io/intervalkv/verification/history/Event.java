@@ -12,6 +12,7 @@ public sealed interface Event
     permits Attempt,
         Event.OutcomeQuery,
         Event.Response,
+        Event.Fence,
         Event.RestoredResponse,
         Event.Placement,
         Event.ReplicaComparison,
@@ -33,6 +34,16 @@ public sealed interface Event
   /** What a call with an idempotency key returned: the id and the version of an attempt. */
   record Response(long requestId, long attemptId, long version, boolean isReplayed)
       implements Event {}
+
+  /**
+   * A call with an idempotency key reported that its request has not committed.
+   *
+   * @param attemptId an attempt whose body had run before that call began, or {@link #ALL_ATTEMPTS}
+   *     if the call was the request's last, and began after all others had ended
+   */
+  record Fence(long requestId, long attemptId) implements Event {
+    public static final long ALL_ATTEMPTS = 0;
+  }
 
   /**
    * What a call with an idempotency key returned in a cluster that was restored from a backup.

@@ -10,6 +10,7 @@ import io.intervalkv.gateway.v1.GatewayGrpc;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
 import io.intervalkv.gateway.v1.GetOutcomeResponse;
 import io.intervalkv.gateway.v1.IdempotencyKey;
+import io.intervalkv.gateway.v1.Rollback;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.verification.history.Attempt;
@@ -92,7 +93,8 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
     return new Result(
         response,
         results.stream().anyMatch(result -> !result.attempt().reads().isEmpty()),
-        abortResponse.getError().getCode() == Code.IDEMPOTENCY_MISMATCH);
+        abortResponse.getError().getCode() == Code.IDEMPOTENCY_MISMATCH,
+        abortResponse.hasRolledBack() || abortResponse.getError().getSettled());
   }
 
   /** Half of the snapshots have no token. Such a one has no session, and is fresh on every key. */
@@ -174,7 +176,7 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
         new RecordedTransaction(session, call.invocation(), call.stream(), call.beginNanos());
     call.stream().setCommitResult(Long.toString(transaction.getId()));
     try {
-      transaction.runBody(request);
+      runBody(transaction, request);
       CommitResult result =
           transaction.writes.isEmpty() ? new CommitResult.NoWrites() : finisher.apply(transaction);
       Attempt attempt = session.recordAttempt(transaction.createAttempt(result));
@@ -189,6 +191,17 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
       return new AttemptResult(
           session.recordAttempt(transaction.createAttempt(rejection.getResult())),
           TransactResponse.getDefaultInstance());
+    }
+  }
+
+  private static void runBody(
+      RecordedTransaction transaction, Request<RecordedTransaction> request) {
+    try {
+      transaction.runBody(request);
+    } catch (RollbackException rollback) {
+      transaction.rollback();
+      throw new GatewayStream.AttemptAbortedException(
+          TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()).build());
     }
   }
 

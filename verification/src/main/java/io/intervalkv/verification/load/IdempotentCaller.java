@@ -12,8 +12,17 @@ interface IdempotentCaller {
    *
    * @param response null after a failure
    * @param isMismatch whether the failure said that the key was used with other content
+   * @param isFenced whether the failure said that the request has not committed, and that no
+   *     earlier attempt can
    */
-  record Result(Event.@Nullable Response response, boolean hasRunBody, boolean isMismatch) {}
+  record Result(
+      Event.@Nullable Response response,
+      boolean hasRunBody,
+      boolean isMismatch,
+      boolean isFenced) {}
+
+  /** Thrown by a body to end its call without a commit. */
+  final class RollbackException extends RuntimeException {}
 
   /** Records the attempts of the call. The result that a commit stores is the attempt's id. */
   Result callWithKey(

@@ -5,15 +5,23 @@ import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Repeats requests that have an idempotency key, and records the responses. Thread-safe. */
 final class IdempotentRequests {
   private static final byte[] CONTENT = {1};
   private static final byte[] OTHER_CONTENT = {2};
   private static final int MAX_RESTORED_REQUEST_COUNT = 500;
+
+  /** A slower repetition races with the commit that it should fence. */
+  private static final int MAX_COMMIT_DELAY_MILLIS = 20;
 
   private final String namespace;
   private final Recorder recorder;
@@ -34,8 +42,8 @@ final class IdempotentRequests {
     requestIds.add(requestId);
     Thread duplicate =
         Threads.startThread(recorder, () -> sendRequest(second, request, requestId, false));
-    boolean isCommitted = sendRequest(first, request, requestId, false);
-    if (sendRequest(third, request, requestId, isCommitted)) {
+    boolean isCommitted = sendRequest(first, request, requestId, false).response() != null;
+    if (sendRequest(third, request, requestId, isCommitted).response() != null) {
       IdempotentCaller.Result result =
           first.callWithKey(request, requestId, getKeyName(requestId), OTHER_CONTENT);
       if (result.response() != null || result.hasRunBody()) {
@@ -46,11 +54,55 @@ final class IdempotentRequests {
   }
 
   /**
-   * Returns whether the call got a result.
+   * Sends one request from {@code first}, and two repetitions that roll back from {@code second}:
+   * one before the first attempt commits, and one after all other calls have ended.
+   */
+  void fenceRequest(
+      Request<RecordedTransaction> request,
+      long requestId,
+      IdempotentCaller first,
+      IdempotentCaller second) {
+    requestIds.add(requestId);
+    Request<RecordedTransaction> rollback =
+        request.withBody(
+            _ -> {
+              throw new IdempotentCaller.RollbackException();
+            });
+    LongConsumer repetition =
+        attemptId -> {
+          if (sendRequest(second, rollback, requestId, false).isFenced()) {
+            recorder.record(new Event.Fence(requestId, attemptId));
+          }
+        };
+    List<Thread> threads = new ArrayList<>();
+    Consumer<RecordedTransaction> bodyEnd =
+        transaction -> {
+          if (!threads.isEmpty()) {
+            rollback.body().accept(transaction);
+          }
+          CompletableFuture<Boolean> repetitionEnd = new CompletableFuture<>();
+          threads.add(
+              Threads.startThread(
+                  recorder,
+                  () -> {
+                    repetition.accept(transaction.getId());
+                    repetitionEnd.complete(true);
+                  }));
+          repetitionEnd
+              .completeOnTimeout(false, MAX_COMMIT_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
+        };
+    sendRequest(first, request.withBody(request.body().andThen(bodyEnd)), requestId, false);
+    Threads.joinAll(threads);
+    repetition.accept(Event.Fence.ALL_ATTEMPTS);
+  }
+
+  /**
+   * Makes one call, and records its response.
    *
    * @param isCommitted whether an earlier call for the request has returned a result
    */
-  private boolean sendRequest(
+  private IdempotentCaller.Result sendRequest(
       IdempotentCaller caller,
       Request<RecordedTransaction> request,
       long requestId,
@@ -67,7 +119,7 @@ final class IdempotentRequests {
     if (response != null) {
       recorder.record(response);
     }
-    return response != null;
+    return result;
   }
 
   /** Repeats a sample of all requests in a cluster that holds the backup of {@code version}. */

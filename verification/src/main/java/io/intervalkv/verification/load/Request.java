@@ -15,4 +15,8 @@ record Request<T extends RecordedView>(
   Request(String workload, Duration timeout, Consumer<T> body) {
     this(workload, timeout, null, body);
   }
+
+  Request<T> withBody(Consumer<T> newBody) {
+    return new Request<>(workload, timeout, tokenSource, newBody);
+  }
 }

@@ -42,6 +42,12 @@ final class RequestMix {
           pickIdempotentCaller(random),
           pickIdempotentCaller(random),
           pickIdempotentCaller(random));
+    } else if (percentile < 11) {
+      idempotentRequests.fenceRequest(
+          createRequest(Workloads.IDEMPOTENT, random),
+          session.createId(),
+          pickIdempotentCaller(random),
+          pickIdempotentCaller(random));
     } else {
       Request<RecordedTransaction> request = createRequest(Workloads.pickWorkload(random), random);
       if (percentile < 36) {

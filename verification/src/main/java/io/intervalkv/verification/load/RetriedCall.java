@@ -30,6 +30,7 @@ final class RetriedCall {
 
   private @Nullable RecordedTransaction lastAttempt;
   private int bodyRunCount;
+  private boolean isOutcomeUnknown;
 
   RetriedCall(Session session, Request<RecordedTransaction> request, long requestId) {
     this.session = session;
@@ -74,10 +75,11 @@ final class RetriedCall {
                   Long.parseLong(result.value()),
                   result.commitVersion().orElse(0),
                   result.isReplayed());
-      return new IdempotentCaller.Result(response, bodyRunCount > 0, false);
+      return new IdempotentCaller.Result(
+          response, bodyRunCount > 0, false, response == null && !isOutcomeUnknown);
     } catch (IdempotencyMismatchException mismatch) {
       finishAttempt(Status.ABORTED, 0);
-      return new IdempotentCaller.Result(null, bodyRunCount > 0, true);
+      return new IdempotentCaller.Result(null, bodyRunCount > 0, true, false);
     }
   }
 
@@ -97,12 +99,15 @@ final class RetriedCall {
     } catch (TransactionAbortedException
         | DatabaseUnavailableException
         | KeyOverloadedException
+        | IdempotentCaller.RollbackException
         | UnsettledRequestException failure) {
+      isOutcomeUnknown = failure instanceof UnsettledRequestException;
       finishAttempt(Status.ABORTED, 0);
     } catch (CounterException rejection) {
       session.recordAttempt(
           Objects.requireNonNull(lastAttempt).createAttempt(rejection.getResult()));
     } catch (OutcomeUnknownException unknown) {
+      isOutcomeUnknown = true;
       finishAttempt(Status.UNKNOWN, 0);
     }
     return null;

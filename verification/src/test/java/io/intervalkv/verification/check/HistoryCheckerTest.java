@@ -2,6 +2,7 @@ package io.intervalkv.verification.check;
 
 import static io.intervalkv.verification.history.ViolationKind.ABORTED_READ;
 import static io.intervalkv.verification.history.ViolationKind.BOUND_EXCEEDED;
+import static io.intervalkv.verification.history.ViolationKind.COMMIT_AFTER_FAILURE;
 import static io.intervalkv.verification.history.ViolationKind.CORRUPT_VALUE;
 import static io.intervalkv.verification.history.ViolationKind.DEPENDENCY_CYCLE;
 import static io.intervalkv.verification.history.ViolationKind.DOUBLE_BOOKING;
@@ -475,6 +476,24 @@ class HistoryCheckerTest {
         .addRead("y", second)
         .setSnapshot(Read.NO_VERSION, false, 1);
     assertViolations(INCONSISTENT_READ, DEPENDENCY_CYCLE);
+  }
+
+  @Test
+  void rejectsTheCommitOfAFencedAttemptButNotOfALaterOne() {
+    AttemptBuilder commit = record.addCommit(10).addPut("x", 1).setRequestId(7);
+    record.addEvent(new Event.Fence(7, commit.id + 1));
+    assertViolations();
+    record.addEvent(new Event.Fence(7, commit.id));
+    assertViolations(COMMIT_AFTER_FAILURE);
+  }
+
+  @Test
+  void rejectsAnyCommitOfARequestWhoseLastCallFailedDefinitely() {
+    record.addCommit(10).addPut("x", 1).setRequestId(7);
+    record.addEvent(new Event.Fence(8, Event.Fence.ALL_ATTEMPTS));
+    assertViolations();
+    record.addEvent(new Event.Fence(7, Event.Fence.ALL_ATTEMPTS));
+    assertViolations(COMMIT_AFTER_FAILURE);
   }
 
   @Test

@@ -103,7 +103,7 @@ class AnomalyDetectionTest {
   void rejectsCallerThatIgnoresIdempotencyKey() throws IOException {
     IdempotentCaller caller =
         (_, _, _, _) ->
-            new IdempotentCaller.Result(new Event.Response(7, 1, 10, false), true, false);
+            new IdempotentCaller.Result(new Event.Response(7, 1, 10, false), true, false, false);
     new IdempotentRequests("test", recorder).repeatRequest(REQUEST, 7, caller, caller, caller);
     // The third call runs the body, and the fourth accepts other content.
     assertAnomalies(WRONG_REPLAY, WRONG_REPLAY);
@@ -111,9 +111,10 @@ class AnomalyDetectionTest {
 
   @Test
   void rejectsMismatchForEqualContent() throws IOException {
-    IdempotentCaller failingCaller = (_, _, _, _) -> new IdempotentCaller.Result(null, true, false);
+    IdempotentCaller failingCaller =
+        (_, _, _, _) -> new IdempotentCaller.Result(null, true, false, false);
     IdempotentCaller refusingCaller =
-        (_, _, _, _) -> new IdempotentCaller.Result(null, false, true);
+        (_, _, _, _) -> new IdempotentCaller.Result(null, false, true, false);
     new IdempotentRequests("test", recorder)
         .repeatRequest(REQUEST, 7, failingCaller, failingCaller, refusingCaller);
     assertAnomalies(WRONG_REPLAY);
