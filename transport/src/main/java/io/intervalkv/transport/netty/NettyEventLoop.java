@@ -297,6 +297,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         // A queued task keeps the next iteration from waiting for input.
         execute(() -> {});
       }
+      // A task that resumes or writes a socket can cause a read.
+      handoff.submitBatches();
       afterRunningAllTasks();
       finishedBusyNanos = getBusyNanos();
       busyStartNanos = 0;
