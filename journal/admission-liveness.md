@@ -22,3 +22,11 @@ never commit. After a unanimous election, the same happened if the majority that
 | Step down after a timeout | Not built. The shard would wait for that timeout, and then for an election timeout |
 | Let a follower send the snapshot | Not built. It needs a second transfer protocol, and the shard would not serve during the transfer |
 | Send `TimeoutNow` to a voter that has a usable state and the whole log | Chosen. That voter can win the same election, and can send snapshots. No quorum rule changes |
+
+## Second reading of the rules for replaced processes
+
+A leader kept a member's vote floor from the last heartbeat response, but its credential from the last response of any kind. The floor of a replaced
+process thus counted for its successor, which had promised nothing. The floor is now forgotten when the credential changes (`ReplacedProcessTest`).
+
+The random Raft test restarts each replaced process, which would hide a healthy process that stops wrongly. It now fails if a process is
+replaced although no second one ran at the same time.

@@ -61,6 +61,8 @@ final class FollowerProgress {
   }
 
   void recordResponse(Credential senderCredential, long matchIndex) {
+    // The vote floor of one process does not bind another.
+    isVoteFloorRaised = isVoteFloorRaised && senderCredential.equals(credential);
     credential = senderCredential;
     reportedIndex = matchIndex;
     lastResponseNanos = context.clockNanos;

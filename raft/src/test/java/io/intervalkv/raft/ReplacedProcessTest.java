@@ -2,6 +2,9 @@ package io.intervalkv.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.raft.RaftMessage.AppendResponse;
+import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
+import io.intervalkv.raft.RaftMessage.VoteResponse;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,40 @@ class ReplacedProcessTest {
 
     cluster.routeToDuplicate(original.id, List.of());
     cluster.waitUntilApplied(restarted, index);
+  }
+
+  @Test
+  void raisesNoVoteFloorForItsSuccessor() {
+    Credential originalCredential = original.getAdmittedCredential();
+    SimulatedMember replacement =
+        cluster.duplicateMember(original, cluster.createLostDisk(original.id));
+    cluster.waitUntil(() -> !replacement.replica.isRecovering());
+    Credential replacementCredential = replacement.getAdmittedCredential();
+    cluster.dropFilter =
+        envelope ->
+            envelope.senderId() == original.id
+                && !(envelope.receiverId() == leader.id
+                    && envelope.message() instanceof VoteResponse);
+    cluster.restartMember(thirdMember);
+    RaftReplica newLeader = cluster.restartMember(leader).replica;
+    cluster.waitUntil(() -> newLeader.getRole() == RaftRole.LEADER);
+    long term = newLeader.getTerm();
+
+    for (RaftMessage response :
+        List.of(
+            new HeartbeatResponse(term, originalCredential, 0, false, true),
+            new AppendResponse(term, replacementCredential, 0))) {
+      newLeader.handleMessage(original.id, response);
+      cluster.runFor(20);
+      assertThat(newLeader.getCommitIndex())
+          .as("after %s", response)
+          .isLessThan(newLeader.getLastIndex());
+    }
+
+    newLeader.handleMessage(
+        original.id, new HeartbeatResponse(term, replacementCredential, 0, false, true));
+    cluster.runFor(20);
+    assertThat(newLeader.getCommitIndex()).isEqualTo(newLeader.getLastIndex());
   }
 
   /** The process counts in no quorum, so the group would wait for it without a visible cause. */

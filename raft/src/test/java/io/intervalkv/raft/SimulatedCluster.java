@@ -91,6 +91,7 @@ final class SimulatedCluster {
   SimulatedMember startMember(int id, SimulatedDisk disk) {
     SimulatedMember member = new SimulatedMember(this, id, disk);
     members.put(id, member);
+    member.hasOverlapped = hasDuplicate(id);
     if (isConfirmingDisks) {
       confirmDiskIfIntact(member);
     }
@@ -127,6 +128,7 @@ final class SimulatedCluster {
   /** Starts a second process of {@code member}, which receives all its messages. */
   SimulatedMember duplicateMember(SimulatedMember member, SimulatedDisk disk) {
     duplicates.put(member.id, member);
+    member.hasOverlapped = true;
     contestedIds.set(member.id, member.replica.isRecovering());
     routeToDuplicate(member.id, List.of());
 

@@ -19,6 +19,10 @@ final class SimulatedMember implements RaftHost {
   boolean isApplyBlocked;
   boolean isConnectionFull;
   boolean avoidsLeadership;
+
+  /** Whether another process of the member has run at the same time as this one. */
+  boolean hasOverlapped;
+
   Consumer<LogEntry> applyListener = _ -> {};
 
   private final SimulatedCluster cluster;
@@ -48,10 +52,16 @@ final class SimulatedMember implements RaftHost {
 
   /** Evaluates a report of {@code other}, as the server does. */
   boolean isReplacedAccordingTo(SimulatedMember other) {
-    return replica.isReplacedBy(
-        other.replica.getMembership(),
-        other.replica.getLastPosition(),
-        other.replica.getCommitIndex());
+    boolean isReplaced =
+        replica.isReplacedBy(
+            other.replica.getMembership(),
+            other.replica.getLastPosition(),
+            other.replica.getCommitIndex());
+    requireTrue(
+        hasOverlapped || !isReplaced,
+        "replaced without a second process according to member",
+        other.id);
+    return isReplaced;
   }
 
   /** Makes the state machine durable, possibly ahead of the log. */
@@ -153,9 +163,9 @@ final class SimulatedMember implements RaftHost {
     cluster.recoveryCount++;
   }
 
-  /** A delayed message of an earlier process can also cause this. */
   @Override
   public void onReplaced() {
+    requireTrue(hasOverlapped, "replaced without a second process in term", replica.getTerm());
     notifications.add("replaced");
     scheduleTask(
         1,

@@ -128,7 +128,13 @@ class DamagedReplicaTest {
     cluster.getScheduler().advanceTime(Duration.ofMillis(200));
     nodes.forEach(SimulatedNode::kill);
     SHARD_IDS.forEach(shardId -> corruptLogEntry(nodes.get(shardId - 1), shardId));
-    nodes.forEach(SimulatedNode::start);
+    for (SimulatedNode node : nodes) {
+      node.start();
+      InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+      cluster.waitUntil(
+          "the copy of the log that has lost entries",
+          () -> log.listFiles().stream().anyMatch(name -> name.startsWith("damaged-")));
+    }
 
     verifyRecovery();
   }
