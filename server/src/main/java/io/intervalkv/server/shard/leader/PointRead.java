@@ -188,13 +188,15 @@ final class PointRead extends ReadOperation implements Encodable {
   }
 
   private ReadResult createResult(StoredRow row) {
-    if (row.isAbsent() && row.version() <= coordinator.getGcVersion()) {
-      // Equal to the result after the tombstone is deleted.
-      return new ReadResult(null, 0, coordinator.getGcVersion(), getVersion());
-    }
+    // A collectable tombstone gives the same result as after its deletion.
+    boolean isCollectable = row.isAbsent() && row.version() <= coordinator.getGcVersion();
+    long writeVersion = isCollectable ? 0 : row.version();
     // A row above the barrier is valid at its own version, whatever follows it.
     return new ReadResult(
-        row.value(), row.version(), row.version(), Math.max(row.version(), getVersion()));
+        row.value(),
+        writeVersion,
+        isCollectable ? coordinator.getGcVersion() : writeVersion,
+        Math.max(writeVersion, getVersion()));
   }
 
   /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */

@@ -79,8 +79,7 @@ public final class ShardStateMachine {
   public void applyCommand(long index, byte[] payload) {
     BinaryReader reader = new BinaryReader(payload);
     while (reader.hasRemaining()) {
-      // Nearly all commands have one of these two types, which are applied without a command
-      // object.
+      // Nearly all commands have one of these two types.
       switch (payload[reader.getPosition()]) {
         case ShardCommand.ACCEPT_TAG -> applyAccept(payload, reader);
         case ShardCommand.FINISH_TAG -> applyFinish(reader);
