@@ -90,7 +90,7 @@ final class ReplicaCheck {
     } else if (!isConfirmationRequired && nowNanos - waitStartNanos >= CONFIRMATION_DELAY_NANOS) {
       isConfirmationRequired = true;
       LOGGER.warn(
-          "Shard {} waits for an unreachable member, because this node has restarted. See 'intervalkv status'",
+          "Shard {} waits for an unreachable member, or for one that has no replica of it yet, because this node has restarted. See 'intervalkv status'",
           shardId);
     }
   }
