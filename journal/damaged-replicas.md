@@ -40,6 +40,30 @@ written after each flush and before the log is truncated. Its existence also tel
 
 With one replica per shard, a rewrite would drop the readable rows of the only copy. Such a node still stops, and its scrub only reports.
 
+## One bit cost all replicas
+
+On nine machines, 5 of 16 repairs after random bit flips lost 12 or more replicas of a loop. The search for namespaces was the first suspect, but
+three of the five were in the properties or the metaindex, without which a table does not open. And one block of a small table does hold entries of all replicas.
+
+The store of `BitFlipRepairTest` has 12 replicas, 4 namespaces, 8 tables and 2 blob files. The lost replicas in 300 flips:
+
+| Part | Flips | Before | After |
+|---|---|---|---|
+| Data block of rows, with entries of 3 or 4 replicas | 30 | Exactly those in 20; all 12 in 10 | 0 |
+| Data block of metadata | 30 | 2 or 3 in 15; all 12 in 15 | 0 |
+| The only data block of outcomes or of blob references | 60 | 11 or 12 | 0 |
+| Filter, index, range deletions, properties, metaindex | 80 | 0 in 16; 11 or 12 in 64 | 0 |
+| Table footer | 40 | 11 or 12 | 0 |
+| Blob header or footer | 20 | 11 | 0 |
+| Blob record | 40 | 1 | 1 |
+
+Exact attribution of data blocks would have improved about 10 of these, and is unsafe where a block may hide a namespace. So `BitFlipCorrector` restores the file before a
+replica is declared lost. The manifest has each table's CRC-32C, which locates one bit in up to 256 MiB. Random damage of a 64 MiB table imitates one bit in 1 of 8
+cases, so the block checksums, which use another function, must confirm the result. The copy still follows, and still decides which replicas are intact.
+
+Wider damage, and tables of 0.1.0, which have no file checksum, cost what the column "Before" shows. So does the compression type in a blob header, which RocksDB caches
+unchecked. A first measurement was too favorable, because copies of a table share their keys in the block cache.
+
 ## The log
 
 A running node needs nothing from a damaged segment: unapplied entries are in memory. It flushes and releases the segment.

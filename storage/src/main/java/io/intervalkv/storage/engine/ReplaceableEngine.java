@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine;
 
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import java.util.Objects;
@@ -191,6 +192,11 @@ public final class ReplaceableEngine implements StorageEngine {
   @Override
   public void checkFiles() {
     useEngine(StorageEngine::checkFiles);
+  }
+
+  @Override
+  public boolean correctDamage(CorruptStorageException error) {
+    return callEngine(engine -> engine.correctDamage(error));
   }
 
   @Override

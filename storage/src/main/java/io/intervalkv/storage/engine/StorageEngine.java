@@ -59,6 +59,14 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
    */
   default void checkFiles() {}
 
+  /**
+   * Tries to restore the exact content of the file whose read has thrown {@code error}, and returns
+   * whether that read is worth a retry. It returns true at most once per file.
+   */
+  default boolean correctDamage(CorruptStorageException error) {
+    return false;
+  }
+
   /** Returns the space of the engine's file system, unless it has none or cannot measure it. */
   default Optional<DiskSpace> measureDiskSpace() {
     return Optional.empty();

@@ -110,7 +110,7 @@ public final class StateStore {
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(null);
     CorruptStorageException error = null;
     try {
-      loaded = storage.loadState();
+      loaded = loadCorrectedState(storage);
     } catch (CorruptStorageException exception) {
       error = exception;
     }
@@ -125,6 +125,19 @@ public final class StateStore {
         loaded.memoryImage(),
         loaded.isInstallInterrupted(),
         error != null);
+  }
+
+  private ReplicaStorage.LoadedState loadCorrectedState(ReplicaStorage storage) {
+    while (true) {
+      try {
+        return storage.loadState();
+      } catch (CorruptStorageException exception) {
+        damage.reportDamage(exception);
+        if (!engine.correctDamage(exception)) {
+          throw exception;
+        }
+      }
+    }
   }
 
   /**

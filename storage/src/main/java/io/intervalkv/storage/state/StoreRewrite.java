@@ -110,10 +110,23 @@ public final class StoreRewrite {
                 .schedule(
                     STEP_DELAY_NANOS,
                     isComplete ? this::copyNextReplica : () -> continueCopy(replica, scanner)),
-        cause -> {
-          damage.reportLostReplica(replica, cause);
-          copyNextReplica();
-        });
+        cause -> handleFailedCopy(replica, cause));
+  }
+
+  private void handleFailedCopy(ReplicaState replica, CorruptStorageException cause) {
+    store
+        .getBackgroundExecutor()
+        .submit(
+            () -> engine.correctDamage(cause),
+            isCorrected -> {
+              if (isCorrected) {
+                // The scanner has passed the entries of the failed step, so the copy starts again.
+                remainingReplicas.addFirst(replica);
+              } else {
+                damage.reportLostReplica(replica, cause);
+              }
+              copyNextReplica();
+            });
   }
 
   /**

@@ -2,8 +2,12 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.file.ScrubStep;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -33,12 +37,8 @@ final class BlobFileFormat {
    */
   static long verifyRecords(UncachedFile file, int columnFamilyId, long startOffset)
       throws IOException {
-    if (startOffset == 0) {
-      ByteBuffer expectedHeader = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      expectedHeader.putInt(MAGIC_NUMBER).putInt(VERSION).putInt(columnFamilyId).clear();
-      if (!file.readBytes(0, HEADER_BYTES).equals(expectedHeader)) {
-        throw new IOException("the header is damaged");
-      }
+    if (startOffset == 0 && !file.readBytes(0, HEADER_BYTES).equals(createHeader(columnFamilyId))) {
+      throw new IOException("the header is damaged");
     }
     long footerOffset = file.getSizeBytes() - FOOTER_BYTES;
     long offset = Math.max(startOffset, HEADER_BYTES);
@@ -59,12 +59,55 @@ final class BlobFileFormat {
     return offset + FOOTER_BYTES;
   }
 
+  /** Returns the index of the one bit that makes the header or the footer invalid, if any. */
+  static OptionalLong findFlippedBit(Path path, int columnFamilyId) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      OptionalLong bitIndex =
+          findFlippedBit(file, 0, HEADER_BYTES, createHeader(columnFamilyId)::equals);
+      return bitIndex.isPresent()
+          ? bitIndex
+          : findFlippedBit(
+              file, file.length() - FOOTER_BYTES, FOOTER_BYTES, BlobFileFormat::isValidFooter);
+    }
+  }
+
+  private static OptionalLong findFlippedBit(
+      RandomAccessFile file, long offset, int length, Predicate<ByteBuffer> isValid)
+      throws IOException {
+    byte[] storedBytes = new byte[length];
+    file.seek(offset);
+    file.readFully(storedBytes);
+    for (int bitIndex = 0; bitIndex < length * Byte.SIZE; bitIndex++) {
+      byte[] candidate = storedBytes.clone();
+      candidate[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      if (isValid.test(ByteBuffer.wrap(candidate).order(ByteOrder.LITTLE_ENDIAN))) {
+        return OptionalLong.of(offset * Byte.SIZE + bitIndex);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private static ByteBuffer createHeader(int columnFamilyId) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return header.putInt(MAGIC_NUMBER).putInt(VERSION).putInt(columnFamilyId).clear();
+  }
+
+  private static boolean isValidFooter(ByteBuffer footer) {
+    int checkedBytes = FOOTER_BYTES - Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    checksum.update(footer.slice(0, checkedBytes));
+    return maskChecksum(checksum) == footer.getInt(checkedBytes);
+  }
+
+  private static int maskChecksum(CRC32C checksum) {
+    return Integer.rotateRight((int) checksum.getValue(), MASK_ROTATION_BITS) + MASK_DELTA;
+  }
+
   private static void verifyRange(UncachedFile file, long offset, long length, int maskedChecksum)
       throws IOException {
     CRC32C checksum = new CRC32C();
     file.visitRange(offset, offset + length, checksum::update);
-    if (Integer.rotateRight((int) checksum.getValue(), MASK_ROTATION_BITS) + MASK_DELTA
-        != maskedChecksum) {
+    if (maskChecksum(checksum) != maskedChecksum) {
       throw new IOException("checksum mismatch at offset " + offset);
     }
   }

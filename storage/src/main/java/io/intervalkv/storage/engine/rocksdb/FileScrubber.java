@@ -106,13 +106,17 @@ final class FileScrubber {
       throws IOException, RocksDBException {
     if (expectedChecksum.length != Integer.BYTES) {
       // Tables of version 0.1.0 have only the checksums of their blocks.
-      try (Options options = new Options();
-          SstFileReader reader = new SstFileReader(options)) {
-        reader.open(path.toString());
-        reader.verifyChecksum();
-      }
+      verifyBlocks(path);
     } else if (ByteBuffer.wrap(expectedChecksum).getInt() != (int) tableChecksum.getValue()) {
       throw new IOException("file checksum mismatch");
+    }
+  }
+
+  static void verifyBlocks(Path table) throws RocksDBException {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
     }
   }
 
@@ -127,7 +131,7 @@ final class FileScrubber {
     }
   }
 
-  private NavigableMap<Long, Path> listLiveFiles() throws RocksDBException {
+  NavigableMap<Long, Path> listLiveFiles() throws RocksDBException {
     NavigableMap<Long, Path> paths = new TreeMap<>();
     for (String name : database.getLiveFiles(/* flushMemtable= */ false).files) {
       Matcher matcher = DATA_FILE_NAME.matcher(name);

@@ -79,6 +79,7 @@ public final class RocksDbEngine implements StorageEngine {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
   private final FileScrubber scrubber;
+  private final BitFlipCorrector corrector = new BitFlipCorrector();
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
@@ -260,6 +261,17 @@ public final class RocksDbEngine implements StorageEngine {
     backgroundErrors.throwIfDamaged();
     if (Files.notExists(directory.resolve(CURRENT_FILE_NAME))) {
       throw new CorruptStorageException(toString(), CURRENT_FILE_NAME + " is missing");
+    }
+  }
+
+  @Override
+  public boolean correctDamage(CorruptStorageException error) {
+    try {
+      return corrector.correctAnyTable(database.getLiveFilesMetaData(), error.toString())
+          || corrector.correctAnyBlobFile(
+              scrubber.listLiveFiles().values(), getColumnFamily(KeySpace.LARGE_ROWS).getID());
+    } catch (RocksDBException exception) {
+      throw translateException("listing of files", exception);
     }
   }
 
