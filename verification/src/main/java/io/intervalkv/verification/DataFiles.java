@@ -64,14 +64,17 @@ final class DataFiles {
         : Stream.empty();
   }
 
-  /** Flips a bit in the first half of the file, because a table ends with unchecked padding. */
-  static void flipRandomBit(Path path, RandomGenerator random) {
+  /**
+   * Flips one bit, which a node may correct, or two. They are in the first half of the file,
+   * because a table ends with unchecked padding.
+   */
+  static void flipRandomBits(Path path, RandomGenerator random) {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       long offset = random.nextLong(file.length() / 2 + 1);
       file.seek(offset);
       int value = file.read();
       file.seek(offset);
-      file.write(value ^ (1 << random.nextInt(Byte.SIZE)));
+      file.write(value ^ ((random.nextBoolean() ? 0b1 : 0b11) << random.nextInt(Byte.SIZE - 1)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -136,14 +136,14 @@ final class DiskFaults {
     return !listStateFiles(node).isEmpty();
   }
 
-  /** Flips one bit in the state of each of {@code nodes}, and waits until they have repaired it. */
+  /** Flips bits in the state of each of {@code nodes}, and waits until they have repaired it. */
   void damageStates(List<NodeProcess> nodes) {
     List<Path> damagedFiles = new ArrayList<>();
     for (NodeProcess node : nodes) {
       node.kill();
       List<Path> files = listStateFiles(node);
       damagedFiles.add(files.get(random.nextInt(files.size())));
-      DataFiles.flipRandomBit(damagedFiles.getLast(), random);
+      DataFiles.flipRandomBits(damagedFiles.getLast(), random);
     }
     nodes.forEach(NodeProcess::start);
     operator.waitUntilRepaired();
