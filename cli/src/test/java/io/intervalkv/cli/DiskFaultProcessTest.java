@@ -121,7 +121,8 @@ class DiskFaultProcessTest {
                   .orElseThrow();
         }
         byte[] bytes = Files.readAllBytes(file);
-        bytes[60] ^= 1;
+        // The log would correct a single bit.
+        bytes[60] ^= 3;
         Files.write(file, bytes);
 
         faultyNode.start();

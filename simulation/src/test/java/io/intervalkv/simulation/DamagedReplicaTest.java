@@ -166,6 +166,18 @@ class DamagedReplicaTest {
         "the deletion of the copy", () -> log.listFiles().stream().noneMatch(copyNames::contains));
   }
 
+  /** Each node loses a batch that its peers have witnessed, unless it corrects the bit. */
+  @Test
+  void recoversFromAFlippedBitInTheLastBatchOfTwoNodes() {
+    nodes.subList(0, 2).forEach(SimulatedNode::kill);
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      node.getDisk().logDirectories().getFirst().flipBitOfLastWrite();
+      node.start();
+    }
+
+    verifyRecovery();
+  }
+
   @Test
   void runningNodesLoseNothingWithOneEntryDamagedInAllLogs() {
     nodes.forEach(node -> corruptLogEntry(node, 1));

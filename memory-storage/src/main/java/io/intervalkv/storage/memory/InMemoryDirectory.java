@@ -6,6 +6,7 @@ import io.intervalkv.storage.file.StorageIoException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,16 @@ public final class InMemoryDirectory implements StorageDirectory {
   /** Changes one byte, in the page cache and on the disk. */
   public void corruptByte(String name, long fileOffset) {
     getInode(name).corruptByte(Math.toIntExact(fileOffset), random.nextInt(1, 256));
+  }
+
+  /** Is like {@link #corruptByte}, but inverts only the bit at {@code bitIndex}. */
+  public void flipBit(String name, long fileOffset, int bitIndex) {
+    getInode(name).corruptByte(Math.toIntExact(fileOffset), 1 << bitIndex);
+  }
+
+  /** Inverts one bit in the first byte of the latest write, which must exist. */
+  public void flipBitOfLastWrite() {
+    Objects.requireNonNull(lastWrittenInode).corruptByte(lastWriteOffset, 1);
   }
 
   /** Changes the first byte of the latest write, unless a power loss has removed it. */

@@ -15,8 +15,8 @@ final class BatchFormat {
   static final int HEADER_BYTES = 24;
   static final int ALIGNMENT_BYTES = 8;
 
-  private static final int RECORD_BYTES_OFFSET = 4;
-  private static final int SALT_OFFSET = 8;
+  static final int RECORD_BYTES_OFFSET = 4;
+  static final int SALT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int MAX_RECORD_BYTES = 1 << 30;
   private static final byte[] ZEROS = new byte[HEADER_BYTES];
@@ -70,17 +70,31 @@ final class BatchFormat {
     BinaryReader header = new BinaryReader(reader.getBuffer(), start, HEADER_BYTES);
     header.skipBytes(RECORD_BYTES_OFFSET);
     int recordBytes = header.readInt();
-    long sequence = reader.getLong(start + SEQUENCE_OFFSET);
-    int sizeBytes = alignSize(HEADER_BYTES + recordBytes);
-    if (recordBytes < 0 || recordBytes > MAX_RECORD_BYTES || sizeBytes > remainingBytes) {
+    if (!isSizeValid(recordBytes, remainingBytes)) {
       return null;
     }
-    start = reader.loadRange(fileOffset, sizeBytes);
+    start = reader.loadRange(fileOffset, getBatchBytes(recordBytes));
+    return decodeBatch(reader.getBuffer(), start);
+  }
 
+  /** Requires a valid size in the header at {@code start}. Ignores the salt and the checksum. */
+  static Batch decodeBatch(byte[] bytes, int start) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int recordBytes = buffer.getInt(start + RECORD_BYTES_OFFSET);
     return new Batch(
-        sequence,
-        new BinaryReader(reader.getBuffer(), start + HEADER_BYTES, recordBytes),
-        sizeBytes);
+        buffer.getLong(start + SEQUENCE_OFFSET),
+        new BinaryReader(bytes, start + HEADER_BYTES, recordBytes),
+        getBatchBytes(recordBytes));
+  }
+
+  static boolean isSizeValid(int recordBytes, long remainingFileBytes) {
+    return recordBytes >= 0
+        && recordBytes <= MAX_RECORD_BYTES
+        && getBatchBytes(recordBytes) <= remainingFileBytes;
+  }
+
+  static int getBatchBytes(int recordBytes) {
+    return alignSize(HEADER_BYTES + recordBytes);
   }
 
   /** Returns the salt field of a batch at {@code fileOffset}, or 0 if the file ends before it. */
@@ -90,7 +104,7 @@ final class BatchFormat {
         : reader.getLong(reader.loadRange(fileOffset, HEADER_BYTES) + SALT_OFFSET);
   }
 
-  private static int computeChecksum(byte[] bytes, int start, int sizeBytes) {
+  static int computeChecksum(byte[] bytes, int start, int sizeBytes) {
     return Checksums.computeCrc32c(bytes, start + Integer.BYTES, sizeBytes - Integer.BYTES);
   }
 

@@ -51,12 +51,17 @@ final class LogRecords {
     writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), start, writer.getSize() - start));
   }
 
+  /** Checks the entry record at {@code offset}. */
+  static boolean hasValidChecksum(byte[] bytes, int offset, int recordSize) {
+    int checkedBytes = recordSize - Integer.BYTES;
+    return new BinaryReader(bytes, offset + checkedBytes, Integer.BYTES).readInt()
+        == Checksums.computeCrc32c(bytes, offset, checkedBytes);
+  }
+
   /** Verifies and decodes the record of the entry at {@code index} of {@code groupId}. */
   static LogEntry readEntry(byte[] bytes, int offset, int recordSize, int groupId, long index) {
-    int checkedBytes = recordSize - Integer.BYTES;
-    BinaryReader reader = new BinaryReader(bytes, offset, checkedBytes);
-    if (new BinaryReader(bytes, offset + checkedBytes, Integer.BYTES).readInt()
-            != Checksums.computeCrc32c(bytes, offset, checkedBytes)
+    BinaryReader reader = new BinaryReader(bytes, offset, recordSize - Integer.BYTES);
+    if (!hasValidChecksum(bytes, offset, recordSize)
         || reader.readEnum(RECORD_TYPES) != RecordType.ENTRY
         || reader.readVarInt() != groupId
         || reader.readVarLong() != index) {

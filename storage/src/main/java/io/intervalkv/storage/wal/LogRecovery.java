@@ -19,6 +19,7 @@ final class LogRecovery {
   /** The segments that hold batches. */
   private final List<Segment> usedSegments = new ArrayList<>();
 
+  private final List<BitCorrection> corrections = new ArrayList<>();
   private long lastSequence;
   private int lastBatchBytes;
 
@@ -68,6 +69,11 @@ final class LogRecovery {
     }
   }
 
+  /** Writes the bits that the replay has corrected. */
+  void writeCorrections() {
+    corrections.forEach(BitCorrection::repairFile);
+  }
+
   /**
    * Makes the last batch durable; it may be only in the page cache. It is written again first,
    * because after a failed sync Linux keeps the pages readable but no longer dirty.
@@ -89,6 +95,9 @@ final class LogRecovery {
     long fileOffset = Segment.HEADER_BYTES;
     while (fileOffset < segment.initialFileBytes) {
       Batch batch = BatchFormat.readBatch(reader, segment.salt, fileOffset);
+      if (batch == null && fileOffset == segment.getEndOffset()) {
+        batch = correctBatch(segment, fileOffset);
+      }
       if (batch == null) {
         fileOffset += BatchFormat.ALIGNMENT_BYTES;
         continue;
@@ -106,6 +115,15 @@ final class LogRecovery {
     if (!isSaltConfirmed) {
       pendingError = segment.headerError;
     }
+  }
+
+  private @Nullable Batch correctBatch(Segment segment, long fileOffset) {
+    BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset);
+    if (correction == null) {
+      return null;
+    }
+    corrections.add(correction);
+    return correction.getBatch();
   }
 
   /** Handles whatever is missing before the valid batch at {@code fileOffset}. */

@@ -88,6 +88,7 @@ public final class WriteAheadLog implements AutoCloseable {
     Map<Integer, LogPosition> appliedPositions =
         selectAppliedPositions(host, recovery.getGapError());
 
+    recovery.writeCorrections();
     recovery.syncLastBatch();
     files.finishRecovery(usedSegments);
     // A new segment has a new salt, so later writes cannot complete a torn batch.

@@ -11,6 +11,7 @@ import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,46 @@ class LogDamageTest {
   }
 
   @Test
+  void correctsEachFlippedBitOfEachBatch() {
+    for (String name : directory.listFiles()) {
+      String content = readFile(name);
+      int endOffset = name.endsWith(".log") ? findEndOfBatches(name) : 0;
+      for (int offset = Segment.HEADER_BYTES; offset < endOffset; offset++) {
+        for (int bitIndex = 0; bitIndex < Byte.SIZE; bitIndex++) {
+          InMemoryDirectory copy = directory.copyBlocks();
+          copy.flipBit(name, offset, bitIndex);
+          reopenLog(copy, 0);
+
+          assertThat(lostGroupIds).as("%s:%d, bit %d", name, offset, bitIndex).isEmpty();
+          GROUP_IDS.forEach(this::assertComplete);
+          assertThat(readFile(copy, name)).isEqualTo(content);
+        }
+      }
+    }
+  }
+
+  /** The batch's checksum alone would attribute this damage to one bit of the first entry. */
+  @Test
+  void rejectsACorrectionThatLeavesAnEntryDamaged() {
+    findPayload(
+        createEntries(1).getFirst(),
+        (name, payloadOffset) -> {
+          int batchOffset = payloadOffset - ENTRY_HEADER_BYTES - BatchFormat.HEADER_BYTES;
+          byte[] batch = new byte[getBatchBytes(name, batchOffset)];
+          directory.flipBit(name, payloadOffset, 0);
+          try (StorageFile file = directory.openFile(name)) {
+            file.readBytes(batchOffset, batch, 0, batch.length);
+            ByteBuffer.wrap(batch).putInt(BatchFormat.computeChecksum(batch, 0, batch.length));
+            file.writeBytes(batchOffset, batch, 0, batch.length);
+          }
+          directory.flipBit(name, payloadOffset, 1);
+        });
+
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).contains(1);
+  }
+
+  @Test
   void damagedEntryLosesOnlyItsGroupAndNothingOnceItIsFlushed() {
     for (LogEntry entry : createEntries(2)) {
       InMemoryDirectory copy = directory.copyBlocks();
@@ -91,18 +132,18 @@ class LogDamageTest {
     }
   }
 
-  /** The damaged id is that of group 3, whose later entry shows that it has lost nothing. */
+  /** The damaged id is that of group 1, whose later entry shows that it has lost nothing. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsGroupWhoseLastEntryHasADamagedGroupId(boolean isIndexDamaged) {
     LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
     appendBatch(2, entry);
-    appendBatch(3, createEntry(ENTRY_COUNT + 1, 3, PAYLOAD_BYTES));
-    byte[] idAndIndex = {3, (byte) (isIndexDamaged ? 99 : entry.index())};
+    appendBatch(1, createEntry(ENTRY_COUNT + 1, 1, PAYLOAD_BYTES));
+    byte[] idAndIndex = {1, (byte) (isIndexDamaged ? 99 : entry.index())};
     overwriteRecord(entry, 1, idAndIndex);
 
     reopenLog(directory, 0);
-    assertThat(lostGroupIds).isEqualTo(isIndexDamaged ? Set.of(1, 2) : Set.of(2));
+    assertThat(lostGroupIds).isEqualTo(isIndexDamaged ? Set.of(2, 3) : Set.of(2));
   }
 
   /** A follower that catches up stores entries and snapshots of terms before its current one. */
@@ -246,8 +287,30 @@ class LogDamageTest {
     }
   }
 
-  private String readFile(String name) {
+  private int findEndOfBatches(String name) {
+    int offset = Segment.HEADER_BYTES;
+    while (getBatchBytes(name, offset) > 0) {
+      offset += getBatchBytes(name, offset);
+    }
+    return offset;
+  }
+
+  /** Returns 0 unless a valid batch starts at {@code offset}. */
+  private int getBatchBytes(String name, int offset) {
     try (StorageFile file = directory.openFile(name)) {
+      SegmentReader reader = new SegmentReader(file, file.getSizeBytes());
+      BatchFormat.Batch batch =
+          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, Segment.HEADER_BYTES), offset);
+      return batch == null ? 0 : batch.sizeBytes();
+    }
+  }
+
+  private String readFile(String name) {
+    return readFile(directory, name);
+  }
+
+  private static String readFile(InMemoryDirectory source, String name) {
+    try (StorageFile file = source.openFile(name)) {
       byte[] bytes = new byte[(int) file.getSizeBytes()];
       file.readBytes(0, bytes, 0, bytes.length);
       return new String(bytes, StandardCharsets.ISO_8859_1);
