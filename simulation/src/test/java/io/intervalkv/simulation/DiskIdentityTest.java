@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -24,12 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several disks or processes with one node id, and members that a restart need not wait for. */
 class DiskIdentityTest {
-  private static final Key KEY = Key.of("key");
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(8);
 
   private SimulatedCluster cluster =
       SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 1));
-  private byte lastValue;
+  private final TrackedValue trackedValue = new TrackedValue();
 
   /** The outsider misses the admission of the second process, and so does not know of it. */
   @ParameterizedTest
@@ -236,19 +234,7 @@ class DiskIdentityTest {
   }
 
   private void verifyAndChangeValue(Database database) {
-    byte expectedValue = lastValue++;
-    byte[] value =
-        cluster.waitForResult(
-            database.runTransactionAsync(
-                transaction ->
-                    transaction
-                        .getAsync(KEY)
-                        .thenApply(
-                            stored -> {
-                              transaction.put(KEY, new byte[] {lastValue});
-                              return stored.orElse(new byte[1]);
-                            })));
-    assertThat(value).containsExactly(expectedValue);
+    trackedValue.verifyAndChangeValue(cluster, database);
   }
 
   private void advanceTime(Duration duration) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -40,7 +39,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica moves in a cluster with one data shard and production timeouts. Times are simulated. */
 class MembershipTest {
-  private static final Key KEY = Key.of("key");
   private static final Duration REBUILD_DELAY = Duration.ofSeconds(8);
   private static final ClusterConfiguration CONFIGURATION =
       ClusterConfiguration.DEFAULT
@@ -61,7 +59,7 @@ class MembershipTest {
   private final SimulatedNode leader = cluster.findLeader(1).orElseThrow();
   private final List<SimulatedNode> followers =
       cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
-  private byte lastValue;
+  private final TrackedValue trackedValue = new TrackedValue();
 
   static Stream<Arguments> listStepsAndFaultyNodes() {
     return Stream.of(
@@ -364,11 +362,7 @@ class MembershipTest {
   void discardsOldIdThatEmptyMachineTookWhileMetadataShardWasUnreachable(boolean isAddedAgain) {
     SimulatedNode staleContact = addNode();
     SimulatedNode machine = addNode();
-    int removedId = findNodeId(machine);
-    cluster.waitUntil("the map", () -> staleContact.listMaps().getFirst().hasNode(removedId));
-    holdMapsTo(List.of(staleContact));
-    setNodeState(machine, NodeState.REMOVING);
-    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    int removedId = removeNodeWithStaleContact(machine, staleContact);
     if (isAddedAgain) {
       machine.wipeDisk();
       machine.start();
@@ -387,6 +381,16 @@ class MembershipTest {
 
     waitForLaterId(machine, removedId);
     assertThat(findNodeId(machine)).isEqualTo(removedId + 1);
+  }
+
+  /** Returns the id of {@code machine}, which the map of {@code staleContact} keeps listing. */
+  private int removeNodeWithStaleContact(SimulatedNode machine, SimulatedNode staleContact) {
+    int removedId = findNodeId(machine);
+    cluster.waitUntil("the map", () -> staleContact.listMaps().getFirst().hasNode(removedId));
+    holdMapsTo(List.of(staleContact));
+    setNodeState(machine, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    return removedId;
   }
 
   private void waitForLaterId(SimulatedNode machine, int removedId) {
@@ -412,11 +416,7 @@ class MembershipTest {
   void givesNewIdToEmptyMachineWhoseContactsStillListRemovedNode() {
     SimulatedNode staleContact = addNode();
     SimulatedNode machine = addNode();
-    int removedId = findNodeId(machine);
-    cluster.waitUntil("the map", () -> staleContact.listMaps().getFirst().hasNode(removedId));
-    holdMapsTo(List.of(staleContact));
-    setNodeState(machine, NodeState.REMOVING);
-    cluster.waitUntil("the removed node to stop", machine::isRemoved);
+    int removedId = removeNodeWithStaleContact(machine, staleContact);
     holdFramesTo(
         List.of(machine),
         frame ->
@@ -670,18 +670,6 @@ class MembershipTest {
   }
 
   private void verifyAndChangeValue() {
-    byte expectedValue = lastValue++;
-    byte[] value =
-        cluster.waitForResult(
-            database.runTransactionAsync(
-                transaction ->
-                    transaction
-                        .getAsync(KEY)
-                        .thenApply(
-                            stored -> {
-                              transaction.put(KEY, new byte[] {lastValue});
-                              return stored.orElse(new byte[1]);
-                            })));
-    assertThat(value).containsExactly(expectedValue);
+    trackedValue.verifyAndChangeValue(cluster, database);
   }
 }
