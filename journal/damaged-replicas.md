@@ -71,7 +71,11 @@ A running node needs nothing from a damaged segment: unapplied entries are in me
 At startup, losing the loop's whole log would repeat the original fault: a small cluster has all its data there. Recovery skips the gap, and by the
 log matching property a group is complete if a later record continues it. That alone would lose each group without a later record, which near the end
 of the log is most of them. Entries have their own CRC-32C, and its linearity proves whether the damage of a batch lies inside entries only
-(`DamagedBatch`). Then only their groups are lost. Correcting single bits by the checksum was rejected, since it covers no other damage.
+(`DamagedBatch`). Then only their groups are lost.
+
+Correcting single bits by the checksum was first rejected, since it covers no other damage. But one bit in the last batch of two nodes then still stopped all
+their shards: a peer had witnessed both batches, so both disks were old. `BitCorrection` now runs first, and the entries' checksums guard against a false correction.
+Keeping the intact entries of a last batch would cover more damage. It was not built, because each torn write of a power loss would then look like a lost entry.
 
 Two holes remained. A flipped group id named another group, so the true one lost its last entry unreported; that field alone is corrected by the checksum.
 And a gap could hide the hard state of a follower that then stored entries of an earlier term. Treating each group without a later hard state as lost would
