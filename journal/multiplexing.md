@@ -30,7 +30,10 @@ endpoint. The design documents give 13 µs per packet on loopback, 60 to 80 µs 
 
 ## Measurements
 
-All runs shared a machine of 32 cores at a load of 70 to 200, so no time or rate is a result, and no change's own gain was measured. The delays in
+On a quiet machine, from `8071116` to `bfd9441`, which also has other changes: at 18,000/s with a session per 75/s, server CPU fell from 713 to 589 µs
+and client CPU from 768 to 533 µs. With few sessions at 45,000/s, it rose from 235 to 247 µs. Through the proxy, 24,000 of 30,000/s committed, with saturated client cores.
+
+The other runs shared a machine of 32 cores at a load of 25 to 200, so no time of theirs is a result. No change's own gain was measured. The delays in
 `WriteScheduler` come from arithmetic, not from tuning. Counts, from one run each:
 
 | Socket writes per transaction | Before | Shared sockets | With the proxy |
@@ -38,10 +41,11 @@ All runs shared a machine of 32 cores at a load of 70 to 200, so no time or rate
 | Clients: 10 sessions, 750/s, 4 loops per node, no shared rounds | 12.1 | 7.4 | |
 | Nodes, the same runs | 15.3 | 23.1 | |
 | Nodes: 100 sessions, 7,500/s, 2 loops per node, shared rounds | 4.2 | 5.1 | 2.0 |
+| Nodes: 130 sessions, 9,750/s, otherwise the same, at a load of about 30 | 8.5 | 5.7 | 2.5 |
 
-The nodes' counts show no gain without the proxy. They are not comparable either: a starved loop batches more, and both "before" runs were
+The nodes' first two rows show no gain without the proxy, but are not comparable: a starved loop batches more, and both "before" runs were
 slower (3.9 against 10.5 syncs per commit in the first pair, and 7% failures in the second).
 
 The cost is a thread handoff wherever a socket's reader is not the connection's loop: up to three per commit. One client's commits took about
-45% longer on the loaded machine, where each wake-up waits for a core. Commit `b3cc49a` is the alternative with a replication socket per pair of
-loops, which removes two of the three. The two have not been compared on a quiet machine.
+45 to 90% longer on the loaded machine, where each wake-up waits for a core. Commit `b3cc49a` is the alternative with a replication socket per pair of
+loops, which removes two of the three, and was within 12% of the old transport. The two have not been compared on a quiet machine.
