@@ -117,6 +117,32 @@ class MembershipTest {
   }
 
   @Test
+  void operatorConfirmsDiskWhoseDamageIsOlderThanItsReplicas() {
+    leader.markDamaged(/* isLatent= */ true);
+    SimulatedNode target = addNode();
+    setNodeState(leader, NodeState.DRAINING);
+    cluster.waitUntil("the drain of the damaged node", () -> leader.getReplicas().isEmpty());
+    assertThat(cluster.canWipeDisk(followers.getFirst())).isTrue();
+    setNodeState(leader, NodeState.ACTIVE);
+    setNodeState(target, NodeState.DRAINING);
+    cluster.waitUntil("the drain of the target", () -> target.getReplicas().isEmpty());
+    PlacementConvergence.waitForConvergence(cluster);
+    followers.getFirst().cutPower();
+    new SimulatedOperator(cluster).confirmDisksPeriodically(Duration.ofMillis(100));
+
+    leader.kill();
+    leader.start();
+    cluster.waitUntil("the admission of the confirmed disk", leader::isRecovered);
+    verifyAndChangeValue();
+
+    leader.markDamaged(/* isLatent= */ true);
+    leader.kill();
+    leader.start();
+    scheduler.advanceTime(Duration.ofSeconds(5));
+    assertThat(leader.isConfirmationRequired()).isTrue();
+  }
+
+  @Test
   void rebuildsReplicasAfterDelayAndDeletesThemOnReturn() {
     SimulatedNode spare = addNode();
     leader.cutPower();

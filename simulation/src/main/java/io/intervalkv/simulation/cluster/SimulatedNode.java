@@ -58,6 +58,9 @@ public final class SimulatedNode {
   /** Whether only the next start may find some damage. */
   private boolean isDamageLatent;
 
+  /** Whether the node has run without any replica since its latest damage. */
+  private boolean isDamageOlderThanReplicas;
+
   private final Set<Integer> damagedShardIds = new TreeSet<>();
   private boolean isLost;
   private boolean isRemoved;
@@ -228,13 +231,14 @@ public final class SimulatedNode {
     kill();
     disk = damagedDisk;
     disk.engines().forEach(engine -> engine.simulateCrash(random));
-    isDamaged = true;
+    markDamaged(/* isLatent= */ false);
   }
 
   /** Records damage, which may affect any replica, to the files of a process that keeps running. */
   public void markDamaged(boolean isLatent) {
     isDamaged = true;
     isDamageLatent |= isLatent;
+    isDamageOlderThanReplicas = false;
   }
 
   /** Records damage to the state of one replica. */
@@ -244,12 +248,14 @@ public final class SimulatedNode {
 
   /** Is like {@link #isMissingData()}, but ignores the damaged states of other shards. */
   public boolean isMissingShard(int shardId) {
-    return isMissingLogData() || (isMissingData() && damagedShardIds.contains(shardId));
+    return isMissingData()
+        && (isLost || hasSecondDisk || isDamaged || damagedShardIds.contains(shardId));
   }
 
-  /** Is like {@link #isMissingData()}, but ignores the damaged states of single shards. */
+  /** Returns whether the log of a hosted replica may have lost data. */
   boolean isMissingLogData() {
-    return isMissingData() && (isLost || hasSecondDisk || isDamaged);
+    return isMissingData()
+        && (isLost || hasSecondDisk || (isDamaged && !isDamageOlderThanReplicas));
   }
 
   /** Ends the process, and mounts {@code volume}, whose data is as intact as it was before. */
@@ -299,6 +305,7 @@ public final class SimulatedNode {
     isDamaged &= !isRecovered || isDamageLatent;
     if (isRecovered) {
       damagedShardIds.clear();
+      isDamageOlderThanReplicas |= status.replicas().isEmpty();
     }
     return isRecovered;
   }
