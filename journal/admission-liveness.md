@@ -9,6 +9,7 @@ Any code change alters a seed's trace, so each cause below was checked on the fa
 |---|---|---|
 | The simulated operator withheld a true confirmation from a node whose logs were intact, because one of its states was damaged | 4 | It considers only the logs |
 | It also withheld one from a node whose log was damaged before any of its present replicas existed | 1, in a later sweep | It ignores such damage; `MembershipTest` |
+| It also withheld one from a removed machine that had joined again with an empty disk and a new id | 1, in a later sweep | That wipe is no loss of log data; `MembershipTest` |
 | A leader without a usable state needed a voter that needed a snapshot | 3 | It transfers the leadership; `StatelessLeaderTest` |
 | Only one log had ended the joint membership that removes a dead member, and the other replicas waited for that member's report | 1 | A disk is examined against the voters of the longest log |
 

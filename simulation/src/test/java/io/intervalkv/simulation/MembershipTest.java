@@ -143,6 +143,28 @@ class MembershipTest {
   }
 
   @Test
+  void operatorConfirmsDiskThatWasWipedBetweenRemovalAndJoin() {
+    SimulatedNode target = addNode();
+    setNodeState(target, NodeState.REMOVING);
+    cluster.waitUntil("the removed node to stop", target::isRemoved);
+    target.wipeDiskAfterRemoval(getMap());
+    target.start();
+    // A call of target.isRecovered() before the restart would clear its damage flag.
+    cluster.waitUntil("the second join", () -> target.findMember(getMap()).isPresent());
+    setNodeState(leader, NodeState.DRAINING);
+    cluster.waitUntil("the drain", () -> leader.getReplicas().isEmpty());
+    followers.getFirst().cutPower();
+    target.kill();
+    target.start();
+    cluster.waitUntil("the confirmation request", target::isConfirmationRequired);
+
+    new SimulatedOperator(cluster).confirmDisksPeriodically(Duration.ofMillis(100));
+
+    cluster.waitUntil("the admission of the confirmed disk", target::isRecovered);
+    verifyAndChangeValue();
+  }
+
+  @Test
   void rebuildsReplicasAfterDelayAndDeletesThemOnReturn() {
     SimulatedNode spare = addNode();
     leader.cutPower();

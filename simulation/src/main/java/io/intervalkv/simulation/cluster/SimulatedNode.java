@@ -58,7 +58,7 @@ public final class SimulatedNode {
   /** Whether only the next start may find some damage. */
   private boolean isDamageLatent;
 
-  /** Whether the node has run without any replica since its latest damage. */
+  /** Whether the node has been without any replica since its latest damage. */
   private boolean isDamageOlderThanReplicas;
 
   private final Set<Integer> damagedShardIds = new TreeSet<>();
@@ -220,6 +220,12 @@ public final class SimulatedNode {
   public void wipeDisk() {
     trace.recordEvent("node.wiped_disk", machine);
     replaceDisk(createEmptyDisk());
+  }
+
+  /** Calls {@link #wipeDisk}. No replica loses data if {@code map} omits this machine. */
+  public void wipeDiskAfterRemoval(ClusterMap map) {
+    wipeDisk();
+    isDamageOlderThanReplicas = findMember(map).isEmpty();
   }
 
   public SimulatedDisk getDisk() {

@@ -178,7 +178,7 @@ final class MembershipFaults {
       scheduler.getTrace().recordEvent("node.removed_with_old_disk", node.getMachine());
       node.replaceDisk(backup);
     } else if (cluster.canWipeDisk(node) && random.nextBoolean()) {
-      node.wipeDisk();
+      node.wipeDiskAfterRemoval(cluster.findLatestMap().orElseThrow());
     }
     node.start();
   }
