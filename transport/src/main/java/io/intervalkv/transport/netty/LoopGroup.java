@@ -24,7 +24,11 @@ public final class LoopGroup {
    * buffer. The other parts select the {@link ConnectionBudget.Kind}.
    */
   private record SocketKey(
-      NodeAddress address, Handshake.Purpose purpose, int sourceNodeId, boolean isAdministrative) {}
+      NodeAddress address,
+      Handshake.Purpose purpose,
+      int sourceId,
+      int targetEndpoint,
+      boolean isAdministrative) {}
 
   final long minWriteDelayNanos;
 
@@ -65,13 +69,17 @@ public final class LoopGroup {
 
   synchronized NettyConnection createConnection(
       NettyEventLoop loop, NodeAddress address, Handshake handshake) {
+    boolean isPerLoop = handshake.purpose() == Handshake.Purpose.REPLICATION;
     SocketKey key =
         new SocketKey(
             handshake.isFromSession()
                 ? proxiesByClusterId.getOrDefault(handshake.clusterId(), address)
                 : address,
             handshake.purpose(),
-            Endpoints.getNodeId(handshake.sourceEndpoint()),
+            isPerLoop
+                ? handshake.sourceEndpoint()
+                : Endpoints.getNodeId(handshake.sourceEndpoint()),
+            isPerLoop ? handshake.targetEndpoint() : Endpoints.NONE,
             handshake.isAdministrative());
     OpenedSocket existing = sockets.get(key);
     NettyConnection connection =
@@ -79,7 +87,10 @@ public final class LoopGroup {
     if (connection == null) {
       OpenedSocket socket =
           new OpenedSocket(
-              selectOwner(loops), key.address(), handshake, closed -> sockets.remove(key, closed));
+              isPerLoop ? loop : selectOwner(loops),
+              key.address(),
+              handshake,
+              closed -> sockets.remove(key, closed));
       sockets.put(key, socket);
       connection = Objects.requireNonNull(socket.tryCreateConnection(loop, handshake));
       socket.loop.execute(socket::startConnecting);

@@ -84,7 +84,8 @@ class MultiplexingTest {
     for (Map.Entry<Client, byte[]> sent : sentFrames) {
       assertThat(Arrays.mismatch(sent.getKey().frames.take(), sent.getValue())).isEqualTo(-1);
     }
-    assertThat(Set.copyOf(sessionIds)).hasSize(1);
+    assertThat(Set.copyOf(sessionIds))
+        .hasSize(purpose == Handshake.Purpose.REPLICATION ? clients.size() : 1);
   }
 
   @Test
