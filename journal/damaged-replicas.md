@@ -92,3 +92,12 @@ replaced database. An unreadable sector of a log still fails each start.
 - The first scrub continued to the newest file, so a log that grew faster than 4 MiB/s kept it from ever returning to the state. A pass now
   ends with the files that existed at its start.
 - Scrub steps ran on the loop's ticks, which are rare on an idle loop. One seed in 3,000 left damage unfound for a minute. They now have a timer.
+
+## A replica that the rewrite did not copy
+
+In seed 1362603 on `bcd36ce`, one replica had the right applied index and none of its older rows. Its node had started with an old node directory and a
+current, damaged database. The damage failed the listing of stored shards, and the fallback, the old loop record, lacked the shard. A newer map then opened
+the replica during the rewrite, which assumes that a replica opened later is empty.
+
+Startup now asks the store about each shard by itself, and opens every one whose absence it cannot prove. The fallback is gone. With only that change,
+the seed's trace is equal up to that start, and it passes.

@@ -11,8 +11,6 @@ import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.RecoveredReplica;
 import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.wal.RecoveryHost;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,10 +50,8 @@ public final class LoopRecovery implements RecoveryHost {
   /** Opens each replica that the map lists or that has stored data. Precedes opening the log. */
   public void openReplicas(StateStore store) {
     store.setPositionRecorder(record);
-    Collection<Integer> storedShardIds =
-        store.findStoredShardIds().orElseGet(() -> List.copyOf(record.flushedPositions.keySet()));
     for (ShardInfo shard : map.listAllShards()) {
-      if (storedShardIds.contains(shard.shardId()) || shard.listMembers().contains(endpoint)) {
+      if (shard.listMembers().contains(endpoint) || store.mayHaveReplica(shard.shardId())) {
         replicas.put(shard.shardId(), store.openReplica(shard.shardId(), shard.range()));
       }
     }

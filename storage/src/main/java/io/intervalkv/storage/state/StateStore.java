@@ -17,7 +17,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -150,13 +149,17 @@ public final class StateStore {
     return new RecoveredReplica(replica, position, loaded.memoryImage(), true, true);
   }
 
-  /** Is like {@link #listStoredShardIds}, but empty if the store is too damaged to tell. */
-  public Optional<List<Integer>> findStoredShardIds() {
-    try {
-      return Optional.of(listStoredShardIds(engine));
+  /**
+   * Returns false only if the store provably has no data of {@code shardId}. All other replicas
+   * must be opened at startup, because a {@link StoreRewrite} copies no replica that is opened
+   * later. Blocks.
+   */
+  public boolean mayHaveReplica(int shardId) {
+    try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
+      return cursor.seek(createShardPrefix(shardId), createShardPrefix(shardId + 1));
     } catch (CorruptStorageException exception) {
       damage.reportDamage(exception);
-      return Optional.empty();
+      return true;
     }
   }
 

@@ -51,6 +51,19 @@ class StoreRewriteTest {
     assertThat(disk.listKeys(KeySpace.OUTCOMES)).hasSize(commitCount);
   }
 
+  @Test
+  void findsStoredReplicaBesideOneWithDamagedMetadata() {
+    ReplicaState otherState = store.openReplica(3, HashRange.EMPTY).state();
+    otherState.markApplied(ShardModel.getPosition(1).position(), ShardModel.MEMBERSHIP);
+    writeCommits();
+    disk.corruptEntry(KeySpace.METADATA, state.getKeys().createKey(ReplicaKeys.POSITION));
+
+    assertThat(store.mayHaveReplica(1)).isTrue();
+    assertThat(store.mayHaveReplica(2)).isFalse();
+    assertThat(store.mayHaveReplica(3)).isTrue();
+    assertThat(store.getDamage().getFirstError()).isNotNull();
+  }
+
   /** Writes one batch per commit, each with a new row and a new outcome. */
   private void writeCommits() {
     for (int commitIndex = 0; commitIndex < COMMITS_PER_ROUND; commitIndex++) {
