@@ -147,3 +147,22 @@ The run on `df025ee` used `--snapshot-mib-per-second 1`. An interrupted copy sta
 and only 96 faults ran. The run on `ebd6afe` used 8.
 
 Seeds 400,001 to 500,000 had two failures on `df025ee` (`simulation.md`). Seeds 600,001 to 700,000 pass on `ebd6afe`.
+
+## Runs with faults of disk identity and damage
+
+9 servers of 2 cores, 36 shards, copies at 1 MiB/s. `docs/verification.md` lists the faults.
+
+| Code | Duration | Result |
+|---|---|---|
+| `ba415d5` | 480 s | Passed; 135,212 commits. Five of 16 repairs of a single flipped bit lost all replicas of their loop, which led to `bb43261`. One shard then had one intact state, and was unavailable for 2 minutes during its copy |
+| `b4bba61` | 1,230 s | Passed; 355,378 commits |
+
+On one machine, `verify` failed on `d1fd299`: a replaced node with the highest id dials nobody, so it never learned of its replacement, and kept redirecting the
+sessions that were connected to it. `disk-identity.md` has the design. A new run with the same seed passed on `5113f83`.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| `1008367` | 1,000,001 to 1,015,000 | 15: 12 without progress, and 3 pins that expired early (`admission-liveness.md`, `simulation.md`) |
+| `cded414` | 1,100,001 to 1,130,000 | None |
+| `b4bba61` | 1,200,001 to 1,300,000 | 1296141: the simulated operator withheld a true confirmation |
+| `bcd36ce` | 1,300,001 to 1,400,000 | 1300531: the placement does not converge. 1362603: **replicas differ** (`damaged-replicas.md`) |
