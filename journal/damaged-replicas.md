@@ -95,7 +95,7 @@ replaced database. An unreadable sector of a log still fails each start.
 
 ## A replica that the rewrite did not copy
 
-In seed 1362603 on `bcd36ce`, one replica had the right applied index and none of its older rows. Its node had started with an old node directory and a
+In seed 1362603, on `b515e2a` without `241592f`, one replica had the right applied index and none of its older rows. Its node had started with an old node directory and a
 current, damaged database. The damage failed the listing of stored shards, and the fallback, the old loop record, lacked the shard. A newer map then opened
 the replica during the rewrite, which assumes that a replica opened later is empty.
 

@@ -47,7 +47,7 @@ The nodes' first two rows show no gain without the proxy, but are not comparable
 slower (3.9 against 10.5 syncs per commit in the first pair, and 7% failures in the second).
 
 The cost is a thread handoff wherever a socket's reader is not the connection's loop: up to three per commit. One client's commits took about
-45 to 90% longer on the loaded machine, where each wake-up waits for a core. Commit `bcd36ce` is the alternative with a replication socket per pair of
+45 to 90% longer on the loaded machine, where each wake-up waits for a core. Commit `b515e2a` is the alternative with a replication socket per pair of
 loops, which removes two of the three, and was within 12% of the old transport.
 
 ## Timed on a quiet machine
@@ -59,7 +59,7 @@ so compare only within a row.
 |---|---|---|---|
 | 40,000/s | `5712d50`; `d1fd299`, with the data-loss fixes and no work on speed | 251, 247, 237; 242, 255, 232 | 22, 15, 16; 19, 15, 16 |
 | 40,000/s | `5712d50`; `5057aa4`, with all sockets shared | 236, 224, 233, 228, 234; 259, 259, 262, 264, 266 | 22, 14, 14, 13, 15; 20, 19, 27, 22, 17 |
-| 40,000/s | `5712d50`; `bcd36ce`, with replication sockets per loop | 226, 217, 217; 251, 253, 253 | 13, 13, 12; 14, 13, 12 |
+| 40,000/s | `5712d50`; `b515e2a`, with replication sockets per loop | 226, 217, 217; 251, 253, 253 | 13, 13, 12; 14, 13, 12 |
 | 45,000/s; the first pair had heavy steal | `8071116`; `bfd9441` | 311, 239, 231; 257, 248, 245 | 97, 22, 20; 42, 22, 23 |
 | 18,000/s from 240 blocking sessions; likewise | `8071116`; `bfd9441` | 1,025, 681, 746; 572, 591, 586 | 234, 119, 71; 184, 25, 23 |
 
@@ -82,7 +82,7 @@ The shared request sockets are the probable cost, since four of five requests ch
 that fills its packets anyway, and separate machines, where a packet costs five times as much.
 
 One idle client's median commit of one key took 1,658, 1,063 and 949 µs on `5712d50`, and 1,289, 1,180 and 1,110 µs on `b4bba61`, under steal.
-In one quieter pair it was 743 against 1,157 µs. `bcd36ce` was not measured.
+In one quieter pair it was 743 against 1,157 µs. `b515e2a` was not measured.
 
 A CPU profile of one node of `b4bba61` at 45,000/s is flat, and no method has 4%. The loops take 72%: 23 for the leaders' requests, 15 for applying
 entries and 13 in system calls. Log threads take 8%, state writers 4.5% and the compiler 4%.

@@ -165,4 +165,4 @@ sessions that were connected to it. `disk-identity.md` has the design. A new run
 | `1008367` | 1,000,001 to 1,015,000 | 15: 12 without progress, and 3 pins that expired early (`admission-liveness.md`, `simulation.md`) |
 | `cded414` | 1,100,001 to 1,130,000 | None |
 | `b4bba61` | 1,200,001 to 1,300,000 | 1296141: the simulated operator withheld a true confirmation |
-| `bcd36ce` | 1,300,001 to 1,400,000 | 1300531: the placement does not converge. 1362603: **replicas differ** (`damaged-replicas.md`) |
+| `b515e2a` without `241592f` | 1,300,001 to 1,400,000 | 1300531: the placement does not converge. 1362603: **replicas differ** (`damaged-replicas.md`) |
