@@ -138,8 +138,8 @@ Each fix was tried alone, as patched classes on the failing build, because any o
 
 | Seeds | Cause | Fix and test |
 |---|---|---|
-| 1001257, 1011569, 1012304 and 1013661 on `1008367`; 108712 and 109316 on `d994b38` | Each step of a rewrite copied a fixed amount from a new snapshot, so it had to pass the outcomes and queue records that the load appended. The loop's damaged replicas refused snapshots meanwhile | A step also copies as many bytes as the store has written since the previous one. `StoreRewriteTest` |
-| 1005946, 1011569 and 1013236 on `1008367`; 105686 on `d994b38` | The first scrub pass after a rewrite skipped the state, and counted as complete. Later damage was found after 65 s instead of 35 s | The pass starts at the new database's first file. `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` |
+| 1001257, 1011569, 1012304 and 1013661 on `1008367`; 108712 and 109316 on an earlier form of `c5b05cf` | Each step of a rewrite copied a fixed amount from a new snapshot, so it had to pass the outcomes and queue records that the load appended. The loop's damaged replicas refused snapshots meanwhile | A step also copies as many bytes as the store has written since the previous one. `StoreRewriteTest` |
+| 1005946, 1011569 and 1013236 on `1008367`; 105686 on an earlier form of `c5b05cf` | The first scrub pass after a rewrite skipped the state, and counted as complete. Later damage was found after 65 s instead of 35 s | The pass starts at the new database's first file. `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` |
 
 The first fix alone passed all six seeds of `1008367`, but three needed over 66 simulated seconds, which revealed the second cause. One snapshot for the
 whole copy was not built: it retains obsolete data on a disk that already holds two databases, and a busy writer would still starve the copy.
