@@ -38,6 +38,14 @@ public interface Responder {
   /** Attributes the time since the previous call, or since the arrival, for the slow log. */
   default void endPhase(Phase phase, @Nullable Blocker blocker) {}
 
+  /**
+   * Loads into the CPU cache the memory of this request that a reply will use, without branching on
+   * it. Changes nothing, and returns a sum of the loaded fields, which keeps the loads in the code.
+   */
+  default long prefetchReply() {
+    return getConnectionId() + getRestoreRunId();
+  }
+
   /** Returns a positive number that identifies the request's connection within the event loop. */
   long getConnectionId();
 
