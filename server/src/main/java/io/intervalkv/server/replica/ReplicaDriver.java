@@ -225,6 +225,11 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   @Override
+  public void announceRequest(Request request) {
+    gate.announceRequest(request);
+  }
+
+  @Override
   public void handleRequest(InboundRequest request) {
     if (!(request.getFrame().request() instanceof Request.ReportResolved)) {
       tickTimer.recordActivity();

@@ -65,6 +65,12 @@ final class RequestGate {
     return service == null ? List.of() : service.getContendedKeys();
   }
 
+  void announceRequest(Request request) {
+    if (service != null) {
+      service.announceRequest(request);
+    }
+  }
+
   void handleRequest(InboundRequest request) {
     if (service != null) {
       serveRequest(service, request);

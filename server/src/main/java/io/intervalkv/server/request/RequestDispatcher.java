@@ -81,7 +81,7 @@ public final class RequestDispatcher {
         new RequestTimer(diagnostics, () -> host == null ? 0 : host.getClusterMap().getClusterId());
     this.limits = limits;
     this.saturation = new SaturationMeter(loop);
-    this.scheduler = new RequestScheduler(loop, this::serveRequest);
+    this.scheduler = new RequestScheduler(loop, this::announceRequest, this::serveRequest);
     this.transfers =
         new LargeTransfers(
             loop,
@@ -146,6 +146,14 @@ public final class RequestDispatcher {
 
   private static void sendStatus(Host host, ClientConnection connection, InboundRequest request) {
     host.collectNodeStatus(status -> request.sendReply(connection.createStatusReply(status)));
+  }
+
+  private void announceRequest(InboundRequest request) {
+    RequestFrame frame = request.getFrame();
+    RequestTarget replica = Objects.requireNonNull(host).findReplica(frame.shardId());
+    if (replica != null) {
+      replica.announceRequest(frame.request());
+    }
   }
 
   private void serveRequest(InboundRequest request) {

@@ -4,6 +4,8 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +18,9 @@ final class RequestScheduler {
   /** A few milliseconds of work. */
   static final int SLICE_COUNT = 512;
 
+  /** Enough requests to overlap their cache misses, and few enough to stay in the L1 cache. */
+  static final int BATCH_COUNT = 32;
+
   /**
    * The share of each slice that is reserved for reads, so that blind writes cannot starve them.
    */
@@ -25,22 +30,36 @@ final class RequestScheduler {
   private static final int MAX_QUEUED_COUNT = 1 << 16;
 
   private final EventLoop loop;
+  private final Consumer<InboundRequest> announcer;
   private final Consumer<InboundRequest> server;
+  private final List<InboundRequest> batch = new ArrayList<>(BATCH_COUNT);
+  private final Runnable batchTask = this::serveIncompleteBatch;
   private final ArrayDeque<InboundRequest> reads = new ArrayDeque<>();
   private final ArrayDeque<InboundRequest> commits = new ArrayDeque<>();
 
   /** At 0 or below, the next slice is scheduled. */
   private int remainingCount = SLICE_COUNT;
 
-  RequestScheduler(EventLoop loop, Consumer<InboundRequest> server) {
+  private boolean isBatchScheduled;
+
+  /**
+   * @param announcer receives all requests of a batch before {@code server} receives the first
+   */
+  RequestScheduler(
+      EventLoop loop, Consumer<InboundRequest> announcer, Consumer<InboundRequest> server) {
+    this.announcer = announcer;
     this.loop = loop;
     this.server = server;
   }
 
-  /** Serves {@code request} during this call, unless the present slice is used up. */
+  /** Serves {@code request} in this loop iteration, unless the present slice is used up. */
   void addRequest(InboundRequest request) {
     if (remainingCount > 0 || getQueuedCount() >= MAX_QUEUED_COUNT) {
-      serveRequest(request);
+      addToBatch(request);
+      if (!isBatchScheduled) {
+        isBatchScheduled = true;
+        loop.execute(batchTask);
+      }
       return;
     }
     // A release of intents must not overtake the read that claims them.
@@ -55,11 +74,29 @@ final class RequestScheduler {
     return reads.size() + commits.size();
   }
 
-  private void serveRequest(InboundRequest request) {
+  private void addToBatch(InboundRequest request) {
     if (--remainingCount == 0) {
       loop.execute(this::startSlice);
     }
-    server.accept(request);
+    batch.add(request);
+    if (batch.size() == BATCH_COUNT) {
+      serveBatch();
+    }
+  }
+
+  private void serveIncompleteBatch() {
+    isBatchScheduled = false;
+    serveBatch();
+  }
+
+  private void serveBatch() {
+    for (int index = 0; index < batch.size(); index++) {
+      announcer.accept(batch.get(index));
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      server.accept(batch.get(index));
+    }
+    batch.clear();
   }
 
   private void startSlice() {
@@ -69,7 +106,8 @@ final class RequestScheduler {
           commits.isEmpty() || (remainingCount <= MIN_READ_COUNT && !reads.isEmpty());
       InboundRequest request = isReadDue ? reads.remove() : commits.remove();
       request.endPhase(Phase.QUEUE, null);
-      serveRequest(request);
+      addToBatch(request);
     }
+    serveBatch();
   }
 }

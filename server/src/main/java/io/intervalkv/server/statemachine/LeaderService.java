@@ -6,6 +6,13 @@ import java.util.List;
 
 /** Serves requests during one term of leadership. No method is called after {@link #stop}. */
 public interface LeaderService {
+  /**
+   * Reports each request of a batch before the first is handled, so that the service can overlap
+   * their cache misses. It must have no other effect: {@code request} is not validated, and may
+   * never be handled.
+   */
+  default void announceRequest(Request request) {}
+
   void handleRequest(Request request, Responder responder);
 
   /** Reports that the connection which {@link Responder#getConnectionId} identifies has closed. */

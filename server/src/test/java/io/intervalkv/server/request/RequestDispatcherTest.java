@@ -251,6 +251,7 @@ class RequestDispatcherTest {
   private void sendRequest(int shardId, Request request) {
     listener.handleFrame(
         new BinaryReader(new RequestFrame(1, shardId, 1, request).encodeToBytes()));
+    loop.advanceTime(Duration.ZERO);
   }
 
   private List<ErrorCode> getErrorCodes() {

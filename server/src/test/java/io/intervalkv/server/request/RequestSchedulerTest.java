@@ -1,5 +1,6 @@
 package io.intervalkv.server.request;
 
+import static io.intervalkv.server.request.RequestScheduler.BATCH_COUNT;
 import static io.intervalkv.server.request.RequestScheduler.SLICE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,8 +21,12 @@ class RequestSchedulerTest {
 
   private final ManualEventLoop loop = new ManualEventLoop(1);
   private final List<RequestFrame> servedFrames = new ArrayList<>();
+  private final List<Integer> servedCountsAtAnnouncement = new ArrayList<>();
   private final RequestScheduler scheduler =
-      new RequestScheduler(loop, request -> servedFrames.add(request.getFrame()));
+      new RequestScheduler(
+          loop,
+          _ -> servedCountsAtAnnouncement.add(servedFrames.size()),
+          request -> servedFrames.add(request.getFrame()));
   private long lastRequestId;
 
   @Test
@@ -50,6 +55,18 @@ class RequestSchedulerTest {
         .filteredOn(frame -> frame.request().equals(READ))
         .hasSize(SLICE_COUNT / 8);
     assertThat(servedFrames).hasSize(4 * SLICE_COUNT);
+  }
+
+  @Test
+  void announcesEachBatchBeforeServingItAndServesTheLastOneInATask() {
+    addRequests(READ, BATCH_COUNT + 2);
+    assertThat(servedCountsAtAnnouncement).hasSize(BATCH_COUNT).containsOnly(0);
+    servedCountsAtAnnouncement.clear();
+
+    loop.advanceTime(Duration.ZERO);
+
+    assertThat(servedCountsAtAnnouncement).containsExactly(BATCH_COUNT, BATCH_COUNT);
+    assertThat(servedFrames).hasSize(BATCH_COUNT + 2);
   }
 
   private void addRequests(Request request, int count) {
