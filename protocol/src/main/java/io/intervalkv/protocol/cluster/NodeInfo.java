@@ -39,6 +39,10 @@ public record NodeInfo(
     return new NodeInfo(newNodeId, address, zone, loopCount, avoidsLeadership);
   }
 
+  public NodeInfo withLoopCount(int newLoopCount) {
+    return new NodeInfo(nodeId, address, zone, newLoopCount, avoidsLeadership, state, isDown);
+  }
+
   public NodeInfo withState(NodeState newState) {
     return new NodeInfo(nodeId, address, zone, loopCount, avoidsLeadership, newState, isDown);
   }

@@ -413,6 +413,16 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /** From a node that runs more loops than the map lists; answered with {@link Reply.MapReply}. */
+  record RaiseLoopCount(int nodeId, int loopCount) implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(37);
+      writer.writeVarLong(nodeId);
+      writer.writeVarLong(loopCount);
+    }
+  }
+
   /**
    * From a shard leader that has committed the end of a move; answered with {@link Reply.MapReply}.
    *

@@ -48,6 +48,7 @@ public final class FrameGenerator {
             new Request.SetNodeState(generateInt(), selectConstant(NodeState.values())),
             new Request.AddNode(generateMap().getNode(1)),
             new Request.ReportNodeHealth(generateInt(), random.nextBoolean()),
+            new Request.RaiseLoopCount(generateInt(), generateInt()),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(

@@ -254,8 +254,11 @@ public final class PeerMonitor {
 
   void recordClockSample(
       int endpoint, long wallClockMicros, long earliestNanos, long receiveNanos) {
-    clock.recordPeerSample(
-        Endpoints.getNodeId(endpoint), wallClockMicros, earliestNanos, receiveNanos);
+    // During a move between two loops, this node's clock would count twice in the median.
+    if (Endpoints.getNodeId(endpoint) != Endpoints.getNodeId(localEndpoint)) {
+      clock.recordPeerSample(
+          Endpoints.getNodeId(endpoint), wallClockMicros, earliestNanos, receiveNanos);
+    }
   }
 
   long getIncarnation() {

@@ -28,6 +28,9 @@ public final class MembershipChanges {
           draft.putNode(node.withIsDown(report.isDown()));
         }
       }
+      case Request.RaiseLoopCount change -> {
+        return raiseLoopCount(draft, change.nodeId(), change.loopCount());
+      }
       case Request.ReportMove report -> {
         ShardInfo shard = draft.findShard(report.shardId());
         if (shard != null && shard.move() != null && shard.generation() == report.generation()) {
@@ -38,14 +41,29 @@ public final class MembershipChanges {
     return null;
   }
 
+  private static @Nullable String findLoopCountError(int loopCount) {
+    return loopCount < 1 || loopCount > Endpoints.MAX_LOOP_COUNT
+        ? "loop count " + loopCount + " is outside 1 to " + Endpoints.MAX_LOOP_COUNT
+        : null;
+  }
+
   private static @Nullable String addNode(MapDraft draft, NodeInfo node) {
-    if (node.loopCount() < 1 || node.loopCount() > Endpoints.MAX_LOOP_COUNT) {
-      return "loop count " + node.loopCount() + " is outside 1 to " + Endpoints.MAX_LOOP_COUNT;
-    }
-    if (draft.listNodes().stream().noneMatch(member -> member.address().equals(node.address()))) {
+    String error = findLoopCountError(node.loopCount());
+    if (error == null
+        && draft.listNodes().stream()
+            .noneMatch(member -> member.address().equals(node.address()))) {
       draft.addNode(node);
     }
-    return null;
+    return error;
+  }
+
+  private static @Nullable String raiseLoopCount(MapDraft draft, int nodeId, int loopCount) {
+    String error = findLoopCountError(loopCount);
+    NodeInfo node = draft.findNode(nodeId);
+    if (error == null && node != null && loopCount > node.loopCount()) {
+      draft.putNode(node.withLoopCount(loopCount));
+    }
+    return error;
   }
 
   private static @Nullable String setNodeState(MapDraft draft, int nodeId, NodeState state) {

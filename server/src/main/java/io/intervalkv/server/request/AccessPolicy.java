@@ -58,6 +58,7 @@ public final class AccessPolicy {
           Request.ReportLowDiskSpace _,
           Request.AddNode _,
           Request.ReportNodeHealth _,
+          Request.RaiseLoopCount _,
           Request.ReportMove _ ->
           AccessRole.NODE;
     };
