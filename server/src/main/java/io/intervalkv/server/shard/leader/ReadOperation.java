@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * ordered after it. It then waits for its barrier to commit and for the undecided writers that may
  * precede it.
  */
-abstract class ReadOperation {
+abstract class ReadOperation implements Runnable {
   final ReadCoordinator coordinator;
   final Responder responder;
 
@@ -65,7 +65,8 @@ abstract class ReadOperation {
     isStarting = true;
     promiseVersion();
     if ((isLatest && isFirstRound) || !coordinator.isCovered(version)) {
-      coordinator.waitForBarrier(version, addStep(Phase.REPLICATION));
+      pendingStepCount++;
+      coordinator.waitForBarrier(version, this);
     }
     isStarting = false;
     finishStep();
@@ -74,12 +75,20 @@ abstract class ReadOperation {
   /** Delays the result until the returned action has run. */
   final Runnable addStep(Phase phase) {
     pendingStepCount++;
-    return () -> {
-      if (!isStarting) {
-        responder.endPhase(phase, null);
-      }
-      finishStep();
-    };
+    return () -> finishPhase(phase);
+  }
+
+  /** Reports the commit of the barrier. */
+  @Override
+  public final void run() {
+    finishPhase(Phase.REPLICATION);
+  }
+
+  private void finishPhase(Phase phase) {
+    if (!isStarting) {
+      responder.endPhase(phase, null);
+    }
+    finishStep();
   }
 
   final void waitForWriter(KeyHolder writer) {
