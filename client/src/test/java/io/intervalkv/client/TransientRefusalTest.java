@@ -39,7 +39,13 @@ class TransientRefusalTest extends ScriptedSessionFixture {
   }
 
   static Stream<Arguments> listCases() {
-    return Stream.of(ErrorCode.FUTURE_VERSION, ErrorCode.OVERLOADED, ErrorCode.NOT_LEADER)
+    return Stream.of(
+            ErrorCode.FUTURE_VERSION,
+            ErrorCode.NOT_READY,
+            ErrorCode.QUEUE_FULL,
+            ErrorCode.LOG_BACKLOG,
+            ErrorCode.WAIT_EXPIRED,
+            ErrorCode.NOT_LEADER)
         .flatMap(code -> Arrays.stream(CallKind.values()).map(kind -> Arguments.of(kind, code)));
   }
 

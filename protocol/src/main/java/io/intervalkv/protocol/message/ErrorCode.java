@@ -11,8 +11,24 @@ public enum ErrorCode {
    * The node does not host the shard, or the request's keys belong to another one. Reload the map.
    */
   WRONG_SHARD,
-  /** Repeat the request after a delay. */
-  OVERLOADED,
+  /**
+   * The node or the replica cannot serve yet. Repeat the request, at another replica if possible.
+   */
+  NOT_READY,
+  /**
+   * The node refuses new transactions of the request's priority. The request holds nothing. Give up
+   * the other reads of the transaction, and start it again after a delay.
+   */
+  NOT_ADMITTED,
+  /** A queue of the node is at its bound. Repeat the request with backoff. */
+  QUEUE_FULL,
+  /** The shard's log is ahead of its disks or its followers. Repeat the request with backoff. */
+  LOG_BACKLOG,
+  /**
+   * The request has waited in the leader for the longest allowed time, such as for an undecided
+   * attempt. Repeat it at once.
+   */
+  WAIT_EXPIRED,
   /** The requested version is below the garbage collection version. */
   SNAPSHOT_TOO_OLD,
   /**
@@ -22,5 +38,8 @@ public enum ErrorCode {
   /** The request violates the protocol or a limit. A repetition fails too. */
   INVALID_REQUEST,
   /** A restore has locked the shard, or the sender no longer owns its restore. */
-  RESTORE_IN_PROGRESS
+  RESTORE_IN_PROGRESS;
+
+  /** The former name of {@link #WAIT_EXPIRED}. */
+  public static final ErrorCode OVERLOADED = WAIT_EXPIRED;
 }

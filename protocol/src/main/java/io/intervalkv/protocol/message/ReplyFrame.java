@@ -11,6 +11,7 @@ import io.intervalkv.protocol.codec.Encodable;
  *     the node has not compared its clock with another node's yet
  * @param maxClockSkewMicros the node's setting: how far the cluster times of two nodes may differ
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
+ * @param admissionThreshold the lowest {@link RequestFrame#priority} that the loop asks for
  * @param isSaturated whether the replying loop has had no idle time lately
  */
 public record ReplyFrame(
@@ -18,12 +19,20 @@ public record ReplyFrame(
     long serverMicros,
     long maxClockSkewMicros,
     long mapEpoch,
+    int admissionThreshold,
     boolean isSaturated,
     Reply reply)
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
-    encodeHeader(writer, requestId, serverMicros, maxClockSkewMicros, mapEpoch, isSaturated);
+    encodeHeader(
+        writer,
+        requestId,
+        serverMicros,
+        maxClockSkewMicros,
+        mapEpoch,
+        admissionThreshold,
+        isSaturated);
     reply.encode(writer);
   }
 
@@ -34,11 +43,13 @@ public record ReplyFrame(
       long serverMicros,
       long maxClockSkewMicros,
       long mapEpoch,
+      int admissionThreshold,
       boolean isSaturated) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
     writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
+    writer.writeVarLong(admissionThreshold);
     writer.writeBoolean(isSaturated);
   }
 
@@ -49,6 +60,7 @@ public record ReplyFrame(
             reader.readNonNegativeLong(),
             reader.readVarInt(),
             reader.readVarLong(),
+            reader.readVarInt(),
             reader.readBoolean(),
             Reply.decode(reader));
     reader.requireEnd();

@@ -330,7 +330,7 @@ public sealed interface Request extends Encodable {
 
   /**
    * Any replica reads its whole state, and answers with {@link Reply.ChecksumReply}. While it
-   * computes another checksum or has no state, it answers with {@link ErrorCode#OVERLOADED}.
+   * computes another checksum or has no state, it answers with {@link ErrorCode#NOT_READY}.
    */
   record GetChecksum() implements Request {
     @Override

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     RestoreRecord#NO_RUN_ID}
  * @param timeoutMicros the time from this transmission to the sender's deadline, or 0 if it has
  *     none
+ * @param priority that of the transaction, if this is one of its first reads, and otherwise {@link
+ *     #ADMITTED}
  * @param assertedOrigin the first sender, if a node has forwarded the request
  */
 public record RequestFrame(
@@ -28,10 +30,23 @@ public record RequestFrame(
     int unreachableEndpoint,
     long restoreRunId,
     long timeoutMicros,
+    int priority,
     @Nullable RequestOrigin assertedOrigin)
     implements Encodable {
+  /** The priority of a request that no {@link ReplyFrame#admissionThreshold} refuses. */
+  public static final int ADMITTED = 0;
+
   public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
-    this(requestId, shardId, mapEpoch, request, Endpoints.NONE, RestoreRecord.NO_RUN_ID, 0, null);
+    this(
+        requestId,
+        shardId,
+        mapEpoch,
+        request,
+        Endpoints.NONE,
+        RestoreRecord.NO_RUN_ID,
+        0,
+        ADMITTED,
+        null);
   }
 
   public RequestFrame withAssertedOrigin(RequestOrigin origin) {
@@ -43,6 +58,7 @@ public record RequestFrame(
         unreachableEndpoint,
         restoreRunId,
         timeoutMicros,
+        priority,
         origin);
   }
 
@@ -56,6 +72,7 @@ public record RequestFrame(
     writer.writeVarLong(restoreRunId);
 
     writer.writeVarLong(timeoutMicros);
+    writer.writeVarLong(priority);
     writer.writeNullable(assertedOrigin);
   }
 
@@ -73,6 +90,7 @@ public record RequestFrame(
             Request.decode(reader),
             reader.readVarInt(),
             reader.readVarLong(),
+            reader.readVarInt(),
             reader.readVarInt(),
             reader.readNullable(RequestOrigin::decode));
     reader.requireEnd();

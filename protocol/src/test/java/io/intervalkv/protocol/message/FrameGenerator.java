@@ -102,6 +102,7 @@ public final class FrameGenerator {
                     generateInt(),
                     generateLong(),
                     generateInt(),
+                    generateInt(),
                     random.nextBoolean()
                         ? null
                         : new RequestOrigin(generateLong(), "CN=é", AccessRole.CLIENT)))
@@ -150,6 +151,7 @@ public final class FrameGenerator {
                     generateLong(),
                     generateInt(),
                     generateLong(),
+                    generateInt(),
                     random.nextBoolean(),
                     reply))
         .toList();

@@ -33,12 +33,12 @@ final class ChecksumService {
             () ->
                 request.sendReply(
                     new Reply.Failure(
-                        ErrorCode.OVERLOADED,
+                        ErrorCode.NOT_READY,
                         "the replica has met a checksum error, and is being repaired")));
     if (!isStarted) {
       request.sendReply(
           new Reply.Failure(
-              ErrorCode.OVERLOADED,
+              ErrorCode.NOT_READY,
               "the replica has no usable state yet, or computes another checksum"));
     }
   }

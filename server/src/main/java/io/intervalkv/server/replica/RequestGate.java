@@ -30,7 +30,8 @@ final class RequestGate {
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Reply BACKLOGGED =
-      new Reply.Failure(ErrorCode.OVERLOADED, "the shard's log is ahead of its disk or its quorum");
+      new Reply.Failure(
+          ErrorCode.LOG_BACKLOG, "the shard's log is ahead of its disk or its quorum");
 
   private final LoopContext context;
   private final RaftReplica raft;

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Routes the requests that reach one loop, and bounds the unanswered ones. */
 public final class RequestDispatcher {
   private static final String OVERLOADED_COUNTER = "requests_overloaded";
-  private static final Reply OVERLOADED =
-      new Reply.Failure(ErrorCode.OVERLOADED, "the node has too many unanswered requests");
+  private static final Reply QUEUE_FULL =
+      new Reply.Failure(ErrorCode.QUEUE_FULL, "the node has too many unanswered requests");
   private static final Reply NOT_STARTED =
       new Reply.Failure(
-          ErrorCode.OVERLOADED,
+          ErrorCode.NOT_READY,
           "the node is starting, or has an empty data directory and waits for its cluster or for 'intervalkv init'");
 
   /** A quarter of the largest value that a read copies without a reservation. */
@@ -187,7 +187,7 @@ public final class RequestDispatcher {
 
   private void refuseRequest(InboundRequest request) {
     Objects.requireNonNull(host).countEvent(OVERLOADED_COUNTER);
-    request.sendReply(OVERLOADED);
+    request.sendReply(QUEUE_FULL);
   }
 
   void releaseRequest(long countedBytes) {

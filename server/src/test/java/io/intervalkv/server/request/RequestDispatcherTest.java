@@ -59,7 +59,7 @@ class RequestDispatcherTest {
     dispatcher.startServing(new SingleShardHost());
     sendRequest(SHARD_ID + 1, READ);
 
-    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED, ErrorCode.WRONG_SHARD);
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.NOT_READY, ErrorCode.WRONG_SHARD);
   }
 
   @Test
@@ -69,7 +69,7 @@ class RequestDispatcherTest {
     for (Request request : List.of(decide, READ, READ, READ, decide, new Request.Resolve(ID))) {
       sendRequest(SHARD_ID, request);
     }
-    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.QUEUE_FULL);
     assertThat(servedRequests).hasSize(5);
 
     servedRequests.forEach(request -> request.sendReply(REPLY));
@@ -84,7 +84,7 @@ class RequestDispatcherTest {
       sendRequest(SHARD_ID, request);
     }
 
-    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.QUEUE_FULL, ErrorCode.QUEUE_FULL);
     assertThat(servedRequests)
         .map(request -> request.getFrame().request() instanceof Request.Prepare)
         .containsExactly(false, false, true, true);
@@ -132,7 +132,7 @@ class RequestDispatcherTest {
     assertThat(servedRequests.getLast().getFrameBytes()).isLessThan(100);
     // The waiting prepare has exhausted the bound of 1 MiB.
     sendRequest(SHARD_ID, createLargePrepare(3));
-    assertThat(getErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.QUEUE_FULL);
 
     servedRequests.getFirst().sendReply(REPLY);
     loop.advanceTime(Duration.ZERO);
@@ -147,7 +147,7 @@ class RequestDispatcherTest {
     loop.advanceTime(Duration.ofMillis(200));
     sendRequest(SHARD_ID + 1, READ);
     loop.advanceTime(Duration.ofMillis(100));
-    assertThat(getErrorCodes()).containsExactly(ErrorCode.WRONG_SHARD, ErrorCode.OVERLOADED);
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.WRONG_SHARD, ErrorCode.QUEUE_FULL);
 
     sendRequest(SHARD_ID, createLargePrepare(2));
     assertThat(servedRequests).isEmpty();

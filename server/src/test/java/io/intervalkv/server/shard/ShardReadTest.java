@@ -129,7 +129,7 @@ class ShardReadTest {
     shard.sendPrepare(shard.createHomeId(), createWrite(key, FIRST));
     Call read = shard.readLatest(key);
     shard.advanceMillis(1100);
-    assertThat(read.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(read.getErrorCode()).isEqualTo(ErrorCode.WAIT_EXPIRED);
     assertThat(((Reply.Failure) read.reply).message()).contains(key.toString());
   }
 

@@ -33,13 +33,14 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final long requestId;
   final ShardRoute route;
   final Request request;
+  final int priority;
   final long restoreRunId;
   final @Nullable RequestOrigin assertedOrigin;
   final long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
 
-  /** The end of the backoff after an {@code OVERLOADED} reply. */
+  /** The end of the backoff after {@code QUEUE_FULL} or {@code LOG_BACKLOG}. */
   long earliestSendNanos;
 
   long overloadBackoffNanos;
@@ -50,6 +51,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
       long requestId,
       ShardRoute route,
       Request request,
+      int priority,
       long restoreRunId,
       @Nullable RequestOrigin assertedOrigin,
       long deadlineNanos,
@@ -57,6 +59,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     this.requestId = requestId;
     this.route = route;
     this.request = request;
+    this.priority = priority;
     this.restoreRunId = restoreRunId;
     this.assertedOrigin = assertedOrigin;
     this.deadlineNanos = deadlineNanos;

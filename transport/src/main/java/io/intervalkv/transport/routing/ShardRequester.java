@@ -9,8 +9,8 @@ public interface ShardRequester {
   /** Receives exactly one result, never during the call that sent the request. */
   interface ReplyHandler {
     /**
-     * Handles the reply. Failures that a repetition can cure ({@code NOT_LEADER}, {@code
-     * WRONG_SHARD}, {@code OVERLOADED}) are retried and never arrive here.
+     * Handles the reply. Failures that a repetition of the request alone can cure are retried and
+     * never arrive here.
      */
     void handleReply(Reply reply);
 

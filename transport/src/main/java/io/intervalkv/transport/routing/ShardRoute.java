@@ -2,6 +2,7 @@ package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -202,7 +203,7 @@ final class ShardRoute implements ShardCapacity {
     }
   }
 
-  /** Handles {@code NOT_LEADER} and {@code WRONG_SHARD}. */
+  /** Handles {@code NOT_LEADER}, {@code WRONG_SHARD} and {@code NOT_READY}. */
   void handleRedirect(
       PendingRequest request, RequestChannel source, Reply.Failure failure, long nowNanos) {
     Copy copy = request.findCopy(source);
@@ -238,7 +239,8 @@ final class ShardRoute implements ShardCapacity {
     }
   }
 
-  void handleOverload(
+  /** Handles {@code QUEUE_FULL}, {@code LOG_BACKLOG} and {@code WAIT_EXPIRED}. */
+  void scheduleRepetition(
       PendingRequest request,
       RequestChannel source,
       Reply.Failure failure,
@@ -248,7 +250,9 @@ final class ShardRoute implements ShardCapacity {
       return;
     }
     request.removeCopy(source);
-    if (source == leader) {
+    if (source == leader && failure.code() == ErrorCode.WAIT_EXPIRED) {
+      nextScanNanos = nowNanos;
+    } else if (source == leader) {
       // The silence continues: a former leader that stays overloaded must not end the search.
       long backoffNanos = Math.max(request.overloadBackoffNanos, MIN_OVERLOAD_BACKOFF_NANOS);
       request.earliestSendNanos = nowNanos + random.nextLong(backoffNanos / 2, backoffNanos);
@@ -430,6 +434,7 @@ final class ShardRoute implements ShardCapacity {
             target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
             request.restoreRunId,
             Math.max(1, Math.min((request.deadlineNanos - nowNanos) / 1000, Integer.MAX_VALUE)),
+            request.priority,
             request.assertedOrigin),
         nowNanos)) {
       return nowNanos;

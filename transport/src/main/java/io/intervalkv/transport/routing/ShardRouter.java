@@ -198,14 +198,26 @@ public final class ShardRouter implements ShardRequester {
 
   @Override
   public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
-    addRequest(getRoute(shardId), request, null, deadlineNanos, handler);
+    sendRequest(shardId, request, RequestFrame.ADMITTED, deadlineNanos, handler);
+  }
+
+  /** Sends a request that the node may answer with {@link ErrorCode#NOT_ADMITTED}. */
+  public void sendRequest(
+      int shardId, Request request, int priority, long deadlineNanos, ReplyHandler handler) {
+    addRequest(getRoute(shardId), request, priority, null, deadlineNanos, handler);
   }
 
   @Override
   public void relayRequest(
       RequestFrame frame, int leaderEndpoint, long deadlineNanos, ReplyHandler handler) {
     if (frame.request().hasReply()) {
-      addRequest(getRoute(frame.shardId()), frame.request(), frame, deadlineNanos, handler);
+      addRequest(
+          getRoute(frame.shardId()),
+          frame.request(),
+          frame.priority(),
+          frame,
+          deadlineNanos,
+          handler);
       return;
     }
     RequestChannel leader = isClosed ? null : channels.findChannel(map, leaderEndpoint);
@@ -222,7 +234,8 @@ public final class ShardRouter implements ShardRequester {
   /** Like {@link #sendRequest}, but to loop 0 of one node, for requests that concern no shard. */
   public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
     if (map.hasNode(nodeId)) {
-      addRequest(getNodeRoute(nodeId), request, null, deadlineNanos, handler);
+      addRequest(
+          getNodeRoute(nodeId), request, RequestFrame.ADMITTED, null, deadlineNanos, handler);
     } else {
       failRequest(handler, describeAbsentNode(nodeId));
     }
@@ -267,6 +280,7 @@ public final class ShardRouter implements ShardRequester {
   private void addRequest(
       ShardRoute route,
       Request request,
+      int priority,
       @Nullable RequestFrame relayed,
       long deadlineNanos,
       ReplyHandler handler) {
@@ -279,6 +293,7 @@ public final class ShardRouter implements ShardRequester {
             requests.allocateRequestId(),
             route,
             request,
+            priority,
             relayed == null ? restoreRunId : relayed.restoreRunId(),
             relayed == null ? null : relayed.assertedOrigin(),
             deadlineNanos,
@@ -435,7 +450,7 @@ public final class ShardRouter implements ShardRequester {
         long nowNanos) {
       ShardRoute route = request.route;
       return switch (failure.code()) {
-        case NOT_LEADER, WRONG_SHARD -> {
+        case NOT_LEADER, WRONG_SHARD, NOT_READY -> {
           int hint = failure.leaderHint();
           boolean isHintUnlisted = hint != Endpoints.NONE && route.findReplica(hint) == null;
           if (isHintUnlisted || failure.code() == ErrorCode.WRONG_SHARD) {
@@ -451,11 +466,12 @@ public final class ShardRouter implements ShardRequester {
           route.handleRedirect(request, channel, failure, nowNanos);
           yield true;
         }
-        case OVERLOADED -> {
-          route.handleOverload(request, channel, failure, loop.getRandom(), nowNanos);
+        case QUEUE_FULL, LOG_BACKLOG, WAIT_EXPIRED -> {
+          route.scheduleRepetition(request, channel, failure, loop.getRandom(), nowNanos);
           yield true;
         }
-        case SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST, RESTORE_IN_PROGRESS -> false;
+        case NOT_ADMITTED, SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST, RESTORE_IN_PROGRESS ->
+            false;
       };
     }
   }

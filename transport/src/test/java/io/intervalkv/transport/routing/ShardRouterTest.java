@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Times in these tests are simulated. */
 class ShardRouterTest {
@@ -129,12 +131,43 @@ class ShardRouterTest {
   }
 
   @Test
-  void backsOffWhenOverloadedAndLeavesAnOverloadedFormerLeader() {
+  void asksTheOtherReplicasAtOnceIfANodeIsNotReady() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() == 1) {
+            call.sendReply(new Reply.Failure(ErrorCode.NOT_READY, "starting"));
+          } else {
+            answerWithLeader(call, 2);
+          }
+        };
+    sendRequests(1);
+    loop.advanceMillis(2);
+    assertThat(replies).containsExactly(SUCCESS);
+  }
+
+  @Test
+  void repeatsARequestWithoutBackoffAfterItsWaitHasExpired() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() == 1 && cluster.countCalls(1) < 8) {
+            call.sendReply(new Reply.Failure(ErrorCode.WAIT_EXPIRED, "the key is held"));
+          } else {
+            answerWithLeader(call, 1);
+          }
+        };
+    sendRequests(1);
+    loop.advanceMillis(100);
+    assertThat(replies).containsExactly(SUCCESS);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"QUEUE_FULL", "LOG_BACKLOG"})
+  void backsOffWhenOverloadedAndLeavesAnOverloadedFormerLeader(ErrorCode code) {
     AtomicInteger leaderNodeId = new AtomicInteger(1);
     cluster.script =
         call -> {
           if (call.nodeId() == 1) {
-            call.sendReply(new Reply.Failure(ErrorCode.OVERLOADED, "queue is full"));
+            call.sendReply(new Reply.Failure(code, "queue is full"));
           } else {
             answerWithLeader(call, leaderNodeId.get());
           }

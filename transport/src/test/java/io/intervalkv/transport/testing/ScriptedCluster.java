@@ -56,6 +56,7 @@ public final class ScriptedCluster implements Connector {
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
   public boolean areNodesSaturated;
+  public int admissionThreshold;
   public long maxClockSkewMicros;
   public int connectCount;
   public int mapRequestCount;
@@ -184,6 +185,7 @@ public final class ScriptedCluster implements Connector {
                   serverMicros,
                   maxClockSkewMicros,
                   getMap().getEpoch(),
+                  admissionThreshold,
                   areNodesSaturated,
                   reply)
               .encodeToBytes();

@@ -170,7 +170,7 @@ final class CommitService {
             public void handleTimeout(KeyHolder undecided) {
               responder.sendReply(
                   new Reply.Failure(
-                      ErrorCode.OVERLOADED,
+                      ErrorCode.WAIT_EXPIRED,
                       "id "
                           + undecided.getId()
                           + " is undecided, because a participant does not answer"));

@@ -135,7 +135,7 @@ final class RequestChecker {
           "participants must be ascending ids of data shards, with this shard and the home shard");
     }
     if (log.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
-      return new Reply.Failure(ErrorCode.OVERLOADED, "the shard's log has too many pending bytes");
+      return new Reply.Failure(ErrorCode.LOG_BACKLOG, "the shard's log has too many pending bytes");
     }
     Reply.Failure failure = checkAccesses(request);
     return failure != null ? failure : checkCreationTime(request.id());
