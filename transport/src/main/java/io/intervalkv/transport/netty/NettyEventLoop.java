@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.IterationPacer;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
@@ -61,6 +63,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   final @Nullable TlsHandshaker tlsHandshaker;
   private final IoLoop ioLoop;
   private @Nullable IterationPacer pacer;
+  private long pauseEndNanos;
   private boolean isAdministrative;
   private boolean isClosing;
   private long finishedBusyNanos;
@@ -291,7 +294,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         runGuardedTask(task);
       }
       int writeCount = 0;
-      if (pacer == null || pacer.isWriteDue()) {
+      if (pacer == null || pacer.isWriteDue(getMonotonicNanos())) {
         writeCount = writeScheduler.flushConnections();
       } else if (writeScheduler.hasUnflushedOutput()) {
         // A queued task keeps the next iteration from waiting for input.
@@ -303,7 +306,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       finishedBusyNanos = getBusyNanos();
       busyStartNanos = 0;
       if (pacer != null) {
-        pacer.finishIteration(writeCount);
+        LockSupport.parkNanos(
+            pacer.finishIteration(writeCount, pauseEndNanos, getMonotonicNanos()));
+        pauseEndNanos = getMonotonicNanos();
       }
       writeScheduler.pauseUntilNextPoll(getMonotonicNanos() - iterationStartNanos);
       return true;

@@ -1,4 +1,4 @@
-package io.intervalkv.transport.netty;
+package io.intervalkv.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.intervalkv.transport.netty;
+package io.intervalkv.protocol.runtime;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -9,7 +9,7 @@ import java.util.function.IntSupplier;
  * share packets and its replies share wake-ups. A packet costs both sides several times the CPU of
  * the request in it. See journal/pacing.md.
  */
-final class IterationPacer {
+public final class IterationPacer {
   private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(90);
 
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
@@ -24,10 +24,9 @@ final class IterationPacer {
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private final IntSupplier pendingRequestCount;
-  private long iterationStartNanos = System.nanoTime();
-  private long nextWriteNanos = iterationStartNanos;
+  private long nextWriteNanos;
 
-  IterationPacer(IntSupplier pendingRequestCount) {
+ public IterationPacer(IntSupplier pendingRequestCount) {
     this.pendingRequestCount = pendingRequestCount;
   }
 
@@ -40,22 +39,19 @@ final class IterationPacer {
         Math.min(writeCount * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
-  boolean isWriteDue() {
-    return nextWriteNanos - System.nanoTime() <= MIN_PAUSE_NANOS;
+  public boolean isWriteDue(long nowNanos) {
+ return nextWriteNanos - nowNanos <= MIN_PAUSE_NANOS;
   }
 
-  /** Blocks the loop's thread until the next iteration is due. */
-  void finishIteration(int writeCount) {
+  /** Returns for how long the loop must run nothing, which may be 0. */
+ public long finishIteration(int writeCount, long iterationStartNanos, long nowNanos) {
     if (writeCount > 0) {
       nextWriteNanos =
           Math.max(nextWriteNanos, iterationStartNanos)
               + computeIntervalNanos(writeCount, pendingRequestCount.getAsInt());
     }
     long pauseNanos =
-        Math.min(nextWriteNanos, iterationStartNanos + POLL_INTERVAL_NANOS) - System.nanoTime();
-    if (pauseNanos > MIN_PAUSE_NANOS) {
-      LockSupport.parkNanos(pauseNanos - MIN_PAUSE_NANOS);
-    }
-    iterationStartNanos = System.nanoTime();
+        Math.min(nextWriteNanos, iterationStartNanos + POLL_INTERVAL_NANOS) - nowNanos;
+ return Math.max(0, pauseNanos - MIN_PAUSE_NANOS);
   }
 }
