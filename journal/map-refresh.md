@@ -37,3 +37,10 @@ From `ClusterMapRefreshTest`, in simulated time with a round trip of 1 ms:
 
 The search for a silent shard starts after 400 ms, above a failover, so that the death of one node does not make every client open a
 connection. An idle client searches every 30 to 60 s, which ends the earlier property that it sent nothing.
+
+## A client that outlived all nodes of its map
+
+In seed 1405357 on `dfd8cb6`, a client's replies announced a later map for 0.9 s, and its fetch was still waiting for its random delay when the last node that
+it knew was lost. It never found the two nodes that had joined. A shorter delay would only make that rarer, and no delay would make every session
+fetch every epoch of a rebalancing. Replies now also carry the highest node id, so a join, which is rare, is fetched at once. A client that receives
+no reply between a join and the loss of all earlier nodes still depends on its connect string.

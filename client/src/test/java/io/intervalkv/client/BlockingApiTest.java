@@ -341,7 +341,8 @@ class BlockingApiTest {
           intentUpdates.add(update);
         } else {
           connection.send(
-              new ReplyFrame(frame.requestId(), 0, 0, 0, 0, false, createReply(frame.request())));
+              new ReplyFrame(
+                  frame.requestId(), 0, 0, 0, 0, 0, false, createReply(frame.request())));
         }
       }
 

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.codec.Encodable;
  *     the node has not compared its clock with another node's yet
  * @param maxClockSkewMicros the node's setting: how far the cluster times of two nodes may differ
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
+ * @param lastNodeId the highest node id that this map has assigned, or 0
  * @param admissionThreshold the lowest {@link RequestFrame#priority} that the loop asks for
  * @param isSaturated whether the replying loop has had no idle time lately
  */
@@ -19,6 +20,7 @@ public record ReplyFrame(
     long serverMicros,
     long maxClockSkewMicros,
     long mapEpoch,
+    int lastNodeId,
     int admissionThreshold,
     boolean isSaturated,
     Reply reply)
@@ -31,6 +33,7 @@ public record ReplyFrame(
         serverMicros,
         maxClockSkewMicros,
         mapEpoch,
+        lastNodeId,
         admissionThreshold,
         isSaturated);
     reply.encode(writer);
@@ -43,12 +46,14 @@ public record ReplyFrame(
       long serverMicros,
       long maxClockSkewMicros,
       long mapEpoch,
+      int lastNodeId,
       int admissionThreshold,
       boolean isSaturated) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
     writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
+    writer.writeVarLong(lastNodeId);
     writer.writeVarLong(admissionThreshold);
     writer.writeBoolean(isSaturated);
   }
@@ -60,6 +65,7 @@ public record ReplyFrame(
             reader.readNonNegativeLong(),
             reader.readVarInt(),
             reader.readVarLong(),
+            reader.readVarInt(),
             reader.readVarInt(),
             reader.readBoolean(),
             Reply.decode(reader));

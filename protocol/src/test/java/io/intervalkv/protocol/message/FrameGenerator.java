@@ -152,6 +152,7 @@ public final class FrameGenerator {
                     generateInt(),
                     generateLong(),
                     generateInt(),
+                    generateInt(),
                     random.nextBoolean(),
                     reply))
         .toList();

@@ -172,6 +172,7 @@ final class ClientConnection implements ConnectionListener {
           dispatcher.getServerMicros(),
           dispatcher.getMaxClockSkewMicros(),
           dispatcher.getMapEpoch(),
+          dispatcher.getLastNodeId(),
           0,
           dispatcher.isSaturated(nowNanos));
       Objects.requireNonNull(reply).encode(writer);

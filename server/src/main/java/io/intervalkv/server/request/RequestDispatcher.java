@@ -215,6 +215,10 @@ public final class RequestDispatcher {
     return host == null ? 0 : host.getServerMicros();
   }
 
+  int getLastNodeId() {
+    return host == null ? 0 : host.getClusterMap().getLastNodeId();
+  }
+
   long getMapEpoch() {
     return host == null ? 0 : host.getClusterMap().getEpoch();
   }

@@ -70,14 +70,20 @@ final class ClusterMapRefresher {
     this.sourceEndpoint = sourceEndpoint;
   }
 
-  /** Called for every reply. A later epoch schedules a fetch. */
-  void recordEpoch(RequestChannel channel, long epoch) {
+  /**
+   * Called for every reply. A later epoch schedules a fetch. A new node starts it at once, because
+   * its address can only be learned while a known node is alive.
+   */
+  void recordEpoch(RequestChannel channel, long epoch, int lastNodeId) {
     hasRecentReply = true;
     if (epoch <= router.getClusterMap().getEpoch()) {
       return;
     }
     source = channel;
     sourceEpoch = epoch;
+    if (lastNodeId > router.getClusterMap().getLastNodeId()) {
+      fetchMapIfStale();
+    }
     if (fetchDelay == null) {
       fetchDelay =
           loop.schedule(

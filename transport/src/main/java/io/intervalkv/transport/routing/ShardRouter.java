@@ -403,7 +403,7 @@ public final class ShardRouter implements ShardRequester {
       long nowNanos = loop.getMonotonicNanos();
       clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
       pastVersionBound.addReport(frame.serverMicros(), frame.maxClockSkewMicros(), nowNanos);
-      refresher.recordEpoch(channel, frame.mapEpoch());
+      refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
       if (request == null) {

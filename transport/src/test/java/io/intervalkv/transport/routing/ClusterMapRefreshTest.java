@@ -104,6 +104,18 @@ class ClusterMapRefreshTest {
   }
 
   @Test
+  void learnsOfNewNodesOneRoundTripAfterAReply() {
+    ShardRouter router = connectRouter();
+    cluster.map = createMap(2, ALL_NODES, FIRST_NODES);
+    sendRequests(router, 1);
+    loop.advanceMillis(2);
+    replaceFirstNodes();
+    sendRequests(router, 1);
+    loop.advanceMillis(30);
+    assertThat(replies).hasSize(2);
+  }
+
+  @Test
   void idleClientSurvivesTheReplacementOfAllSeeds() {
     ShardRouter router = connectRouter();
     cluster.map = createMap(2, ALL_NODES, FIRST_NODES);

@@ -185,6 +185,7 @@ public final class ScriptedCluster implements Connector {
                   serverMicros,
                   maxClockSkewMicros,
                   getMap().getEpoch(),
+                  getMap().getLastNodeId(),
                   admissionThreshold,
                   areNodesSaturated,
                   reply)
