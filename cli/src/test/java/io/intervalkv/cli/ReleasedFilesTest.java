@@ -67,15 +67,17 @@ class ReleasedFilesTest {
   }
 
   @Test
-  void opensDataDirectoriesAndThenItsOwnAdditions() throws Exception {
-    for (int startCount = 0; startCount < 2; startCount++) {
+  void opensDataDirectoriesAndThenItsOwnAdditionsWithMoreLoops() throws Exception {
+    for (int startCount = 0; startCount < 3; startCount++) {
+      int loopCount = 1 + startCount;
       for (int nodeId = 2; nodeId <= 4; nodeId++) {
-        servers.add(startNode(nodeId));
+        servers.add(startNode(nodeId, loopCount));
       }
       try (Database database =
           Database.connect(
               new ConnectString(INITIAL_NODES).toString(),
               DatabaseOptions.DEFAULT.withConnectTimeout(TIMEOUT))) {
+        Conditions.waitUntil(TIMEOUT, () -> countUsedLoops(database) == 3L * loopCount);
         Conditions.waitUntil(TIMEOUT, () -> database.getClusterStatus().isHealthy());
         assertThat(database.getClusterMap().getNodes())
             .extracting(NodeInfo::nodeId)
@@ -91,7 +93,7 @@ class ReleasedFilesTest {
 
   @Test
   void refusesDataDirectoryOfRemovedNode() {
-    assertThatThrownBy(() -> startNode(1)).isInstanceOf(NodeRemovedException.class);
+    assertThatThrownBy(() -> startNode(1, 1)).isInstanceOf(NodeRemovedException.class);
   }
 
   @Test
@@ -125,6 +127,13 @@ class ReleasedFilesTest {
           .assertSuccess();
       verifyRows(database);
     }
+  }
+
+  private static long countUsedLoops(Database database) {
+    return database.getClusterStatus().map().getDataShards().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .distinct()
+        .count();
   }
 
   private static void verifyRows(Database database) {
@@ -198,8 +207,9 @@ class ReleasedFilesTest {
     return new NodeAddress("node" + nodeId + ".loopback.test", 8290);
   }
 
-  /** Uses the node's original flags. */
-  private static NodeServer startNode(int nodeId) throws ReflectiveOperationException {
+  /** Uses the node's original flags, apart from the loop count, which was 1. */
+  private static NodeServer startNode(int nodeId, int loopCount)
+      throws ReflectiveOperationException {
     NodeConfig config =
         new NodeConfig(
             getAddress(nodeId),
@@ -207,7 +217,7 @@ class ReleasedFilesTest {
             nodeId == 4
                 ? new ClusterSource.Join(INITIAL_NODES)
                 : new ClusterSettings(INITIAL_NODES, 3, 3),
-            1,
+            loopCount,
             64 << 20,
             createTuningWithoutExpiry());
     return NodeServer.start(config, getAddress(nodeId), directory.resolve("node" + nodeId));

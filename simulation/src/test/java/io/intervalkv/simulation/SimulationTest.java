@@ -87,6 +87,7 @@ class SimulationTest {
                 "operator.confirmed_disk",
                 "node.removed_with_old_disk",
                 "node.stopped_after_removal",
+                "server.loop_count_reports",
                 "server.move_cancel_reports",
                 "server.move_completion_reports",
                 "server.move_leader_transfers",

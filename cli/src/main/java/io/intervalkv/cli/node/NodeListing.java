@@ -15,6 +15,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 
 /** The output of {@code node list}. */
 final class NodeListing {
@@ -67,11 +68,17 @@ final class NodeListing {
     for (ShardInfo shard : map.listAllShards()) {
       ReplicaMove move = shard.move();
       if (move != null) {
+        boolean isWithinNode =
+            Endpoints.getNodeId(move.source()) == Endpoints.getNodeId(move.target());
+        IntFunction<String> formatter =
+            isWithinNode
+                ? Endpoints::formatEndpoint
+                : endpoint -> "node " + Endpoints.getNodeId(endpoint);
         System.out.printf(
-            "shard %d is moving from node %d to node %d%s%n",
+            "shard %d is moving from %s to %s%s%n",
             shard.shardId(),
-            Endpoints.getNodeId(move.source()),
-            Endpoints.getNodeId(move.target()),
+            formatter.apply(move.source()),
+            formatter.apply(move.target()),
             move.isCancelled() ? " (cancelled)" : "");
       }
     }

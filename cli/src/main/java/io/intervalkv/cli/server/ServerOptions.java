@@ -12,7 +12,7 @@ import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.MemoryLimit;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
-import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.server.runtime.LoopCounts;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
@@ -88,7 +88,8 @@ final class ServerOptions {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loop count. Default: as stored, or one per 4 cores and at most 8.")
+      description =
+          "Event loop count, which a restart can raise but not lower. Default: one per 2 cores, at most 16.")
   int loopCount = NodeConfig.AUTOMATIC_LOOP_COUNT;
 
   @Option(
@@ -217,7 +218,7 @@ final class ServerOptions {
                 ? MemoryLimit.createForHeap(heapBytes)
                 : new MemoryLimit(memoryMebibytes.longValue() << 20, heapBytes),
             loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
-                ? NodeServer.getDefaultLoopCount()
+                ? LoopCounts.computeProcessLoopCount()
                 : loopCount)
         .withAvoidsLeadership(avoidsLeadership);
   }

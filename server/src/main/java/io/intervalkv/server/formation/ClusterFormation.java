@@ -298,7 +298,9 @@ public final class ClusterFormation {
     Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
     boolean isListed =
         member.filter(node -> SettingsCheck.hasEqualSettings(node, localNode)).isPresent();
-    if (isListed && source instanceof ClusterSettings) {
+    if (isListed
+        && member.orElseThrow().loopCount() <= localNode.loopCount()
+        && source instanceof ClusterSettings) {
       adoptCluster(record, sender, cluster, /* isIdConfirmed= */ false);
       return;
     }

@@ -55,8 +55,21 @@ public final class SettingsCheck {
     }
   }
 
+  /** Ignores the loop count, which may rise. */
   static boolean hasEqualSettings(NodeInfo member, NodeInfo localNode) {
-    return member.withNodeId(0).equals(localNode.withNodeId(0));
+    return member.withNodeId(0).equals(localNode.withNodeId(0).withLoopCount(member.loopCount()));
+  }
+
+  /**
+   * Throws {@link MissingLoopsException} if {@code member} has more than {@code loopCount} loops.
+   */
+  public static void verifyLoopCount(NodeInfo member, int loopCount) {
+    if (loopCount < member.loopCount()) {
+      throw new MissingLoopsException(
+          "node %d has loop count %d in the cluster map, but was started with loop count %d. A loop count cannot decrease; raise or omit --loops"
+              .formatted(member.nodeId(), member.loopCount(), loopCount),
+          member.loopCount());
+    }
   }
 
   static void verifyMember(String holder, NodeInfo member, NodeInfo localNode) {
@@ -65,6 +78,7 @@ public final class SettingsCheck {
           "%s records node %d with %s, but this node was started with %s"
               .formatted(holder, member.nodeId(), describeNode(member), describeNode(localNode)));
     }
+    verifyLoopCount(member, localNode.loopCount());
   }
 
   /** Returns why the unformatted node at {@code address} cannot be an initial node, or null. */

@@ -7,10 +7,12 @@ import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,23 @@ public record NodeSnapshot(
     @Nullable ClusterMap map, int loopCount, NodeStatus status, TransactionMetrics metrics) {
   public NodeSnapshot withMap(@Nullable ClusterMap newMap) {
     return new NodeSnapshot(newMap, loopCount, status, metrics);
+  }
+
+  /**
+   * Sorts the replicas by shard id. Of the two replicas of a move between this node's loops, it
+   * keeps the leader, or else a healthy one.
+   */
+  public void mergeReplicas() {
+    Comparator<ReplicaStatus> preference =
+        Comparator.<ReplicaStatus, Boolean>comparing(replica -> replica.role().isHealthy())
+            .thenComparingLong(ReplicaStatus::term)
+            .thenComparing(replica -> replica.role() == ReplicaStatus.Role.LEADER);
+    Map<Integer, ReplicaStatus> replicasByShardId = new TreeMap<>();
+    for (ReplicaStatus replica : status.replicas()) {
+      replicasByShardId.merge(replica.shardId(), replica, BinaryOperator.maxBy(preference));
+    }
+    status.replicas().clear();
+    status.replicas().addAll(replicasByShardId.values());
   }
 
   /** Returns the role of each replica that the map lists on this node, by shard id. */

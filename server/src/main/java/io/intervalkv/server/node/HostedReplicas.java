@@ -108,7 +108,8 @@ final class HostedReplicas {
         () -> {
           deletingShardIds.remove(shardId);
           environment.countEvent("replicas_deleted");
-          LOGGER.info("Shard {} has moved to another node, and its data here is deleted", shardId);
+          LOGGER.info(
+              "Shard {} has moved to another node or loop, and its data here is deleted", shardId);
           applyMap();
         });
   }

@@ -4,13 +4,13 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.NodeStatus;
-import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.ClusterFormation;
 import io.intervalkv.server.formation.NodeIdConfirmation;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.server.formation.SettingsCheck;
 import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.gossip.MapReceiver;
 import io.intervalkv.server.loop.RoundClock;
@@ -22,7 +22,6 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -165,8 +164,8 @@ public final class Node {
   }
 
   private void publishMap(NodeRecord record) {
-    // Stops a node that was removed.
-    record.requireMember();
+    // Stops a node that was removed, or that started on a disk from before its loop count rose.
+    SettingsCheck.verifyLoopCount(record.requireMember(), loops.size());
     ClusterMap map = record.requireCluster().map();
     formation.updateRecord(record);
     for (NodeLoop loop : loops) {
@@ -257,7 +256,7 @@ public final class Node {
 
   private void visitLoop(int loopIndex, NodeSnapshot snapshot, Consumer<NodeSnapshot> callback) {
     if (loopIndex == loops.size()) {
-      snapshot.status().replicas().sort(Comparator.comparingInt(ReplicaStatus::shardId));
+      snapshot.mergeReplicas();
       callback.accept(snapshot);
       return;
     }

@@ -80,6 +80,18 @@ public record NodeConfig(
         false);
   }
 
+  public NodeConfig withLoopCount(int newLoopCount) {
+    return new NodeConfig(
+        advertisedAddress,
+        zone,
+        cluster,
+        newLoopCount,
+        memoryBudgetBytes,
+        rowCacheBytes,
+        tuning,
+        avoidsLeadership);
+  }
+
   public NodeConfig withAvoidsLeadership(boolean newValue) {
     return new NodeConfig(
         advertisedAddress,

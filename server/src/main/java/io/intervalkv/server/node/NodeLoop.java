@@ -3,6 +3,7 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.KnownCluster;
@@ -87,18 +88,39 @@ final class NodeLoop implements Acceptor {
             storage -> {
               runtime =
                   new LoopRuntime(node, tuning, cluster, endpoint, resources, storage, diagnostics);
-              runtime.start(record.recoveringShardIds());
+              runtime.start(listLostShardIds(record, storage.getLog()));
               if (latestMap != null) {
                 runtime.updateMap(latestMap);
               }
               dispatcher.startServing(runtime);
               scheduleContacts(runtime);
+              if (Endpoints.getLoopIndex(endpoint) == 0) {
+                new LoopCountReporter(runtime, node.getLoopCount()).reportUntilCommitted();
+              }
               LOGGER.info(
                   "{} of cluster {} has started with {} replicas",
                   Endpoints.formatEndpoint(endpoint),
                   HexFormat.of().toHexDigits(clusterId),
                   runtime.getReplicas().size());
             });
+  }
+
+  /**
+   * A new log also lacks each replica that has moved to this loop, as on a disk older than the
+   * loop.
+   */
+  private List<Integer> listLostShardIds(NodeRecord record, WriteAheadLog openedLog) {
+    if (openedLog.getCheckState().length > 0) {
+      return record.recoveringShardIds();
+    }
+    KnownCluster cluster = record.requireCluster();
+    return cluster.map().listHostedShards(record.nodeId()).stream()
+        .map(ShardInfo::shardId)
+        .filter(
+            shardId ->
+                record.recoveringShardIds().contains(shardId)
+                    || !cluster.founding().map().getShard(shardId).replicas().contains(endpoint))
+        .toList();
   }
 
   private void scheduleContacts(LoopRuntime startedRuntime) {

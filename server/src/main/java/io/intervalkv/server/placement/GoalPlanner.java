@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -17,7 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * Lists the steps from the present placement to a good one, most urgent first: off nodes that are
- * down, off nodes that drain, into zones that a shard lacks, and from fuller to emptier nodes.
+ * down, off nodes that drain, into zones that a shard lacks, from fuller to emptier nodes, and to
+ * the new loops of a node.
  *
  * <p>It ignores the limits on concurrent moves and fills one node at a time, each with the shards
  * whose other replicas it shares the most shards with. That keeps the peers of a node few.
@@ -74,6 +76,7 @@ final class GoalPlanner {
     planner.moveReplicas(planner::hasEmptierZone);
     planner.availableNodes.forEach(target -> planner.fillNode(target, true));
     planner.availableNodes.forEach(target -> planner.fillNode(target, false));
+    draft.listShards().forEach(planner::moveReplicasBetweenLoops);
     return planner.steps;
   }
 
@@ -106,6 +109,21 @@ final class GoalPlanner {
             && isMisplaced.test(shardId, source)) {
           selectTarget(shardId, source).ifPresent(this::addStep);
         }
+      }
+    }
+  }
+
+  /** After a node's loop count has risen, its replicas are not on their target loops any more. */
+  private void moveReplicasBetweenLoops(ShardInfo shard) {
+    List<Integer> sources = layout.getReplicas(shard.shardId());
+    if (shard.shardId() == ClusterMap.METADATA_SHARD_ID
+        || sources.stream().anyMatch(source -> !draft.getHost(source).isAvailable())) {
+      return;
+    }
+    for (int source : sources) {
+      Step step = new Step(shard.shardId(), source, draft.getHost(source));
+      if (step.getTargetEndpoint() != source && steps.size() < MAX_STEP_COUNT) {
+        addStep(step);
       }
     }
   }

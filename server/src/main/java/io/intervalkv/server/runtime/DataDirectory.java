@@ -18,7 +18,9 @@ import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -51,6 +53,9 @@ final class DataDirectory implements AutoCloseable {
   private static final String LOCK_NAME = "lock";
   private static final String PROBE_NAME = "probe.tmp";
   private static final int PROBE_BYTES = 4096;
+
+  /** For the log segments of additional loops. */
+  private static final long MIN_GROWTH_RESERVE_BYTES = 1L << 30;
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -153,7 +158,7 @@ final class DataDirectory implements AutoCloseable {
    * @return the loop count that the node must run with
    * @throws CorruptStorageException if the record is lost, or a log that cannot be rebuilt
    */
-  int verifyContent(NodeConfig config, int defaultLoopCount) {
+  int verifyContent(NodeConfig config, int processLoopCount) {
     Optional<NodeRecord> storedRecord = NodeRecordFile.readRecord(openNodeDirectory());
     Optional<NodeRecord> joinedRecord = storedRecord.filter(record -> record.cluster() != null);
     boolean isAutomatic = config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT;
@@ -166,14 +171,20 @@ final class DataDirectory implements AutoCloseable {
           storedRecord.filter(NodeRecord::isLostMember).isPresent()
               ? countLoopDirectories(path)
               : 0;
-      int automaticLoopCount = formerLoopCount > 0 ? formerLoopCount : defaultLoopCount;
+      int automaticLoopCount =
+          formerLoopCount > 0
+              ? formerLoopCount
+              : LoopCounts.selectForNewNode(processLoopCount, config.cluster());
       return isAutomatic ? automaticLoopCount : config.loopCount();
     }
     NodeRecord record = joinedRecord.get();
     int storedLoopCount = record.requireMember().loopCount();
-    int loopCount = isAutomatic ? storedLoopCount : config.loopCount();
+    int loopCount =
+        isAutomatic
+            ? LoopCounts.selectForMember(processLoopCount, record, this::hasSpaceForCopy)
+            : config.loopCount();
     SettingsCheck.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
-    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+    for (int loopIndex = 0; loopIndex < storedLoopCount; loopIndex++) {
       if (!Files.isDirectory(getLogPath(loopIndex))
           && record.requireCluster().founding().settings().replicationFactor()
               < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
@@ -181,6 +192,19 @@ final class DataDirectory implements AutoCloseable {
       }
     }
     return loopCount;
+  }
+
+  private boolean hasSpaceForCopy() {
+    long dataBytes = 0;
+    for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {
+      try (Stream<Path> files =
+          Files.walk(path.resolve(LOOP_PREFIX + loopIndex), FileVisitOption.FOLLOW_LINKS)) {
+        dataBytes += files.mapToLong(file -> file.toFile().length()).sum();
+      } catch (IOException | UncheckedIOException exception) {
+        throw new StorageIoException("cannot list " + path + ": " + exception, exception);
+      }
+    }
+    return getFreeBytes() >= dataBytes + MIN_GROWTH_RESERVE_BYTES;
   }
 
   /** Returns the cluster of the node record, unless that has none or is lost. */

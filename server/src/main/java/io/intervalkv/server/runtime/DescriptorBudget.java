@@ -28,6 +28,10 @@ record DescriptorBudget(int fileCountPerEngine, ConnectionLimits connectionLimit
         OpenFileLimit.getMaxCount(), Runtime.getRuntime().maxMemory(), loopCount, hasTls);
   }
 
+  static int computeMaxLoopCount(int maxFileCount) {
+    return (maxFileCount - PROCESS_COUNT - MIN_SOCKET_COUNT) / (LOOP_COUNT + MIN_ENGINE_COUNT);
+  }
+
   static DescriptorBudget divideLimits(
       int maxFileCount, long heapBytes, int loopCount, boolean hasTls) {
     int availableCount = maxFileCount - PROCESS_COUNT - LOOP_COUNT * loopCount;

@@ -37,13 +37,14 @@ final class NodeRun {
   /** Returns once the node listens. A failed call leaves nothing open. */
   static NodeRun startRun(
       NodeConfig config,
+      int loopCount,
       NodeAddress listenAddress,
       @Nullable TlsDirectory tls,
       DataDirectory directory) {
     NodeRun run = new NodeRun();
     boolean isStarted = false;
     try {
-      run.startNode(config, listenAddress, tls, directory);
+      run.startNode(config, loopCount, listenAddress, tls, directory);
       isStarted = true;
     } finally {
       if (!isStarted) {
@@ -91,10 +92,10 @@ final class NodeRun {
 
   private void startNode(
       NodeConfig config,
+      int loopCount,
       NodeAddress listenAddress,
       @Nullable TlsDirectory tls,
       DataDirectory directory) {
-    int loopCount = directory.verifyContent(config, NodeServer.getDefaultLoopCount());
     directory.upgradeContent(loopCount);
     DescriptorBudget descriptors = DescriptorBudget.createForProcess(loopCount, tls != null);
     RocksDbResources engineResources =

@@ -3,6 +3,7 @@ package io.intervalkv.server.runtime;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.formation.ClusterSettings;
+import io.intervalkv.server.formation.MissingLoopsException;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.formation.NodeStartupException;
@@ -34,8 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
-  private static final int CORES_PER_LOOP = 4;
-  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
 
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
@@ -58,6 +57,7 @@ public final class NodeServer implements AutoCloseable {
 
   // Confined to the thread that calls start, and then to the supervisor thread.
   private boolean isRebuildRequired;
+  private int minLoopCount = 1;
   private Duration restartDelay = PROBE_INTERVAL;
 
   private NodeServer(
@@ -108,12 +108,6 @@ public final class NodeServer implements AutoCloseable {
     } catch (StorageIoException | UnknownFormatVersionException exception) {
       throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
     }
-  }
-
-  /** Returns the loop count of a new data directory on this machine. */
-  public static int getDefaultLoopCount() {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    return Math.clamp(Math.round((double) coreCount / CORES_PER_LOOP), 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
   /**
@@ -176,7 +170,10 @@ public final class NodeServer implements AutoCloseable {
       damagedFiles.moveFiles();
       isRebuildRequired = false;
     }
-    run = NodeRun.startRun(config, listenAddress, tls, directory);
+    int loopCount =
+        Math.max(
+            minLoopCount, directory.verifyContent(config, LoopCounts.computeProcessLoopCount()));
+    run = NodeRun.startRun(config, loopCount, listenAddress, tls, directory);
     stopRunIfClosing();
   }
 
@@ -227,6 +224,13 @@ public final class NodeServer implements AutoCloseable {
     if (failure instanceof NodeRemovedException
         && NodeRecordFile.hasObsoleteId(directory.openNodeDirectory())) {
       diskError = "the node took the id of a removed node from an outdated map, and joins again";
+      LOGGER.warn("Restarting: {}", diskError);
+      return;
+    }
+    if (failure instanceof MissingLoopsException missingLoops
+        && config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT) {
+      minLoopCount = missingLoops.getRequiredLoopCount();
+      diskError = "the node adopts loop count " + minLoopCount + " from the cluster map";
       LOGGER.warn("Restarting: {}", diskError);
       return;
     }

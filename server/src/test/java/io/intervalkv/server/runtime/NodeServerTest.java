@@ -62,7 +62,8 @@ class NodeServerTest {
     Path dataDirectory = cluster.getDirectory(1);
     ClusterSettings otherShardCount = new ClusterSettings(settings.initialNodes(), 9, 3);
     verifyStartFails(cluster.createConfig(1, otherShardCount, 2), dataDirectory, "shard count 9");
-    verifyStartFails(cluster.createConfig(1, settings, 3), dataDirectory, "loop count 3");
+    verifyStartFails(
+        cluster.createConfig(1, settings, 1), dataDirectory, "started with loop count 1");
 
     NodeConfig automaticConfig = cluster.createConfig(1, settings, NodeConfig.AUTOMATIC_LOOP_COUNT);
     try (NodeServer _ = NodeServer.start(automaticConfig, cluster.getAddress(1), dataDirectory)) {

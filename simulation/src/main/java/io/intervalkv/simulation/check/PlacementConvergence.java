@@ -72,6 +72,7 @@ public final class PlacementConvergence {
     return !member.isDown()
         && (member.state() == NodeState.ACTIVE || shardIds.isEmpty())
         && node.isRecovered()
+        && node.getLoops().size() == member.loopCount()
         && node.listMaps().stream().allMatch(loopMap -> loopMap.getEpoch() == map.getEpoch())
         && node.getReplicas().stream()
             .map(ReplicaStatus::shardId)

@@ -126,6 +126,14 @@ public final class SimulatedCluster {
   }
 
   /**
+   * Changes the default loop count of {@code node}, from its next start. Its disk or the map may
+   * demand more.
+   */
+  public void setLoopCount(SimulatedNode node, int loopCount) {
+    node.setConfig(node.getConfig().withLoopCount(loopCount));
+  }
+
+  /**
    * Starts a second machine with the address of {@code node}. It is not among {@link #getNodes}.
    */
   public SimulatedNode startDuplicate(SimulatedNode node, SimulatedDisk disk) {

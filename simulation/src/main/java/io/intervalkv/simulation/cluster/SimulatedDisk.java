@@ -19,6 +19,18 @@ public record SimulatedDisk(
         Stream.generate(MemoryEngine::new).limit(loopCount).toList());
   }
 
+  /** Returns this disk with empty directories for any missing ones of {@code loopCount} loops. */
+  public SimulatedDisk addLoops(int loopCount, RandomGenerator random) {
+    if (loopCount <= engines.size()) {
+      return this;
+    }
+    SimulatedDisk added = createEmpty(loopCount - engines.size(), random);
+    return new SimulatedDisk(
+        nodeDirectory,
+        Stream.concat(logDirectories.stream(), added.logDirectories.stream()).toList(),
+        Stream.concat(engines.stream(), added.engines.stream()).toList());
+  }
+
   /** Returns what rolling the volume back to this instant would leave. */
   public SimulatedDisk copyBlocks() {
 

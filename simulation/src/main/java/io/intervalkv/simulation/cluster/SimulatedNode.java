@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.formation.MissingLoopsException;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
@@ -148,7 +149,7 @@ public final class SimulatedNode {
   /** Returns the map of each loop that has started. */
   public List<ClusterMap> listMaps() {
     List<ClusterMap> maps = new ArrayList<>();
-    for (int loopIndex = 0; running != null && loopIndex < config.loopCount(); loopIndex++) {
+    for (int loopIndex = 0; running != null && loopIndex < getLoops().size(); loopIndex++) {
       running.node.findLoopMap(loopIndex).ifPresent(maps::add);
     }
     return maps;
@@ -176,10 +177,15 @@ public final class SimulatedNode {
     isReplaced = false;
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
-    SimulatedProcess process = new SimulatedProcess(machine, config.loopCount());
+    disk = disk.addLoops(config.loopCount(), random);
+    SimulatedProcess process = new SimulatedProcess(machine, disk.engines().size());
     network.attachProcess(process);
     process.setExceptionHandler(this::handleException);
-    running = new RunningNode(process, new Node(config, new Environment(process)));
+    running =
+        new RunningNode(
+            process,
+            new Node(
+                config.withLoopCount(NodeConfig.AUTOMATIC_LOOP_COUNT), new Environment(process)));
     running.node.start();
   }
 
@@ -361,7 +367,7 @@ public final class SimulatedNode {
   /** Returns whether all loops have started. */
   private boolean addLoopStatuses(NodeStatus status) {
     boolean isStarted = running != null;
-    for (int loopIndex = 0; running != null && loopIndex < config.loopCount(); loopIndex++) {
+    for (int loopIndex = 0; running != null && loopIndex < getLoops().size(); loopIndex++) {
       isStarted &= running.node.addLoopStatus(loopIndex, status);
     }
     return isStarted;
@@ -383,6 +389,13 @@ public final class SimulatedNode {
       kill();
       isReplaced = true;
       return hasSecondDisk;
+    }
+    if (exception instanceof MissingLoopsException missingLoops) {
+      trace.recordEvent("node.adopted_loop_count", machine);
+      kill();
+      disk = disk.addLoops(missingLoops.getRequiredLoopCount(), random);
+      machine.getScheduler().schedule(0, this::start);
+      return true;
     }
     if (exception instanceof NodeRemovedException) {
       kill();

@@ -36,13 +36,14 @@ final class DiskDamage {
     boolean isPartial = Draws.drawChance(random, 0.3);
     trace.recordEvent(isPartial ? "node.partly_old_disk" : "node.old_disk", node.getMachine());
     SimulatedDisk current = node.getDisk();
+    SimulatedDisk extended = backup.addLoops(current.engines().size(), random);
     node.kill();
     node.replaceDisk(
         isPartial
             ? new SimulatedDisk(
                 random.nextBoolean() ? backup.nodeDirectory() : current.nodeDirectory(),
-                mixElements(backup.logDirectories(), current.logDirectories()),
-                mixElements(backup.engines(), current.engines()))
+                mixElements(extended.logDirectories(), current.logDirectories()),
+                mixElements(extended.engines(), current.engines()))
             : backup);
   }
 
@@ -76,7 +77,8 @@ final class DiskDamage {
 
   private <T> List<T> mixElements(List<T> first, List<T> second) {
     return IntStream.range(0, first.size())
-        .mapToObj(index -> (random.nextBoolean() ? first : second).get(index))
+        .mapToObj(
+            index -> (random.nextBoolean() || index >= second.size() ? first : second).get(index))
         .toList();
   }
 }

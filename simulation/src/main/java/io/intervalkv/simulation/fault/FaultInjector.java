@@ -155,6 +155,11 @@ public final class FaultInjector {
       }
       case KILL -> stopNodes(List.of(node), SimulatedNode::kill, duration);
       case KILL_OF_SEVERAL -> stopNodes(drawSeveral(nodes), SimulatedNode::kill, duration);
+      case CHANGED_CORE_COUNT -> {
+        List<SimulatedNode> changedNodes = drawChance(random, 0.3) ? nodes : List.of(node);
+        changedNodes.forEach(changed -> cluster.setLoopCount(changed, random.nextInt(1, 5)));
+        stopNodes(changedNodes, SimulatedNode::kill, duration);
+      }
       case WIPED_DISK -> {
         if (cluster.canWipeDisk(node)) {
           stopNodes(List.of(node), SimulatedNode::wipeDisk, duration);

@@ -11,6 +11,8 @@ enum FaultKind {
   /** Files keep their unsynced writes, and connections close. */
   KILL,
   KILL_OF_SEVERAL,
+  /** One node or all restart on machines with other core counts. */
+  CHANGED_CORE_COUNT,
   /** A node restarts with an empty disk. */
   WIPED_DISK,
   /** A node restarts on an earlier copy of all or some of its files. */

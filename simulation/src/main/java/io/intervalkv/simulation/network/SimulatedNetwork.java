@@ -193,6 +193,10 @@ public final class SimulatedNetwork {
               .formatted(source, address, Endpoints.formatEndpoint(endpoint)));
     }
     int loopIndex = Endpoints.getLoopIndex(endpoint);
+    if (loopIndex >= listener.process.getLoops().size()) {
+      connection.failConnection("the node has no loop " + loopIndex, true);
+      return;
+    }
     SimulatedEventLoop loop = listener.process.getLoops().get(loopIndex);
     SimulatedConnection accepted = new SimulatedConnection(this, loop, handshake.purpose(), false);
     connection.connectTo(accepted);
