@@ -75,6 +75,32 @@ class ScanTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void reportsTheProgressOfAScanThatTimesOut() {
+    var page = transaction.scanAsync(QUERY);
+    int pageCount = 0;
+    while (!page.isDone()) {
+      answerScan(List.of(), createKey(pageCount++), 5, 20);
+      loop.advanceMillis(100);
+    }
+    assertThatThrownBy(() -> getResult(page))
+        .cause()
+        .hasMessageContaining("the scan was still progressing, with 0 rows in ")
+        .hasMessageNotContaining("no reply");
+  }
+
+  @Test
+  void reportsNoProgressIfTheShardStopsAnsweringAScan() {
+    var page = transaction.scanAsync(QUERY);
+    loop.advanceMillis(10);
+    answerScan(List.of(), createKey(1), 5, 20);
+    loop.advanceMillis(11_000);
+    assertThatThrownBy(() -> getResult(page))
+        .cause()
+        .hasMessageContaining("timed out on shard 1")
+        .hasMessageNotContaining("progressing");
+  }
+
+  @Test
   void endsPrefixAfterItsLastPossibleKey() {
     assertThat(QUERY.withPrefix(new byte[] {1, -1}).range().endSort()).containsExactly(2);
     assertThat(QUERY.withPrefix(new byte[] {-1}).range().endSort()).isNull();

@@ -9,6 +9,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScannedRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ final class RangeRead extends ReadScope.ShardRead {
   private long atVersion;
   private long validFrom;
   private long sizeBytes;
+  private long startNanos;
+  private long lastPageNanos;
 
   /**
    * @param range not empty
@@ -52,6 +55,8 @@ final class RangeRead extends ReadScope.ShardRead {
 
   void startRead(@Nullable IntentClaim claim, Consumer<RangeResult> newResultHandler) {
     resultHandler = newResultHandler;
+    startNanos = scope.session.getLoop().getMonotonicNanos();
+    lastPageNanos = startNanos;
     requestPage(claim);
   }
 
@@ -91,8 +96,21 @@ final class RangeRead extends ReadScope.ShardRead {
         || (isSizeLimited && sizeBytes >= TARGET_RESULT_BYTES)) {
       resultHandler.accept(new RangeResult(rows, pageRanges, lastKey, validFrom, atVersion));
     } else {
+      lastPageNanos = scope.session.getLoop().getMonotonicNanos();
       requestPage(null);
     }
     return true;
+  }
+
+  /** The last request is the cause only if it has taken most of the time. */
+  @Override
+  String describeTimeout(String lastError) {
+    long waitNanos = scope.session.getLoop().getMonotonicNanos() - lastPageNanos;
+    if (waitNanos >= lastPageNanos - startNanos) {
+      return lastError;
+    }
+    return ("the scan was still progressing, with %d rows in %d pages, the last of them %d ms ago."
+            + " Keys that are absent at its version also fill pages; narrow its range, or raise the timeout")
+        .formatted(rows.size(), pageRanges.size(), TimeUnit.NANOSECONDS.toMillis(waitNanos));
   }
 }

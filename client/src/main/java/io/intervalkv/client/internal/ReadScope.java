@@ -75,6 +75,11 @@ abstract class ReadScope {
     /** Returns false if {@code reply} is not a valid result of the last request. */
     abstract boolean acceptReply(Reply reply);
 
+    /** Returns the cause of a timeout, given the {@code lastError} of the last request. */
+    String describeTimeout(String lastError) {
+      return lastError;
+    }
+
     /** May report a timeout before it returns. */
     final void sendRequest(Request request) {
       Session session = scope.session;
@@ -112,7 +117,7 @@ abstract class ReadScope {
       finishRequest();
       if (!scope.isCancelled) {
         scope.cancelRequests();
-        scope.handleTimeout(shardId, lastError);
+        scope.handleTimeout(shardId, describeTimeout(lastError));
       }
     }
   }

@@ -119,6 +119,16 @@ public final class MemoryEngine implements StorageEngine {
   }
 
   @Override
+  public synchronized boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount) {
+    EngineCursor cursor = openCursor(KeySpace.ROWS);
+    boolean isValid = cursor.seek(startKey, endKey);
+    for (int count = 1; isValid && count < minCount; count++) {
+      isValid = cursor.next();
+    }
+    return isValid;
+  }
+
+  @Override
   public synchronized EngineCursor openRowLookupCursor() {
     return new Cursor(currentContent, KeySpace.ROWS, damage) {
       @Override
@@ -218,6 +228,7 @@ public final class MemoryEngine implements StorageEngine {
   private class Cursor implements EngineCursor {
     private final NavigableMap<byte[], byte[]> entries;
     private final @Nullable NavigableSet<byte[]> damagedKeys;
+    private byte[] startKey = new byte[0];
     private byte[] endKey = new byte[0];
     private Map.@Nullable Entry<byte[], byte[]> currentEntry;
 
@@ -249,7 +260,13 @@ public final class MemoryEngine implements StorageEngine {
     }
 
     @Override
+    public boolean previous() {
+      return seekLast(startKey, getKey());
+    }
+
+    @Override
     public boolean seekLast(byte[] startKey, byte[] endKey) {
+      this.startKey = startKey;
       this.endKey = endKey;
       synchronized (MemoryEngine.this) {
         Map.Entry<byte[], byte[]> entry = entries.lowerEntry(endKey);

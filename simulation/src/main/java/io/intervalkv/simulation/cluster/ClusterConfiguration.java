@@ -135,7 +135,8 @@ public record ClusterConfiguration(
         new StateStoreSettings(
             drawDuration(random, 1, 10_000).toNanos(),
             batchBytes,
-            Math.max(batchBytes, drawLogUniform(random, 2 << 10, 1 << 20))),
+            Math.max(batchBytes, drawLogUniform(random, 2 << 10, 1 << 20)),
+            /* minDeletedRangeKeyCount= */ 1),
         new FailureDetectionSettings(
             tickInterval,
             tickInterval.multipliedBy(random.nextInt(3, 10)),

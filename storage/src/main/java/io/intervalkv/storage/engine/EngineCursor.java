@@ -10,12 +10,18 @@ public interface EngineCursor extends AutoCloseable {
 
   /**
    * Moves to the last key below {@code endKey}, and returns whether it is at or above {@code
-   * startKey}. Only a seek may follow. Not supported by a row lookup cursor.
+   * startKey}. Only {@link #previous} or a seek may follow. Not supported by a row lookup cursor.
    */
   boolean seekLast(byte[] startKey, byte[] endKey);
 
   /** Moves to the next key, and returns whether it is below the last {@code endKey}. */
   boolean next();
+
+  /**
+   * Follows {@link #seekLast}: moves to the previous key, and returns whether it is at or above the
+   * last {@code startKey}.
+   */
+  boolean previous();
 
   /** Returns the current key, which the caller must not modify. */
   byte[] getKey();

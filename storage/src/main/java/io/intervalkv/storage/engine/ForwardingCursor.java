@@ -24,6 +24,11 @@ public abstract class ForwardingCursor implements EngineCursor {
   }
 
   @Override
+  public boolean previous() {
+    return target.previous();
+  }
+
+  @Override
   public byte[] getKey() {
     return target.getKey();
   }

@@ -138,6 +138,11 @@ public final class ReplaceableEngine implements StorageEngine {
     return openCountedCursor(StorageEngine::openRowLookupCursor);
   }
 
+  @Override
+  public boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount) {
+    return callEngine(engine -> engine.hasRowEntries(startKey, endKey, minCount));
+  }
+
   private EngineCursor openCountedCursor(Function<StorageEngine, EngineCursor> opener) {
     Generation generation = acquireGeneration();
     return new ForwardingCursor(opener.apply(generation.engine)) {

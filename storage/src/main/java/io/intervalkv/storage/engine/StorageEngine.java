@@ -40,6 +40,13 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
    */
   EngineCursor refreshCachedCursor();
 
+  /**
+   * Returns whether a cursor on {@link KeySpace#ROWS} would step over about {@code minCount}
+   * entries or more from {@code startKey} to {@code endKey}. Deleted entries count until they are
+   * compacted. The cost does not depend on further entries.
+   */
+  boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount);
+
   EngineSnapshot openSnapshot();
 
   /** Makes all batches durable that were written before the call. */

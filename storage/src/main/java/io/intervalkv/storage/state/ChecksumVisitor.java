@@ -29,7 +29,8 @@ final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
   public void visitEntry(KeySpace keySpace, byte[] key, byte[] value) {
     switch (keySpace) {
       case METADATA -> {
-        if (ReplicaKeys.getType(key) != ReplicaKeys.GC_QUEUE) {
+        int type = ReplicaKeys.getType(key);
+        if (type != ReplicaKeys.GC_QUEUE && type != ReplicaKeys.DELETED_RANGE) {
           addItem(key, value);
         }
       }

@@ -67,7 +67,9 @@ final class ChunkFormat {
   /** An installed entry that cannot be loaded would stop the node at every start. */
   private static void checkMetadata(byte[] key, byte[] value) {
     int type = ReplicaKeys.getType(key);
-    if (key.length != ReplicaKeys.getKeyBytes(type)) {
+    if (type == ReplicaKeys.DELETED_RANGE) {
+      DeletedRange.decodeEntry(key, value);
+    } else if (key.length != ReplicaKeys.getKeyBytes(type)) {
       throw new MalformedDataException(
           "snapshot chunk has a metadata key of type " + type + " with " + key.length + " bytes");
     }

@@ -23,8 +23,6 @@ final class LargeEntries {
   /** A stub is one variable-length integer, which any entry with a value byte exceeds. */
   private static final int MAX_STUB_BYTES = 4;
 
-  private static final byte[] TOMBSTONE_ENTRY = {0};
-
   private LargeEntries() {}
 
   static void putEntry(EngineWriter batch, byte[] rowKey, byte[] entry) {
@@ -69,7 +67,7 @@ final class LargeEntries {
       // Deleted since the stub was read: the read is below the gc version, or was cancelled by a
       // snapshot install. That install may also have written the entry again.
       if (readEntry(reader, KeySpace.ROWS, rowKey) == null) {
-        return TOMBSTONE_ENTRY;
+        return VersionChain.TOMBSTONE_ENTRY;
       }
       largeEntry = readEntry(reader, KeySpace.LARGE_ROWS, rowKey);
     }

@@ -17,11 +17,16 @@ final class PreloadReader {
   private PreloadReader() {}
 
   static PreloadPage readPage(
-      StorageEngine engine, HashRange hashRange, byte[] position, PageLimits limits) {
+      StorageEngine engine,
+      DeletedRangeIndex deletedRanges,
+      HashRange hashRange,
+      byte[] position,
+      PageLimits limits) {
     // The cursor of a snapshot does not fill the block cache.
     try (EngineSnapshot snapshot = engine.openSnapshot();
         EngineCursor cursor =
-            LargeEntries.resolveCursor(snapshot, snapshot.openCursor(KeySpace.ROWS))) {
+            new SkippingCursor(snapshot.openCursor(KeySpace.ROWS), deletedRanges, Long.MAX_VALUE);
+        RangeReader reader = new RangeReader(snapshot, deletedRanges, Long.MAX_VALUE, limits)) {
       if (hashRange.start() == hashRange.end() || !cursor.seek(position, RowFormat.END_KEY)) {
         return new PreloadPage(List.of(), null);
       }
@@ -30,7 +35,7 @@ final class PreloadReader {
       if (Arrays.compareUnsigned(position, range.startKey()) > 0) {
         range = new KeyRange(KeySpace.ROWS, position, range.endKey());
       }
-      RowPage page = new RangeReader(cursor, Long.MAX_VALUE, limits).readForward(range, null);
+      RowPage page = reader.readRange(range, null, false);
       long valueBytes = page.rows().stream().mapToLong(row -> row.value().length).sum();
       Key lastKey = page.lastKey();
       if (lastKey != null && valueBytes <= (long) MAX_MEAN_VALUE_BYTES * page.rows().size()) {

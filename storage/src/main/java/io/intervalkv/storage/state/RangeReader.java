@@ -2,8 +2,10 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,11 +13,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a range of rows at one version. Runs on a reader thread. */
-final class RangeReader {
+final class RangeReader implements AutoCloseable {
   /** The cost of visiting a row, in addition to its bytes, which bounds pages of tombstones. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  private final EngineCursor cursor;
+  private final EngineReader engine;
+  private final SkippingCursor cursor;
+  private final BinaryWriter keyWriter = new BinaryWriter();
   private final long version;
   private final PageLimits limits;
   private final List<ScannedRow> rows = new ArrayList<>();
@@ -25,14 +29,27 @@ final class RangeReader {
   /** The key with which the page became full, or null. */
   private @Nullable Key limitKey;
 
-  RangeReader(EngineCursor cursor, long version, PageLimits limits) {
-    this.cursor = cursor;
+  /** Searches the older entries of a key. Opened on demand. */
+  private @Nullable EngineCursor historyCursor;
+
+  RangeReader(
+      EngineReader engine, DeletedRangeIndex deletedRanges, long version, PageLimits limits) {
+    this.engine = engine;
+    this.cursor = new SkippingCursor(engine.openCursor(KeySpace.ROWS), deletedRanges, version);
     this.version = version;
     this.limits = limits;
   }
 
   /** Returns the lowest version above {@code version} of any row in {@code range}, or 0. */
-  static long findNextVersion(EngineCursor cursor, KeyRange range, long version) {
+  static long findNextVersion(
+      EngineReader engine, DeletedRangeIndex deletedRanges, KeyRange range, long version) {
+    try (EngineCursor cursor =
+        new SkippingCursor(engine.openCursor(KeySpace.ROWS), deletedRanges, version)) {
+      return findNextVersion(LargeEntries.resolveCursor(engine, cursor), range, version);
+    }
+  }
+
+  private static long findNextVersion(EngineCursor cursor, KeyRange range, long version) {
     long nextVersion = 0;
     for (boolean isValid = cursor.seek(range.startKey(), range.endKey());
         isValid;
@@ -50,28 +67,24 @@ final class RangeReader {
     return nextVersion;
   }
 
-  /**
-   * Reads the rows of {@code namespace}, or of any if it is null, in {@code range}, in ascending
-   * order.
-   */
-  RowPage readForward(KeyRange range, @Nullable String namespace) {
-    boolean isValid = cursor.seek(range.startKey(), range.endKey());
-    while (isValid) {
-      byte[] rowKey = cursor.getKey();
-      byte[] userKey = RowFormat.getUserKey(rowKey);
-      Key key = RowFormat.decodeUserKey(userKey);
+  /** Reads the rows of {@code namespace}, or of any if it is null, in {@code range}. */
+  RowPage readRange(KeyRange range, @Nullable String namespace, boolean isReverse) {
+    HeadCursor heads = new HeadCursor(cursor, range.startKey(), range.endKey(), isReverse);
+    while (heads.moveToNextKey()) {
+      Key key = RowFormat.decodeKey(heads.getRowKey(), keyWriter);
       // Namespaces whose hashes collide share a range.
-      boolean isSelected = namespace == null || key.getNamespace().equals(namespace);
-      boolean isPositionKept = !isSelected || addRowOfCurrentKey(key, rowKey);
-      isValid = isPositionKept && cursor.next();
-      if (!isPositionKept || (isValid && RowFormat.hasSameUserKey(cursor.getKey(), rowKey))) {
-        isValid = cursor.seek(RowFormat.encodeRowKey(userKey, 0), range.endKey());
-      }
-      if (isSelected && finishKey(key) && isValid) {
-        return new RowPage(rows, key, maxVersion);
+      if (namespace == null || key.getNamespace().equals(namespace)) {
+        addRow(key, findVisibleVersion(heads));
+        if (finishKey(key) && heads.hasNextKey()) {
+          return createPage(key);
+        }
       }
     }
-    return new RowPage(rows, null, maxVersion);
+    return createPage(null);
+  }
+
+  private RowPage createPage(@Nullable Key lastKey) {
+    return new RowPage(rows, lastKey, Math.max(maxVersion, cursor.getMaxSkippedVersion()));
   }
 
   /** Reads the rows in {@code hashRange} after {@code afterKey}, by ascending namespace hash. */
@@ -86,38 +99,30 @@ final class RangeReader {
       if (Arrays.compareUnsigned(position, range.startKey()) > 0) {
         range = new KeyRange(KeySpace.ROWS, position, range.endKey());
       }
-      readForward(range, null);
+      readRange(range, null, false);
       if (limitKey != null || namespaceHash == -1) {
         break;
       }
       position = RowFormat.encodePrefix(namespaceHash + 1, 0);
     }
-    return new RowPage(rows, limitKey, maxVersion);
+    return createPage(limitKey);
   }
 
-  /** Reads the rows in {@code range}, which lies in one partition, in descending order. */
-  RowPage readReverse(KeyRange range) {
-    boolean isValid = cursor.seekLast(range.startKey(), range.endKey());
-    while (isValid) {
-      byte[] userKey = RowFormat.getUserKey(cursor.getKey());
-      Key key = RowFormat.decodeUserKey(userKey);
-      addRow(key, RowLookup.seekVersion(cursor, userKey, version));
-      isValid = cursor.seekLast(range.startKey(), userKey);
-      if (finishKey(key) && isValid) {
-        return new RowPage(rows, key, maxVersion);
-      }
+  /** Starts at the newest entry of a key, and returns null if it has no row at the version. */
+  private @Nullable VersionChain findVisibleVersion(HeadCursor heads) {
+    byte[] rowKey = heads.getRowKey();
+    VersionChain chain =
+        new VersionChain(rowKey, LargeEntries.resolveEntry(engine, rowKey, heads.getEntry()));
+    if (chain.moveToVersion(version)) {
+      return chain;
     }
-    return new RowPage(rows, null, maxVersion);
-  }
-
-  /** Starts at the newest entry of {@code key}, and returns whether the cursor is still there. */
-  private boolean addRowOfCurrentKey(Key key, byte[] rowKey) {
-    VersionChain chain = new VersionChain(rowKey, cursor.getValue());
-    boolean isFound = chain.moveToVersion(version);
-    addRow(
-        key,
-        isFound ? chain : RowLookup.seekVersion(cursor, RowFormat.getUserKey(rowKey), version));
-    return isFound;
+    if (!heads.hasOlderEntry()) {
+      return null;
+    }
+    if (historyCursor == null) {
+      historyCursor = LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS));
+    }
+    return RowLookup.seekVersion(historyCursor, RowFormat.getUserKey(rowKey), version);
   }
 
   private void addRow(Key key, @Nullable VersionChain chain) {
@@ -139,5 +144,13 @@ final class RangeReader {
       limitKey = key;
     }
     return limitKey != null;
+  }
+
+  @Override
+  public void close() {
+    cursor.close();
+    if (historyCursor != null) {
+      historyCursor.close();
+    }
   }
 }

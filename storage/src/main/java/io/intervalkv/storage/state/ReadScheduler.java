@@ -3,16 +3,16 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.storage.engine.EngineCursor;
-import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.StorageEngine;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the reads that one loop iteration issues in a single executor task, on a shared cursor. */
 final class ReadScheduler {
-  interface Read {
+  interface Read<S> {
     /** Runs on a reader thread, and returns the action that completes the read on the loop. */
-    Runnable executeRead(EngineCursor rowCursor);
+    Runnable executeRead(S source);
   }
 
   private static final int MAX_MISS_EXCESS = 32;
@@ -27,7 +27,7 @@ final class ReadScheduler {
   private int missExcess;
 
   private long skippedCount;
-  private List<Read> queuedReads = new ArrayList<>();
+  private List<Read<EngineCursor>> queuedReads = new ArrayList<>();
 
   ReadScheduler(EventLoop loop, StorageEngine engine, BlockingExecutor executor) {
     this.loop = loop;
@@ -52,7 +52,7 @@ final class ReadScheduler {
     }
   }
 
-  void scheduleRead(Read read) {
+  void scheduleRead(Read<EngineCursor> read) {
     if (queuedReads.isEmpty()) {
       loop.execute(this::submitReads);
     }
@@ -60,37 +60,30 @@ final class ReadScheduler {
   }
 
   /** Runs a read of many rows in a task of its own, so that it does not delay point lookups. */
-  void scheduleRangeRead(Read read) {
-    executor.submit(
-        () -> {
-          try (EngineCursor cursor =
-              LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS))) {
-            return read.executeRead(cursor);
-          }
-        },
-        Runnable::run);
+  void scheduleRangeRead(Read<EngineReader> read) {
+    executor.submit(() -> read.executeRead(engine), Runnable::run);
   }
 
   /** Runs a lookup of large values on {@code otherExecutor}, so that it delays no other read. */
-  void scheduleLargeRead(Read read, BlockingExecutor otherExecutor) {
+  void scheduleLargeRead(Read<EngineCursor> read, BlockingExecutor otherExecutor) {
     submitReads(List.of(read), otherExecutor);
   }
 
   private void submitReads() {
-    List<Read> reads = queuedReads;
+    List<Read<EngineCursor>> reads = queuedReads;
     queuedReads = new ArrayList<>();
     submitReads(reads, executor);
   }
 
-  private void submitReads(List<Read> reads, BlockingExecutor target) {
+  private void submitReads(List<Read<EngineCursor>> reads, BlockingExecutor target) {
     target.submit(() -> executeReads(reads), completions -> completions.forEach(Runnable::run));
   }
 
-  private List<Runnable> executeReads(List<Read> reads) {
+  private List<Runnable> executeReads(List<Read<EngineCursor>> reads) {
     List<Runnable> completions = new ArrayList<>(reads.size());
     // A cursor that is reused from an earlier task would miss the batches written since then.
     try (EngineCursor rowCursor = engine.openRowLookupCursor()) {
-      for (Read read : reads) {
+      for (Read<EngineCursor> read : reads) {
         completions.add(read.executeRead(rowCursor));
       }
     }

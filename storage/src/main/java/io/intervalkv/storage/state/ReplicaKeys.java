@@ -19,11 +19,15 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   static final int HEADER = 3;
   static final int VOTE = 4;
   static final int GC_QUEUE = 5;
+  static final int DELETED_RANGE = 6;
   private static final int END_TYPE = 0xFF;
+
+  /** The shard id and the type. */
+  static final int PREFIX_BYTES = Integer.BYTES + 1;
 
   /** Returns the shard id, the {@code type} byte and the big-endian {@code fields}. */
   byte[] createKey(int type, long... fields) {
-    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + 1 + fields.length * Long.BYTES);
+    ByteBuffer buffer = ByteBuffer.allocate(PREFIX_BYTES + fields.length * Long.BYTES);
     buffer.putInt(shardId).put((byte) type);
     for (long field : fields) {
       buffer.putLong(field);
@@ -37,7 +41,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   }
 
   static AttemptId getVoteId(byte[] voteKey) {
-    ByteBuffer buffer = ByteBuffer.wrap(voteKey).position(Integer.BYTES + 1);
+    ByteBuffer buffer = ByteBuffer.wrap(voteKey).position(PREFIX_BYTES);
     return new AttemptId(buffer.getLong(), buffer.getLong(), (int) buffer.getLong());
   }
 
@@ -45,7 +49,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     return key[Integer.BYTES];
   }
 
-  /** Returns the size of the metadata keys of {@code type}. */
+  /** Returns the size of the metadata keys of {@code type}, other than a deleted range. */
   static int getKeyBytes(int type) {
     int fieldCount =
         switch (type) {
@@ -53,7 +57,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
           case GC_QUEUE -> 2;
           default -> 0;
         };
-    return Integer.BYTES + 1 + fieldCount * Long.BYTES;
+    return PREFIX_BYTES + fieldCount * Long.BYTES;
   }
 
   static long getFirstField(byte[] key) {

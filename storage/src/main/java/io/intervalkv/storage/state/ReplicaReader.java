@@ -6,6 +6,7 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ final class ReplicaReader {
 
   private final StateStore store;
   private final ReplicaState replica;
+  private final DeletedRangeIndex deletedRanges;
   private final Iterable<MutationBuffer> buffers;
   private final ArrayDeque<ReadPin> readPins = new ArrayDeque<>();
   private boolean isCancelled;
@@ -42,9 +44,14 @@ final class ReplicaReader {
   /**
    * @param buffers a view of the buffers that the engine may lack, newest first
    */
-  ReplicaReader(StateStore store, ReplicaState replica, Iterable<MutationBuffer> buffers) {
+  ReplicaReader(
+      StateStore store,
+      ReplicaState replica,
+      DeletedRangeIndex deletedRanges,
+      Iterable<MutationBuffer> buffers) {
     this.store = store;
     this.replica = replica;
+    this.deletedRanges = deletedRanges;
     this.buffers = buffers;
   }
 
@@ -67,7 +74,7 @@ final class ReplicaReader {
       deliverLater(lookup.getRows(), callback);
       return;
     }
-    ReadScheduler.Read read =
+    ReadScheduler.Read<EngineCursor> read =
         createRead(
             cursor -> {
               lookup.searchEngine(store.getEngine(), cursor);
@@ -81,7 +88,7 @@ final class ReplicaReader {
     }
   }
 
-  private void scheduleLookup(RowLookup lookup, ReadScheduler.Read read) {
+  private void scheduleLookup(RowLookup lookup, ReadScheduler.Read<EngineCursor> read) {
     if (lookup.mayReadLargeValues()) {
       store.getReadScheduler().scheduleLargeRead(read, store.getBackgroundExecutor());
     } else {
@@ -101,7 +108,7 @@ final class ReplicaReader {
     store
         .getReadScheduler()
         .scheduleRead(
-            this.<Long>createRead(
+            this.<EngineCursor, Long>createRead(
                 _ -> OutcomeFormat.findOutcome(store.getEngine(), keys, id, outcomeClasses),
                 callback::accept));
   }
@@ -114,13 +121,10 @@ final class ReplicaReader {
       Consumer<RowPage> callback) {
     scheduleRangeRead(
         rows -> rows.mayContainPartition(range.partition()),
-        cursor -> {
-          RangeReader reader = new RangeReader(cursor, version, limits);
-          KeyRange rowKeys = RowFormat.createKeyRange(range);
-          return isReverse
-              ? reader.readReverse(rowKeys)
-              : reader.readForward(rowKeys, range.partition().getNamespace());
-        },
+        createPageRead(
+            version,
+            limits,
+            reader -> reader.readRange(RowFormat.createKeyRange(range), null, isReverse)),
         callback);
   }
 
@@ -134,7 +138,7 @@ final class ReplicaReader {
       HashRange hashRange = replica.getKeys().hashRange();
       scheduleRangeRead(
           rows -> rows.mayContainVersion(version),
-          cursor -> new RangeReader(cursor, version, limits).readAllNamespaces(hashRange, afterKey),
+          createPageRead(version, limits, reader -> reader.readAllNamespaces(hashRange, afterKey)),
           callback);
       return;
     }
@@ -148,14 +152,25 @@ final class ReplicaReader {
     KeyRange rowKeys = new KeyRange(KeySpace.ROWS, startKey, allKeys.endKey());
     scheduleRangeRead(
         rows -> rows.mayContainNamespace(namespace, version),
-        cursor -> new RangeReader(cursor, version, limits).readForward(rowKeys, namespace),
+        createPageRead(version, limits, reader -> reader.readRange(rowKeys, namespace, false)),
         callback);
+  }
+
+  private Function<EngineReader, RowPage> createPageRead(
+      long version, PageLimits limits, Function<RangeReader, RowPage> read) {
+    return engine -> {
+      try (RangeReader reader = new RangeReader(engine, deletedRanges, version, limits)) {
+        return read.apply(reader);
+      }
+    };
   }
 
   void findNextVersion(ScanRange range, long version, LongConsumer callback) {
     this.<Long>scheduleRangeRead(
         rows -> rows.mayContainPartition(range.partition()),
-        cursor -> RangeReader.findNextVersion(cursor, RowFormat.createKeyRange(range), version),
+        engine ->
+            RangeReader.findNextVersion(
+                engine, deletedRanges, RowFormat.createKeyRange(range), version),
         callback::accept);
   }
 
@@ -167,7 +182,8 @@ final class ReplicaReader {
         .submit(
             () -> {
               try {
-                return PreloadReader.readPage(store.getEngine(), hashRange, position, limits);
+                return PreloadReader.readPage(
+                    store.getEngine(), deletedRanges, hashRange, position, limits);
               } catch (CorruptStorageException _) {
                 // The preload is optional. A request or the scrub reports the damage.
                 return new PreloadPage(List.of(), null);
@@ -204,8 +220,8 @@ final class ReplicaReader {
   }
 
   private <T> void scheduleRangeRead(
-      Predicate<RowBuffer> isRequired, Function<EngineCursor, T> lookup, Consumer<T> callback) {
-    ReadScheduler.Read read = createRead(lookup, callback);
+      Predicate<RowBuffer> isRequired, Function<EngineReader, T> lookup, Consumer<T> callback) {
+    ReadScheduler.Read<EngineReader> read = createRead(lookup, callback);
     runAfterStored(isRequired, () -> store.getReadScheduler().scheduleRangeRead(read));
   }
 
@@ -230,15 +246,14 @@ final class ReplicaReader {
     }
   }
 
-  private <T> ReadScheduler.Read createRead(
-      Function<EngineCursor, T> lookup, Consumer<T> callback) {
+  private <S, T> ReadScheduler.Read<S> createRead(Function<S, T> lookup, Consumer<T> callback) {
     ReadPin pin = new ReadPin(replica.getAppliedBounds());
     readPins.addLast(pin);
     int rewriteCount = store.getDamage().getRewriteCount();
-    return cursor -> {
+    return source -> {
       T result;
       try {
-        result = lookup.apply(cursor);
+        result = lookup.apply(source);
       } catch (CorruptStorageException exception) {
         return () -> {
           releasePin(pin);

@@ -398,7 +398,7 @@ public final class ReplicaState implements ShardState {
   }
 
   private void startReader() {
-    reader = new ReplicaReader(store, this, buffers);
+    reader = new ReplicaReader(store, this, storage.getDeletedRanges(), buffers);
     collectionScheduler = new CollectionScheduler(store, storage, reader);
   }
 

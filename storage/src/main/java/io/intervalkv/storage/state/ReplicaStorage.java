@@ -11,6 +11,7 @@ import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ final class ReplicaStorage {
 
   private final StorageEngine engine;
   private final ReplicaKeys keys;
+  private final DeletedRangeIndex deletedRanges;
+  private final DeletedRangeWriter deletedRangeWriter;
 
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
@@ -40,10 +43,29 @@ final class ReplicaStorage {
   /** False if {@link #beginInstall} has failed. Its later steps may be queued already. */
   private boolean isOldDataDeleted;
 
+  /** Creates an instance that keeps no deleted range, for the deletion of a replica's data. */
   ReplicaStorage(StorageEngine engine, ReplicaKeys keys) {
+    this(engine, keys, StateStoreSettings.DEFAULT, () -> 0);
+  }
+
+  /**
+   * @param indexMemoryLimit supplies the limit of the {@link DeletedRangeIndex}, in bytes
+   */
+  ReplicaStorage(
+      StorageEngine engine,
+      ReplicaKeys keys,
+      StateStoreSettings settings,
+      LongSupplier indexMemoryLimit) {
+    this.deletedRanges = new DeletedRangeIndex(keys, indexMemoryLimit);
+    this.deletedRangeWriter =
+        new DeletedRangeWriter(engine, deletedRanges, settings.minDeletedRangeKeyCount());
     this.engine = engine;
     this.keys = keys;
     this.garbageCollector = new GarbageCollector(keys);
+  }
+
+  DeletedRangeIndex getDeletedRanges() {
+    return deletedRanges;
   }
 
   LoadedState loadState() {
@@ -68,6 +90,7 @@ final class ReplicaStorage {
         votes.add(cursor.getValue());
       }
     }
+    deletedRanges.loadRanges(engine);
     byte[] header = getMetadata(ReplicaKeys.HEADER);
     return new LoadedState(
         position, storedBounds, new ShardState.MemoryImage(header, votes), voteIds, false);
@@ -79,6 +102,7 @@ final class ReplicaStorage {
 
   void writeBatch(ReplicaBatch replicaBatch) {
     engine.write(batch -> encodeBatch(replicaBatch, batch));
+    deletedRangeWriter.runProbes(storedBounds.gcVersion());
   }
 
   /**
@@ -101,7 +125,9 @@ final class ReplicaStorage {
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {
     MutationBuffer mutations = replicaBatch.mutations();
     long appliedIndex = replicaBatch.position().position().index();
-    new RowEncoder(mutations.rows, garbageCollector, appliedIndex, batch).writeRows();
+    new RowEncoder(mutations.rows, garbageCollector, deletedRangeWriter, appliedIndex, batch)
+        .writeRows();
+    deletedRangeWriter.splitRanges(batch);
     mutations
         .voteChanges
         .removedIds()

@@ -10,6 +10,7 @@ import io.intervalkv.storage.engine.EngineWriter;
 final class RowEncoder implements RowBuffer.KeyVisitor {
   private final RowBuffer rows;
   private final GarbageCollector garbageCollector;
+  private final DeletedRangeWriter deletedRangeWriter;
   private final long appliedIndex;
   private final EngineWriter batch;
   private final EncodedKey key = new EncodedKey();
@@ -17,9 +18,14 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
   private final VersionChain.Builder chain = new VersionChain.Builder();
 
   RowEncoder(
-      RowBuffer rows, GarbageCollector garbageCollector, long appliedIndex, EngineWriter batch) {
+      RowBuffer rows,
+      GarbageCollector garbageCollector,
+      DeletedRangeWriter deletedRangeWriter,
+      long appliedIndex,
+      EngineWriter batch) {
     this.rows = rows;
     this.garbageCollector = garbageCollector;
+    this.deletedRangeWriter = deletedRangeWriter;
     this.appliedIndex = appliedIndex;
     this.batch = batch;
   }
@@ -36,7 +42,11 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
     long newestVersion = rows.getVersion(newestAddress);
     rows.wrapKey(newestAddress, key);
     startEntry(newestAddress);
-    if (rows.getValueLength(newestAddress) == StoredRow.ABSENT) {
+    boolean isTombstone = rows.getValueLength(newestAddress) == StoredRow.ABSENT;
+    if (key.hasSortKey()) {
+      deletedRangeWriter.addEntry(rowKey.toByteArray(), isTombstone);
+    }
+    if (isTombstone) {
       garbageCollector.addDeletableEntry(rowKey, newestVersion);
     }
     for (int index = startIndex + 1; index < endIndex; index++) {

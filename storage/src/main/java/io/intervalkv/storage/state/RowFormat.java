@@ -79,19 +79,32 @@ final class RowFormat {
     writer.writeByte(terminator);
   }
 
-  static Key decodeUserKey(byte[] userKey) {
-    BinaryReader reader = new BinaryReader(userKey);
+  /** Decodes a user key or a row key. It overwrites {@code scratch}. */
+  static Key decodeKey(byte[] rowKey, BinaryWriter scratch) {
+    BinaryReader reader = new BinaryReader(rowKey);
     reader.skipBytes(StorageEngine.ROW_PREFIX_BYTES);
-    String namespace = reader.readString();
-    byte[] partition = reader.readBytes();
-    BinaryWriter sort = new BinaryWriter(reader.getRemainingBytes());
-    for (int sortByte = reader.readByte();
-        sortByte != 0 || reader.readByte() != SORT_TERMINATOR;
-        sortByte = reader.readByte()) {
-      sort.writeByte(sortByte);
+    reader.skipBytes(reader.readVarInt());
+    reader.skipBytes(reader.readVarInt());
+    int sortOffset = reader.getPosition();
+    int sortLength = 0;
+    int endOffset = sortOffset;
+    for (; rowKey[endOffset] != 0 || rowKey[endOffset + 1] != SORT_TERMINATOR; sortLength++) {
+      endOffset += rowKey[endOffset] == 0 ? 2 : 1;
     }
-    return Key.of(
-        namespace.isEmpty() ? Key.DEFAULT_NAMESPACE : namespace, partition, sort.toByteArray());
+    scratch.clear();
+    scratch.writeRawBytes(
+        rowKey, StorageEngine.ROW_PREFIX_BYTES, sortOffset - StorageEngine.ROW_PREFIX_BYTES);
+    scratch.writeVarLong(sortLength);
+    for (int offset = sortOffset; offset < endOffset; offset += rowKey[offset] == 0 ? 2 : 1) {
+      scratch.writeByte(rowKey[offset]);
+    }
+    return Key.decode(new BinaryReader(scratch.getBuffer(), 0, scratch.getSize()));
+  }
+
+  /** Returns the row keys of the partition of {@code userKey}, apart from the empty sort key. */
+  static KeyRange createSortedKeyRange(byte[] userKey) {
+    Key partition = decodeKey(userKey, new BinaryWriter()).withSort(new byte[0]);
+    return createKeyRange(new ScanRange(partition, new byte[] {0}, null));
   }
 
   static byte[] getUserKey(byte[] rowKey) {

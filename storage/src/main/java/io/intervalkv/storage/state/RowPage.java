@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastKey null if the page reaches the end of the range; otherwise the last key that it
  *     covers, which may be absent
- * @param maxVersion the highest version of the covered keys at the requested version, tombstones
- *     included, or 0
+ * @param maxVersion at or above the versions of the covered keys at the requested version,
+ *     tombstones included, and at most the requested version
  */
 public record RowPage(List<ScannedRow> rows, @Nullable Key lastKey, long maxVersion) {}

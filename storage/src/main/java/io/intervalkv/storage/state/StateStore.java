@@ -25,7 +25,10 @@ import java.util.TreeMap;
  * engine after it has stopped the loop and the executors.
  */
 public final class StateStore {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
+
+  /** Has no deleted ranges. Its programs would not maintain them, and so must refuse the store. */
+  private static final int UPGRADABLE_FORMAT_VERSION = 3;
 
   /** Is shorter than, and therefore distinct from, the keys of every replica. */
   static final byte[] FORMAT_VERSION_KEY = {0};
@@ -38,6 +41,10 @@ public final class StateStore {
   private final WriteScheduler writeScheduler;
   private final ReadScheduler readScheduler;
   private final Map<Integer, ReplicaState> replicas = new LinkedHashMap<>();
+
+  /** The size of {@link #replicas}, for writer tasks. */
+  private volatile int replicaCount;
+
   private final StoreDamage damage = new StoreDamage();
   private PositionRecorder positionRecorder = (_, onDurable) -> onDurable.run();
 
@@ -70,7 +77,9 @@ public final class StateStore {
         writeFormatVersion(engine);
       } else {
         int formatVersion = new BinaryReader(storedVersion).readInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion == UPGRADABLE_FORMAT_VERSION) {
+          writeFormatVersion(engine);
+        } else if (formatVersion != FORMAT_VERSION) {
           throw new UnknownFormatVersionException(engine.toString(), formatVersion, FORMAT_VERSION);
         }
       }
@@ -105,7 +114,12 @@ public final class StateStore {
         throw new InvariantViolationError(keys + " overlaps the open replica " + openKeys);
       }
     }
-    ReplicaStorage storage = new ReplicaStorage(engine, keys);
+    ReplicaStorage storage =
+        new ReplicaStorage(
+            engine,
+            keys,
+            settings,
+            () -> settings.getMaxDeletedRangeBytes() / Math.max(1, replicaCount));
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(null);
     CorruptStorageException error = null;
     try {
@@ -115,6 +129,7 @@ public final class StateStore {
     }
     ReplicaState replica = new ReplicaState(this, keys, storage, loaded);
     replicas.put(shardId, replica);
+    replicaCount = replicas.size();
     if (error != null) {
       damage.reportLostReplica(replica, error);
     }
@@ -272,6 +287,7 @@ public final class StateStore {
 
   void removeReplica(int shardId) {
     replicas.remove(shardId);
+    replicaCount = replicas.size();
   }
 
   StorageEngine getEngine() {

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import io.intervalkv.protocol.ArgumentChecks;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,12 +10,15 @@ import java.util.concurrent.TimeUnit;
  * @param batchBytes the size at which one replica's buffer is written without further delay
  * @param maxPendingBytes the unwritten size of all replicas above which the store reports
  *     backpressure
+ * @param minDeletedRangeKeyCount the adjacent deleted keys that are recorded for scans to skip
  */
-public record StateStoreSettings(long writeDelayNanos, long batchBytes, long maxPendingBytes) {
+public record StateStoreSettings(
+    long writeDelayNanos, long batchBytes, long maxPendingBytes, int minDeletedRangeKeyCount) {
   public static final StateStoreSettings DEFAULT =
       new StateStoreSettings(TimeUnit.SECONDS.toNanos(10), 32L << 20, 192L << 20);
 
   public StateStoreSettings {
+    ArgumentChecks.checkMinimum("minDeletedRangeKeyCount", minDeletedRangeKeyCount, 1);
     if (writeDelayNanos < 0 || batchBytes <= 0 || maxPendingBytes < batchBytes) {
       throw new IllegalArgumentException(
           ("expected writeDelayNanos >= 0 and 0 < batchBytes <= maxPendingBytes, but got"
@@ -23,12 +27,24 @@ public record StateStoreSettings(long writeDelayNanos, long batchBytes, long max
     }
   }
 
+  public StateStoreSettings(long writeDelayNanos, long batchBytes, long maxPendingBytes) {
+    this(writeDelayNanos, batchBytes, maxPendingBytes, /* minDeletedRangeKeyCount= */ 32);
+  }
+
   /** Returns settings that keep at most about {@code memoryBytes} unwritten. */
   public StateStoreSettings limitMemory(long memoryBytes) {
     return memoryBytes >= maxPendingBytes
         ? this
         : new StateStoreSettings(
-            writeDelayNanos, Math.clamp(memoryBytes / 6, 1, batchBytes), memoryBytes);
+            writeDelayNanos,
+            Math.clamp(memoryBytes / 6, 1, batchBytes),
+            memoryBytes,
+            minDeletedRangeKeyCount);
+  }
+
+  /** Returns the memory that the {@link DeletedRangeIndex}es of all replicas share equally. */
+  long getMaxDeletedRangeBytes() {
+    return Math.max(1 << 20, maxPendingBytes / 16);
   }
 
   /** Returns the size of all unsealed buffers above which the oldest one is written. */

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * newer value. See docs/storage.md.
  */
 final class VersionChain {
+  static final byte[] TOMBSTONE_ENTRY = {0};
+
   private static final byte[] EMPTY = new byte[0];
 
   private final BinaryReader reader;
@@ -28,6 +30,11 @@ final class VersionChain {
       referenceValue = reader.readRawBytes(lengthCode - 1);
       value = referenceValue;
     }
+  }
+
+  /** Accepts an entry or its stub. */
+  static boolean startsWithTombstone(byte[] entry) {
+    return entry[0] == TOMBSTONE_ENTRY[0];
   }
 
   long getVersion() {

@@ -173,7 +173,7 @@ final class ModelNode {
             runtime,
             replaceable == null ? engine : replaceable,
             executors,
-            new StateStoreSettings(1, 1 + random.nextInt(100_000), 100_000));
+            new StateStoreSettings(1, 1 + random.nextInt(100_000), 100_000, 1));
     rewrite = new StoreRewrite(store, replaceable);
   }
 

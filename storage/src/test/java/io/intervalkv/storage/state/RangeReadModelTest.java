@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangeReadModelTest {
   private static final byte[] ALPHABET = {0, 0, 1, 'a', (byte) 0xFF, (byte) 0xFF};
   private static final List<String> NAMESPACES = listNamespaces();
+  private static final int NO_DELETED_RANGES = 1 << 20;
   private static final long MIDDLE = HashRange.SPACE_SIZE / 2;
   private static final List<HashRange> SHARD_RANGES =
       List.of(new HashRange(0, MIDDLE), new HashRange(MIDDLE, HashRange.SPACE_SIZE));
@@ -55,6 +56,7 @@ class RangeReadModelTest {
   private long lastVersion;
   private long gcVersion;
   private int comparedRowCount;
+  private boolean hasDeletedRanges;
 
   /** The last two namespaces have the same hash, so their rows are interleaved. */
   private static List<String> listNamespaces() {
@@ -76,7 +78,22 @@ class RangeReadModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesModelOnMemoryEngine(int seed) {
-    runScenario(new MemoryEngine(), seed);
+    runScenario(new MemoryEngine(), seed, NO_DELETED_RANGES);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWithDeletedRanges(int seed) {
+    runScenario(new MemoryEngine(), seed, 1 + seed % 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 201, 202, 203})
+  void matchesModelWithDeletedRangesOnRocksDb(int seed, @TempDir Path directory) {
+    try (RocksDbResources resources = new RocksDbResources(32L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      runScenario(engine, seed, 1 + seed % 3);
+    }
   }
 
   @ParameterizedTest
@@ -84,11 +101,12 @@ class RangeReadModelTest {
   void matchesModelOnRocksDb(int seed, @TempDir Path directory) {
     try (RocksDbResources resources = new RocksDbResources(32L << 20);
         RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
-      runScenario(engine, seed);
+      runScenario(engine, seed, NO_DELETED_RANGES);
     }
   }
 
-  private void runScenario(StorageEngine engine, int seed) {
+  private void runScenario(StorageEngine engine, int seed, int minDeletedRangeKeyCount) {
+    hasDeletedRanges = minDeletedRangeKeyCount != NO_DELETED_RANGES;
     random = new SplittableRandom(seed);
     runtime = new SeededRuntime(random);
     runtime.setTimerPeriod(20);
@@ -97,7 +115,7 @@ class RangeReadModelTest {
             runtime,
             engine,
             new StateExecutors(runtime, runtime, runtime),
-            StateStoreSettings.DEFAULT);
+            new StateStoreSettings(1, 32 << 20, 192 << 20, minDeletedRangeKeyCount));
     for (HashRange range : SHARD_RANGES) {
       shards.add(store.openReplica(shards.size() + 1, range).state());
     }
@@ -151,7 +169,10 @@ class RangeReadModelTest {
       // A few keys get most of the versions.
       Key key =
           keys.get(random.nextBoolean() ? 37 * random.nextInt(5) : random.nextInt(keys.size()));
-      byte[] value = random.nextInt(3) == 0 ? null : createBytes(5000, random.nextInt(30) == 0);
+      byte[] value =
+          (random.nextInt(3) == 0) != hasDeletedRanges
+              ? null
+              : createBytes(5000, random.nextInt(30) == 0);
       NavigableMap<Long, byte[]> versions =
           versionsByKey.computeIfAbsent(key, _ -> new TreeMap<>());
       findShard(key).putRow(key, ++lastVersion, value, versions.isEmpty() ? 0 : versions.lastKey());
@@ -211,7 +232,9 @@ class RangeReadModelTest {
         Long rowVersion = versionsByKey.get(key).floorKey(version);
         maxVersion = Math.max(maxVersion, rowVersion == null ? 0 : rowVersion);
       }
-      assertThat(Math.max(gcVersion, page.maxVersion())).isEqualTo(maxVersion);
+      // A skipped range can extend beyond the page.
+      assertThat(Math.max(gcVersion, page.maxVersion()))
+          .isBetween(maxVersion, hasDeletedRanges ? version : maxVersion);
       assertThat(lastKey == null || pageRange.contains(lastKey)).as("the page advances").isTrue();
       remainder = lastKey == null ? null : pageRange.getPartAfter(lastKey, isReverse);
     }

@@ -85,6 +85,12 @@ final class RocksDbCursor implements EngineCursor {
     return checkPosition();
   }
 
+  @Override
+  public boolean previous() {
+    iterator.prev();
+    return checkPosition();
+  }
+
   /** A failed read also invalidates the iterator, and must not be reported as an absent key. */
   private boolean checkPosition() {
     if (iterator.isValid()) {

@@ -39,6 +39,7 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -225,6 +226,30 @@ public final class RocksDbEngine implements StorageEngine {
   public EngineCursor refreshCachedCursor() {
     cachedCursor.refreshView();
     return cachedCursor;
+  }
+
+  @Override
+  public boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount) {
+    try (Slice upperBound = new Slice(endKey);
+        ReadOptions options =
+            new ReadOptions()
+                .setTotalOrderSeek(true)
+                .setIterateUpperBound(upperBound)
+                .setMaxSkippableInternalKeys(minCount);
+        RocksIterator iterator = createIterator(KeySpace.ROWS, options)) {
+      iterator.seek(startKey);
+      for (int count = 1; iterator.isValid() && count < minCount; count++) {
+        iterator.next();
+      }
+      iterator.status();
+      return iterator.isValid();
+    } catch (RocksDBException exception) {
+      Status status = exception.getStatus();
+      if (status != null && status.getCode() == Status.Code.Incomplete) {
+        return true;
+      }
+      throw translateException("read", exception);
+    }
   }
 
   @Override
