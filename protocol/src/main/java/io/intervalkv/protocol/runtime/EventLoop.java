@@ -42,4 +42,11 @@ public interface EventLoop {
 
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);
+
+  /**
+   * Declares that requests gain nothing from being handled before the monotonic time {@code
+   * deadlineNanos}. Until then, the loop may poll for them instead of waking for each. It receives
+   * them before it runs a timer of that time. The frames of peers are never delayed.
+   */
+  default void deferRequests(long deadlineNanos) {}
 }

@@ -4,7 +4,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntToLongFunction;
+import java.util.function.DoubleToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,30 +17,37 @@ public final class ProposalScheduler {
   private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
   private static final int ROUND_TRIP_DIVISOR = 4;
 
-  /** The busier a loop is, the scarcer its CPU, and the more requests a longer interval merges. */
-  private static final long NANOS_PER_REQUEST = TimeUnit.MICROSECONDS.toNanos(25);
+  /** The load at which a loop's rounds are longest. See journal/request-polling.md. */
+  private static final double FULL_REQUESTS_PER_SECOND = 30_000;
+
+  private static final double RATE_WINDOW_SECONDS = 0.02;
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(4000);
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
   private final RoundClock clock;
-  private final IntToLongFunction intervalNanos;
+  private final DoubleToLongFunction intervalNanos;
   private final long lazyDelayNanos;
   private final Deque<Runnable> pendingProposals = new ArrayDeque<>();
   private long lastRoundNumber;
   private int requestCount;
+  private double requestsPerSecond;
+  private long lastRoundNanos;
   private boolean isRoundScheduled;
   private boolean isLazyTimerScheduled;
 
   /**
-   * @param intervalNanos the minimum time from a round to the next, given its count of waiting
-   *     requests
+   * @param intervalNanos the minimum time from a round to the next, given the recent requests per
+   *     second
    * @param lazyDelayNanos how long commands that no request waits for, such as decisions, may wait
    *     for others
    */
   public ProposalScheduler(
-      EventLoop eventLoop, RoundClock clock, IntToLongFunction intervalNanos, long lazyDelayNanos) {
+      EventLoop eventLoop,
+      RoundClock clock,
+      DoubleToLongFunction intervalNanos,
+      long lazyDelayNanos) {
     this.eventLoop = eventLoop;
     this.clock = clock;
     this.intervalNanos = intervalNanos;
@@ -53,15 +60,17 @@ public final class ProposalScheduler {
     return new ProposalScheduler(
         eventLoop,
         clock,
-        requestCount ->
-            Math.min(
-                MAX_INTERVAL_NANOS,
-                Math.clamp(
-                        roundTripNanos.getAsLong() / ROUND_TRIP_DIVISOR,
-                        MIN_INTERVAL_NANOS,
-                        MAX_BASE_INTERVAL_NANOS)
-                    + requestCount * NANOS_PER_REQUEST),
+        rate -> computeIntervalNanos(roundTripNanos.getAsLong(), rate),
         LAZY_DELAY_NANOS);
+  }
+
+  /** The load counts quadratically, so that a loop with idle time keeps its short rounds. */
+  private static long computeIntervalNanos(long roundTripNanos, double requestsPerSecond) {
+    long baseNanos =
+        Math.clamp(
+            roundTripNanos / ROUND_TRIP_DIVISOR, MIN_INTERVAL_NANOS, MAX_BASE_INTERVAL_NANOS);
+    double load = requestsPerSecond / FULL_REQUESTS_PER_SECOND;
+    return Math.min(MAX_INTERVAL_NANOS, baseNanos + (long) (load * load * MAX_INTERVAL_NANOS));
   }
 
   /** Runs {@code proposal} in the next round, which starts within the lazy delay. */
@@ -87,9 +96,12 @@ public final class ProposalScheduler {
       return;
     }
     isRoundScheduled = true;
-    long delayNanos = clock.computeDelayNanos(eventLoop.getMonotonicNanos(), lastRoundNumber);
+    long nowNanos = eventLoop.getMonotonicNanos();
+    long delayNanos = clock.computeDelayNanos(nowNanos, lastRoundNumber);
     if (delayNanos > 0) {
-      eventLoop.schedule(delayNanos, this::runRound);
+      eventLoop.deferRequests(nowNanos + delayNanos);
+      // A task runs after the requests of its iteration, which a timer does not.
+      eventLoop.schedule(delayNanos, () -> eventLoop.execute(this::runRound));
     } else {
       eventLoop.execute(this::runRound);
     }
@@ -97,8 +109,13 @@ public final class ProposalScheduler {
 
   private void runRound() {
     isRoundScheduled = false;
-    lastRoundNumber =
-        clock.joinRound(eventLoop.getMonotonicNanos(), intervalNanos.applyAsLong(requestCount));
+    long nowNanos = eventLoop.getMonotonicNanos();
+    requestsPerSecond =
+        (requestsPerSecond * RATE_WINDOW_SECONDS + requestCount)
+            / (RATE_WINDOW_SECONDS + (nowNanos - lastRoundNanos) / 1e9);
+    lastRoundNanos = nowNanos;
+    lastRoundNumber = clock.joinRound(nowNanos, intervalNanos.applyAsLong(requestsPerSecond));
+    eventLoop.deferRequests(clock.getNextStartNanos());
     requestCount = 0;
     while (!pendingProposals.isEmpty()) {
       pendingProposals.removeFirst().run();

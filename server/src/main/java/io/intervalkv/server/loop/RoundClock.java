@@ -26,6 +26,10 @@ public final class RoundClock {
     return canJoin ? 0 : nextStartNanos - nowNanos;
   }
 
+  synchronized long getNextStartNanos() {
+    return nextStartNanos;
+  }
+
   /** Starts a round if one is due, and returns the number of the present one. */
   synchronized long joinRound(long nowNanos, long intervalNanos) {
     requestedIntervalNanos = Math.max(requestedIntervalNanos, intervalNanos);

@@ -51,6 +51,11 @@ final class GuardedEventLoop implements EventLoop {
     return delegate.schedule(delayNanos, guardTask(task));
   }
 
+  @Override
+  public void deferRequests(long deadlineNanos) {
+    delegate.deferRequests(deadlineNanos);
+  }
+
   private Runnable guardTask(Runnable task) {
     return () -> {
       if (!stopSignal.isStopping()) {

@@ -1,6 +1,7 @@
 package io.intervalkv.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
@@ -29,7 +30,7 @@ class ProposalSchedulerTest {
       scheduler.requestRound();
       loop.advanceTime(Duration.ofNanos(400_000));
     }
-    assertThat(proposalMicros).containsExactly(0L, 525L, 1050L);
+    assertThat(proposalMicros).containsExactly(0L, 500L, 1000L);
   }
 
   @Test
@@ -43,21 +44,33 @@ class ProposalSchedulerTest {
       loop.advanceTime(Duration.ofNanos(50_000));
     }
     loop.advanceMillis(1);
-    assertThat(proposalMicros).containsExactly(100L, 525L);
+    assertThat(proposalMicros).containsExactly(100L, 500L);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 525", "40, 1500", "1000, 4000"})
-  void extendsIntervalWithLoadUpToItsMaximum(int requestCount, long expectedMicros) {
+  @CsvSource({"1, 1000", "15, 1500", "25, 3278", "100, 4000"})
+  void extendsIntervalWithLoadUpToItsMaximum(int requestsPerMilli, long expectedMicros) {
+    for (int index = 0; index < 300 * requestsPerMilli; index++) {
+      addProposal();
+      scheduler.requestRound();
+      loop.advanceTime(Duration.ofMillis(1).dividedBy(requestsPerMilli));
+    }
+    List<Long> roundMicros = proposalMicros.reversed().stream().distinct().toList();
+    assertThat(roundMicros.get(0) - roundMicros.get(1))
+        .isCloseTo(expectedMicros, withinPercentage(2));
+  }
+
+  @Test
+  void keepsShortIntervalAfterTheRequestsOfOneTransaction() {
     addProposal();
-    for (int index = 0; index < requestCount; index++) {
+    for (int index = 0; index < 12; index++) {
       scheduler.requestRound();
     }
     loop.advanceTime(Duration.ZERO);
     addProposal();
     scheduler.requestRound();
     loop.advanceMillis(5);
-    assertThat(proposalMicros).containsExactly(0L, expectedMicros);
+    assertThat(proposalMicros).containsExactly(0L, 501L);
   }
 
   @Test

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The accepting end of a socket, after its handshake. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failed operations arrive as channel events.
 final class AcceptedSocket extends MultiplexedSocket {
-  /** With this much unhandled input on one loop, the clients that add to it are not read. */
+  /**
+   * Bounds the unhandled input of a loop. Each reading loop has an equal share, and stops reading
+   * the clients that exceed it.
+   */
   private static final long MAX_HANDED_OFF_BYTES = 32 << 20;
 
   private static final long RESUME_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -21,7 +24,7 @@ final class AcceptedSocket extends MultiplexedSocket {
   private final Handshake.Purpose purpose;
   private final RequestOrigin origin;
   private final ConnectionBudget.Kind kind;
-  private @Nullable NettyEventLoop backloggedLoop;
+  private @Nullable ChunkQueue backloggedQueue;
   private boolean isReadPaused;
 
   AcceptedSocket(
@@ -52,23 +55,25 @@ final class AcceptedSocket extends MultiplexedSocket {
   }
 
   @Override
-  @Nullable NettyConnection routeChunk(ChunkFormat.Type type, int connectionId, BinaryReader body) {
-    NettyConnection connection = findConnection(connectionId);
+  ChunkHandoff.@Nullable Route routeChunk(
+      ChunkFormat.Type type, int connectionId, BinaryReader body) {
+    ChunkHandoff.Route route = findRoute(connectionId);
     if (type == ChunkFormat.Type.OPEN) {
-      if (connection != null) {
+      if (route != null) {
         throw new MalformedDataException("connectionId=" + connectionId + " is already open");
       }
-      connection = openConnection(connectionId, WireFormat.decodeOpening(body));
-    } else if (type == ChunkFormat.Type.CLOSE && connection != null) {
+      openConnection(connectionId, WireFormat.decodeOpening(body));
+      route = findRoute(connectionId);
+    } else if (type == ChunkFormat.Type.CLOSE && route != null) {
       sendClose(connectionId, new ChunkFormat.CloseReason("", false));
     }
-    if (connection != null && isBacklogged(connection.loop)) {
-      backloggedLoop = connection.loop;
+    if (route != null && isBacklogged(route.link().queue)) {
+      backloggedQueue = route.link().queue;
     }
-    return connection;
+    return route;
   }
 
-  private @Nullable NettyConnection openConnection(int connectionId, Handshake handshake) {
+  private void openConnection(int connectionId, Handshake handshake) {
     if (handshake.purpose() != purpose) {
       throw new MalformedDataException(
           "purpose=" + handshake.purpose() + " differs from the socket's purpose " + purpose);
@@ -82,23 +87,27 @@ final class AcceptedSocket extends MultiplexedSocket {
             : listener.budget().admitConnection(kind);
     if (refusal != null) {
       sendClose(connectionId, new ChunkFormat.CloseReason(refusal, true));
-      return null;
+      return;
     }
+    NettyEventLoop target = listener.loops().get(loopIndex);
     NettyConnection connection =
         new NettyConnection(
-            listener.loops().get(loopIndex),
+            isOnProxy() ? new OutputSource(target, output) : getSource(target),
             this,
             connectionId,
             handshake,
             sender,
             listener.acceptors().get(loopIndex));
     addConnection(connectionId, connection);
-    return connection;
+  }
+
+  private boolean isOnProxy() {
+    return listener.proxiedClusterId() != 0;
   }
 
   private void sendClose(int connectionId, ChunkFormat.CloseReason reason) {
     output.appendChunk(ChunkFormat.Type.CLOSE, connectionId, reason);
-    loop.writeScheduler.addOutput(output);
+    getSource(loop).recordChunk(/* isUrgentChunk= */ true);
   }
 
   @Override
@@ -123,7 +132,7 @@ final class AcceptedSocket extends MultiplexedSocket {
     if (kind == ConnectionBudget.Kind.PEER) {
       return;
     }
-    if (isActivation && kind == ConnectionBudget.Kind.APPLICATION) {
+    if (isActivation && isOnProxy() && kind == ConnectionBudget.Kind.APPLICATION) {
       loop.group.sessionActivationCount.increment();
     }
     if (!isReadPaused) {
@@ -137,10 +146,10 @@ final class AcceptedSocket extends MultiplexedSocket {
   }
 
   private void updateAutoRead() {
-    if (backloggedLoop != null && !isBacklogged(backloggedLoop)) {
-      backloggedLoop = null;
+    if (backloggedQueue != null && !isBacklogged(backloggedQueue)) {
+      backloggedQueue = null;
     }
-    boolean shouldPause = !isClosed() && (backloggedLoop != null || output.isOverfull());
+    boolean shouldPause = !isClosed() && (backloggedQueue != null || output.isOverfull());
     if (shouldPause != isReadPaused) {
       isReadPaused = shouldPause;
       getChannel().config().setAutoRead(!shouldPause);
@@ -150,8 +159,8 @@ final class AcceptedSocket extends MultiplexedSocket {
     }
   }
 
-  private static boolean isBacklogged(NettyEventLoop target) {
-    return target.handedOffBytes.get() > MAX_HANDED_OFF_BYTES;
+  private boolean isBacklogged(ChunkQueue queue) {
+    return (long) queue.getSizeBytes() * listener.loops().size() > MAX_HANDED_OFF_BYTES;
   }
 
   @Override

@@ -1,94 +1,84 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.BinaryWriter;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Passes the chunks that one loop has read to the loops of their connections, with one task per
- * loop and iteration. Confined to the reading loop.
+ * Passes the chunks that one loop reads to the loops of their connections, and delivers those that
+ * it receives. Confined to that loop, apart from {@link #createRoute}.
  */
 final class ChunkHandoff {
-  /** A batch of this size is submitted at once, which bounds the memory of the reused batches. */
-  private static final int FULL_BATCH_BYTES = 64 << 10;
 
-  private final Map<NettyEventLoop, Batch> openBatches = new HashMap<>();
-  private final Queue<Batch> unusedBatches = new ArrayBlockingQueue<>(32);
+  /**
+   * The way from a socket's loop to one connection. The reader accesses no field of the connection,
+   * whose cache lines belong to another core.
+   */
+  record Route(NettyConnection connection, Link link) {}
 
-  /** Copies the chunk, unless {@code connection} belongs to this loop. */
+  /** The state of one pair of loops. */
+  static final class Link {
+    final ChunkQueue queue = new ChunkQueue();
+    private final Runnable deliveryTask = queue::deliverChunks;
+    private final NettyEventLoop target;
+    private boolean isNotificationDue;
+    private boolean isUrgent;
+
+    private Link(NettyEventLoop target) {
+      this.target = target;
+    }
+  }
+
+  private final NettyEventLoop loop;
+  private final Map<NettyEventLoop, Link> linksByTarget = new ConcurrentHashMap<>();
+  private final List<ChunkQueue> inboundQueues = new CopyOnWriteArrayList<>();
+  private final ArrayDeque<Link> changedLinks = new ArrayDeque<>();
+
+  ChunkHandoff(NettyEventLoop loop) {
+    this.loop = loop;
+  }
+
+  Route createRoute(NettyConnection connection) {
+    return new Route(connection, linksByTarget.computeIfAbsent(connection.loop, this::createLink));
+  }
+
+  private Link createLink(NettyEventLoop target) {
+    Link link = new Link(target);
+    target.handoff.inboundQueues.add(link.queue);
+    return link;
+  }
+
+  /**
+   * @param isUrgent whether the chunk must not wait for the target's {@link RequestPoller}
+   */
   void addChunk(
-      NettyConnection connection,
-      ChunkFormat.Type type,
-      byte[] body,
-      int offset,
-      int length,
-      PendingReplies replies) {
-    NettyEventLoop target = connection.loop;
-    if (target.isLoopThread()) {
-      connection.handleChunk(type, body, offset, length, replies);
-      return;
-    }
-    Batch batch = openBatches.get(target);
-    if (batch == null) {
-      batch = unusedBatches.poll();
-      if (batch == null) {
-        batch = new Batch();
+      Route route, ChunkFormat.Type type, byte[] body, int offset, int length, boolean isUrgent) {
+    Link link = route.link();
+    if (link.target == loop) {
+      route.connection().handleChunk(type, body, offset, length);
+    } else if (link.queue.addChunk(route.connection(), type, body, offset, length) || isUrgent) {
+      link.isUrgent |= isUrgent;
+      if (!link.isNotificationDue) {
+        link.isNotificationDue = true;
+        changedLinks.add(link);
       }
-      openBatches.put(target, batch);
-    }
-    batch.connections.add(connection);
-    batch.pendingReplies.add(replies);
-    batch.chunks.writeEnum(type);
-    batch.chunks.writeInt(length);
-    batch.chunks.writeRawBytes(body, offset, length);
-    if (batch.chunks.getSize() >= FULL_BATCH_BYTES) {
-      openBatches.remove(target);
-      submitBatch(target, batch);
     }
   }
 
-  void submitBatches() {
-    if (!openBatches.isEmpty()) {
-      openBatches.forEach(this::submitBatch);
-      openBatches.clear();
-    }
-  }
-
-  private void submitBatch(NettyEventLoop target, Batch batch) {
-    int sizeBytes = batch.chunks.getBuffer().length;
-    target.handedOffBytes.addAndGet(sizeBytes);
-    target.execute(
-        () -> {
-          target.handedOffBytes.addAndGet(-sizeBytes);
-          batch.deliverChunks();
-          unusedBatches.offer(batch);
-        });
-  }
-
-  private static final class Batch {
-    final List<NettyConnection> connections = new ArrayList<>();
-    final List<PendingReplies> pendingReplies = new ArrayList<>();
-    final BinaryWriter chunks = new BinaryWriter();
-
-    void deliverChunks() {
-      BinaryReader reader = new BinaryReader(chunks.getBuffer(), 0, chunks.getSize());
-      for (int index = 0; index < connections.size(); index++) {
-        ChunkFormat.Type type = ChunkFormat.readType(reader);
-        int length = reader.readInt();
-        connections
-            .get(index)
-            .handleChunk(
-                type, chunks.getBuffer(), reader.getPosition(), length, pendingReplies.get(index));
-        reader.skipBytes(length);
+  /** Wakes the loops that have new chunks, unless they will poll for them. */
+  void notifyTargets() {
+    for (Link link; (link = changedLinks.poll()) != null; ) {
+      if (link.isUrgent || !link.target.poller.isDeferring()) {
+        link.target.execute(link.deliveryTask);
       }
-      connections.clear();
-      pendingReplies.clear();
-      chunks.clear();
+      link.isNotificationDue = false;
+      link.isUrgent = false;
     }
+  }
+
+  void deliverInboundChunks() {
+    inboundQueues.forEach(ChunkQueue::deliverChunks);
   }
 }

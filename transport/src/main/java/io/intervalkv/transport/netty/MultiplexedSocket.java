@@ -12,6 +12,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,7 +33,9 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   final NettyEventLoop loop;
   final String peerName;
   final SocketOutput output;
-  private final IntObjectMap<NettyConnection> connectionsById = new IntObjectHashMap<>();
+  private final boolean isUrgent;
+  private final IntObjectMap<ChunkHandoff.Route> routesById = new IntObjectHashMap<>();
+  private final List<OutputSource> sources = new ArrayList<>(1);
 
   /** Taken from the {@link BufferPool} during a read, and while a chunk is incomplete. */
   private @Nullable FrameDecoder decoder;
@@ -45,6 +48,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   MultiplexedSocket(NettyEventLoop loop, String peerName, Handshake handshake) {
     this.loop = loop;
     this.peerName = peerName;
+    this.isUrgent = handshake.purpose() != Handshake.Purpose.REQUESTS;
     this.output = new SocketOutput(loop, selectBatching(handshake));
     this.lastInputNanos = loop.getMonotonicNanos();
   }
@@ -54,14 +58,13 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       return SocketOutput.Batching.PER_PASS;
     }
     return switch (handshake.purpose()) {
-      case REPLICATION -> SocketOutput.Batching.BRIEFLY;
       case REQUESTS -> SocketOutput.Batching.UNTIL_COMPLETE;
-      case CONTROL, BOOTSTRAP, GOSSIP, INITIALIZATION -> SocketOutput.Batching.NONE;
+      case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP, INITIALIZATION -> SocketOutput.Batching.NONE;
     };
   }
 
-  /** Returns the connection that must handle a chunk, or null. */
-  abstract @Nullable NettyConnection routeChunk(
+  /** Returns the route to the connection that must handle a chunk, or null. */
+  abstract ChunkHandoff.@Nullable Route routeChunk(
       ChunkFormat.Type type, int connectionId, BinaryReader body);
 
   /** Handles a control frame that has no reason. */
@@ -73,21 +76,33 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   /** Called once, when the socket closes. */
   abstract void releaseResources(boolean hasFailed);
 
-  final synchronized @Nullable NettyConnection findConnection(int connectionId) {
-    return connectionsById.get(connectionId);
+  final synchronized ChunkHandoff.@Nullable Route findRoute(int connectionId) {
+    return routesById.get(connectionId);
+  }
+
+  /** Returns the source that the connections of {@code sourceLoop} share. */
+  final synchronized OutputSource getSource(NettyEventLoop sourceLoop) {
+    for (OutputSource source : sources) {
+      if (source.loop == sourceLoop) {
+        return source;
+      }
+    }
+    OutputSource source = new OutputSource(sourceLoop, output);
+    sources.add(source);
+    return source;
   }
 
   final synchronized void addConnection(int connectionId, NettyConnection connection) {
-    connectionsById.put(connectionId, connection);
+    routesById.put(connectionId, loop.handoff.createRoute(connection));
   }
 
   /** Called once for each connection, on its own loop. */
   synchronized void removeConnection(int connectionId) {
-    connectionsById.remove(connectionId);
+    routesById.remove(connectionId);
   }
 
   final synchronized boolean hasConnections() {
-    return !connectionsById.isEmpty();
+    return !routesById.isEmpty();
   }
 
   final long getLastInputNanos() {
@@ -117,6 +132,13 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     isEstablished = true;
     output.openChannel(getChannel());
     output.writePendingBytes(loop);
+    if (isUrgent) {
+      try {
+        loop.getIoHandler().addUrgentChannel(getChannel());
+      } catch (Exception exception) {
+        failWithError(exception);
+      }
+    }
   }
 
   @Override
@@ -147,7 +169,6 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   private void dispatchChunks(FrameDecoder input) {
-    PendingReplies replies = new PendingReplies(output);
     while (!isClosed && input.hasHeader()) {
       boolean isControlFrame = input.isControlFrame();
       if (!isEstablished && !isControlFrame) {
@@ -170,15 +191,11 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       int connectionId = frame.readInt();
       int offset = frame.getPosition();
       int length = frame.getRemainingBytes();
-      NettyConnection connection = routeChunk(type, connectionId, frame);
-      if (connection != null) {
-        if (type == ChunkFormat.Type.DATA) {
-          replies.addParticipant();
-        }
-        loop.handoff.addChunk(connection, type, input.getArray(), offset, length, replies);
+      ChunkHandoff.Route route = routeChunk(type, connectionId, frame);
+      if (route != null) {
+        loop.handoff.addChunk(route, type, input.getArray(), offset, length, isUrgent);
       }
     }
-    replies.removeParticipant(loop);
     input.discardConsumedBytes();
     if (input.isEmpty()) {
       decoder = null;
@@ -263,21 +280,25 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   private void closeSocket(Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
-    List<NettyConnection> connections;
+    List<ChunkHandoff.Route> routes;
     synchronized (this) {
       if (isClosed) {
         return;
       }
       isClosed = true;
-      connections = List.copyOf(connectionsById.values());
+      routes = List.copyOf(routesById.values());
     }
     decoder = null;
-    releaseResources(!connections.isEmpty());
-    // First, so that each connection gets its last frames before the close.
-    loop.handoff.submitBatches();
-    connections.forEach(
-        connection ->
-            connection.loop.execute(() -> connection.closeAndNotifyListener(notification)));
+    releaseResources(!routes.isEmpty());
+    for (ChunkHandoff.Route route : routes) {
+      NettyConnection connection = route.connection();
+      connection.loop.execute(
+          () -> {
+            // First, so that the connection gets its last frames before the close.
+            route.link().queue.deliverChunks();
+            connection.closeAndNotifyListener(notification);
+          });
+    }
     output.close();
     if (channel == null) {
       loop.removeSocket(this);

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>A side sends only as many bytes as the other one has granted. So a receiver slows down one
  * connection, and keeps reading the socket for the others.
  */
-final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
+final class NettyConnection
+    implements Connection, ChunkQueue.Receiver, IncompleteFrameBudget.Input {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
 
   /** With this many unsent reply bytes, a client gets no credit for further requests. */
@@ -34,6 +35,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
   final NettyEventLoop loop;
   final MultiplexedSocket socket;
   private final SocketOutput output;
+  private final OutputSource source;
   private final int connectionId;
   private final Handshake handshake;
   private final RequestOrigin origin;
@@ -48,10 +50,10 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
   private @Nullable FrameDecoder decoder;
 
   private @Nullable ConnectionListener listener;
-  private @Nullable PendingReplies pendingReplies;
   private long sendCreditBytes;
   private int receiveCreditBytes;
   private boolean isClosed;
+  private boolean hasPendingReply;
   private boolean isFlushRequested;
   private boolean isOutputBlocked;
   private boolean isOutputResumed;
@@ -64,13 +66,14 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
    * @param acceptor null on the connecting side
    */
   NettyConnection(
-      NettyEventLoop loop,
+      OutputSource source,
       MultiplexedSocket socket,
       int connectionId,
       Handshake handshake,
       RequestOrigin origin,
       @Nullable Acceptor acceptor) {
-    this.loop = loop;
+    this.loop = source.loop;
+    this.source = source;
     this.socket = socket;
     this.output = socket.output;
     this.connectionId = connectionId;
@@ -93,7 +96,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
     loop.addConnection(this);
     output.appendChunk(
         ChunkFormat.Type.OPEN, connectionId, writer -> WireFormat.encodeOpening(handshake, writer));
-    requestFlush();
+    source.recordChunk(/* isUrgentChunk= */ true);
   }
 
   @Override
@@ -125,22 +128,19 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
     sendClose(new ChunkFormat.CloseReason(reason, isRefused));
   }
 
-  /** Handles a chunk, whose bytes are valid only during the call. */
-  void handleChunk(
-      ChunkFormat.Type type, byte[] body, int offset, int length, PendingReplies replies) {
-    if (type == ChunkFormat.Type.DATA) {
-      finishPendingReplies();
-      pendingReplies = replies;
-    }
+  @Override
+  public void handleChunk(ChunkFormat.Type type, byte[] body, int offset, int length) {
     if (isClosed) {
-      finishPendingReplies();
       return;
     }
     requestFlush();
     try {
       switch (type) {
         case OPEN -> acceptConnection();
-        case DATA -> receiveData(body, offset, length);
+        case DATA -> {
+          receiveData(body, offset, length);
+          updatePendingReply();
+        }
         case CREDIT -> sendCreditBytes += new BinaryReader(body, offset, length).readVarInt();
         case CLOSE -> {
           ChunkFormat.CloseReason reason =
@@ -215,7 +215,6 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
   private void requestFlush() {
     if (!isFlushRequested) {
       isFlushRequested = true;
-      output.addUnflushedConnection();
       loop.writeScheduler.addConnection(this);
     }
   }
@@ -232,13 +231,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
       // The limit on direct memory does not end the JVM, and Netty would end only this thread.
       failWithInternalError(error);
     }
-    output.removeUnflushedConnection();
-    if (pendingReplies == null || queue.getSizeBytes() > 0) {
-      output.markComplete();
-    } else if (listener == null || !listener.hasPendingReply()) {
-      finishPendingReplies();
-    }
-    loop.writeScheduler.addOutput(output);
+    updatePendingReply();
   }
 
   private void appendQueuedBytes() {
@@ -258,6 +251,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
       }
       queue.removeBytes(length);
       sendCreditBytes -= length;
+      source.recordChunk(/* isUrgentChunk= */ queue.getSizeBytes() > 0);
     }
     queue.trimTail();
   }
@@ -291,7 +285,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
     receiveCreditBytes = targetBytes;
     output.appendChunk(
         ChunkFormat.Type.CREDIT, connectionId, writer -> writer.writeVarLong(creditBytes));
-    output.markComplete();
+    source.recordChunk(/* isUrgentChunk= */ true);
   }
 
   private boolean isBacklogged() {
@@ -316,10 +310,15 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
     requestFlush();
   }
 
-  private void finishPendingReplies() {
-    if (pendingReplies != null) {
-      pendingReplies.removeParticipant(loop);
-      pendingReplies = null;
+  private void updatePendingReply() {
+    boolean isPending = !isClosed && listener != null && listener.hasPendingReply();
+    if (isPending != hasPendingReply) {
+      hasPendingReply = isPending;
+      if (isPending) {
+        source.addPendingConnection();
+      } else {
+        source.removePendingConnection();
+      }
     }
   }
 
@@ -391,7 +390,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
         opened.recordLocalClose();
       }
       releaseResources();
-      requestFlush();
+      source.recordChunk(/* isUrgentChunk= */ true);
     }
   }
 
@@ -402,7 +401,7 @@ final class NettyConnection implements Connection, IncompleteFrameBudget.Input {
     isClosed = true;
     releaseLargeFrame();
     detachDecoder();
-    finishPendingReplies();
+    updatePendingReply();
     queue.clear();
     if (isOutputBlocked) {
       output.removeBlockedConnection(this);

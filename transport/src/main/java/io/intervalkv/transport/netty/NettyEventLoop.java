@@ -52,11 +52,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
-  final ChunkHandoff handoff = new ChunkHandoff();
-
-  /** The memory of the batches from other loops that this one has not handled yet. */
-  final AtomicLong handedOffBytes = new AtomicLong();
-
+  final ChunkHandoff handoff = new ChunkHandoff(this);
+  final RequestPoller poller = new RequestPoller(this);
   final LoopGroup group;
   final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
@@ -117,8 +114,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @Override
   public long getCpuNanos() {
-    // Not a constant, so that clients never load the management classes.
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    ThreadMXBean threads = ThreadBeanHolder.BEAN;
     return threads.isCurrentThreadCpuTimeSupported() ? threads.getCurrentThreadCpuTime() : 0;
   }
 
@@ -149,6 +145,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     Future<?> future =
         ioLoop.schedule(() -> runGuardedTask(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public void deferRequests(long deadlineNanos) {
+    poller.deferRequests(deadlineNanos);
   }
 
   @Override
@@ -213,6 +214,10 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return ioLoop;
   }
 
+  DeferringIoHandler getIoHandler() {
+    return ioLoop.getIoHandler();
+  }
+
   boolean isClosing() {
     return isClosing;
   }
@@ -270,17 +275,35 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     }
   }
 
+  /** A class of its own, so that clients never load the management classes. */
+  private static final class ThreadBeanHolder {
+    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+  }
+
   /** Replaces Netty's task phase, which swallows exceptions and may delay I/O for a second. */
   private final class IoLoop extends SingleThreadIoEventLoop {
     IoLoop(String threadName, boolean isDaemon) {
-      super(null, new DefaultThreadFactory(threadName, isDaemon), Sockets.createIoHandlerFactory());
+      super(
+          null,
+          new DefaultThreadFactory(threadName, isDaemon),
+          executor -> new DeferringIoHandler(executor, poller));
+    }
+
+    DeferringIoHandler getIoHandler() {
+      return (DeferringIoHandler) ioHandler();
     }
 
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
       long iterationStartNanos = startBusyPeriod();
-      handoff.submitBatches();
+      handoff.notifyTargets();
+      // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
       long startNanos = ticker().nanoTime();
+      if (poller.tryStartPoll()) {
+        handoff.deliverInboundChunks();
+        // The other loops poll at the same time, and have read their sockets by now.
+        handoff.deliverInboundChunks();
+      }
       for (Runnable timer; (timer = pollScheduledTask(startNanos)) != null; ) {
         timer.run();
       }
@@ -301,7 +324,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         execute(() -> {});
       }
       // A task that resumes or writes a socket can cause a read.
-      handoff.submitBatches();
+      handoff.notifyTargets();
       afterRunningAllTasks();
       finishedBusyNanos = getBusyNanos();
       busyStartNanos = 0;

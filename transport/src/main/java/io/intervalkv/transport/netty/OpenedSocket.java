@@ -62,7 +62,8 @@ final class OpenedSocket extends MultiplexedSocket {
       return null;
     }
     NettyConnection connection =
-        new NettyConnection(caller, this, ++lastConnectionId, request, NODE_ORIGIN, null);
+        new NettyConnection(
+            getSource(caller), this, ++lastConnectionId, request, NODE_ORIGIN, null);
     addConnection(lastConnectionId, connection);
     return connection;
   }
@@ -180,7 +181,8 @@ final class OpenedSocket extends MultiplexedSocket {
   }
 
   @Override
-  @Nullable NettyConnection routeChunk(ChunkFormat.Type type, int connectionId, BinaryReader body) {
+  ChunkHandoff.@Nullable Route routeChunk(
+      ChunkFormat.Type type, int connectionId, BinaryReader body) {
     if (type == ChunkFormat.Type.OPEN) {
       throw new MalformedDataException("the accepting side cannot open a connection");
     }
@@ -193,7 +195,7 @@ final class OpenedSocket extends MultiplexedSocket {
     } else if (isSuspected) {
       isSuspected = false;
     }
-    return findConnection(connectionId);
+    return findRoute(connectionId);
   }
 
   @Override

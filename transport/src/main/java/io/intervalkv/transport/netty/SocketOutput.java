@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +33,8 @@ final class SocketOutput {
   /** What a write waits for, until the limit of the {@link WriteScheduler}. */
   enum Batching {
     NONE,
-    /** The other connections that have work from the same read, or are encoding frames. */
+    /** The {@link ReplyBarrier}. */
     UNTIL_COMPLETE,
-    /** The same with the lowest limit, because rounds already keep the packets of peers few. */
-    BRIEFLY,
     /** The frames of a proxy's other sessions. */
     PER_PASS
   }
@@ -51,7 +48,7 @@ final class SocketOutput {
   private final Object writeLock = new Object();
 
   private final NettyEventLoop owner;
-  private final AtomicInteger unflushedConnectionCount = new AtomicInteger();
+  private final ReplyBarrier barrier = new ReplyBarrier();
   private final List<NettyConnection> blockedConnections = new ArrayList<>();
   private @Nullable SocketChannel channel;
   private @Nullable FileDescriptor descriptor;
@@ -61,7 +58,6 @@ final class SocketOutput {
   private volatile int pipelineBytes;
 
   private WriteScheduler.@Nullable DelayedWrite delayedWrite;
-  private boolean isComplete;
   private boolean isPipelineWriteScheduled;
   private boolean isClosed;
 
@@ -89,14 +85,6 @@ final class SocketOutput {
 
   boolean isOverfull() {
     return pipelineBytes > MAX_QUEUED_BYTES;
-  }
-
-  void addUnflushedConnection() {
-    unflushedConnectionCount.incrementAndGet();
-  }
-
-  void removeUnflushedConnection() {
-    unflushedConnectionCount.decrementAndGet();
   }
 
   /**
@@ -148,13 +136,10 @@ final class SocketOutput {
     owner.execute(() -> writePendingBytes(owner));
   }
 
-  /** Reports that the pending bytes need not wait for further replies. */
-  synchronized void markComplete() {
-    isComplete = pending != null;
-  }
-
-  synchronized boolean isWriteDue() {
-    return isComplete && unflushedConnectionCount.get() == 0 && batching != Batching.PER_PASS;
+  /** See {@link ReplyBarrier#updateParty}. */
+  synchronized boolean updateParty(
+      ReplyBarrier.Party party, boolean hasReplied, boolean hasPendingReply) {
+    return barrier.updateParty(party, hasReplied, hasPendingReply);
   }
 
   /** Returns null if no byte is pending, or if a loop is already responsible for the deadline. */
@@ -276,7 +261,6 @@ final class SocketOutput {
   }
 
   private void finishDelay() {
-    isComplete = false;
     if (delayedWrite != null) {
       delayedWrite.isDone = true;
       delayedWrite = null;

@@ -43,7 +43,7 @@ final class WriteScheduler {
   private final NettyEventLoop loop;
   private final LoopGroup group;
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
-  private final ArrayDeque<SocketOutput> changedOutputs = new ArrayDeque<>();
+  private final ArrayDeque<OutputSource> changedSources = new ArrayDeque<>();
   private final PriorityQueue<DelayedWrite> delayedWrites =
       new PriorityQueue<>(Comparator.comparingLong(write -> write.deadlineNanos));
   private EventLoop.@Nullable Timer timer;
@@ -68,14 +68,12 @@ final class WriteScheduler {
     unflushedConnections.add(connection);
   }
 
-  void addOutput(SocketOutput output) {
-    if (changedOutputs.peekLast() != output) {
-      changedOutputs.add(output);
-    }
+  void addSource(OutputSource source) {
+    changedSources.add(source);
   }
 
   boolean hasUnflushedOutput() {
-    return !unflushedConnections.isEmpty() || !changedOutputs.isEmpty();
+    return !unflushedConnections.isEmpty() || !changedSources.isEmpty();
   }
 
   /** Passes the frames of all connections to their sockets, and returns the count of writes. */
@@ -86,9 +84,12 @@ final class WriteScheduler {
     for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
       connection.flushFrames();
     }
-    for (SocketOutput output; (output = changedOutputs.poll()) != null; ) {
+    for (OutputSource source; (source = changedSources.poll()) != null; ) {
+      SocketOutput output = source.output;
+      boolean isComplete = source.publishChanges();
       long delayNanos = computeDelayNanos(output.batching);
-      if (delayNanos <= 0 || output.isWriteDue()) {
+      if (delayNanos <= 0
+          || (isComplete && output.batching == SocketOutput.Batching.UNTIL_COMPLETE)) {
         output.writePendingBytes(loop);
       } else {
         DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
@@ -113,7 +114,6 @@ final class WriteScheduler {
   private long computeDelayNanos(SocketOutput.Batching batching) {
     return switch (batching) {
       case NONE -> 0;
-      case BRIEFLY -> group.minWriteDelayNanos;
       case UNTIL_COMPLETE ->
           Math.max(
               group.minWriteDelayNanos,

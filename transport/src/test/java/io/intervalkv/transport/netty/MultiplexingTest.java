@@ -45,6 +45,7 @@ class MultiplexingTest {
   private final List<NettyEventLoop> clientLoops = createLoops();
   private final BlockingQueue<Runnable> deferredReplies = new LinkedBlockingQueue<>();
   private final BlockingQueue<Long> sessionIds = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> serverCloseReasons = new LinkedBlockingQueue<>();
   private volatile boolean isBacklogDrained;
   private NettyServer server;
 
@@ -102,6 +103,8 @@ class MultiplexingTest {
                     client -> client.connection.send(writer -> writer.writeByte(DEFERRED_MARKER))));
     List<Runnable> replies =
         List.of(deferredReplies.take(), deferredReplies.take(), deferredReplies.take());
+    // A loop reports its pending reply only after the listener has returned.
+    serverLoops.forEach(loop -> CompletableFuture.runAsync(() -> {}, loop::execute).join());
     replies.forEach(Runnable::run);
     for (Client client : clients) {
       assertThat(client.frames.take()).containsExactly(DEFERRED_MARKER);
@@ -114,6 +117,26 @@ class MultiplexingTest {
                             .join())
                 .sum())
         .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUESTS", "REPLICATION", "CONTROL"})
+  void receivesFramesAndClosesWhileRequestsAreDeferred(Handshake.Purpose purpose) throws Exception {
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      // Without a peer's socket, the loop would not use its second epoll instance.
+      Client peer = new Client(Handshake.Purpose.REPLICATION, 1, index);
+      peer.sendFrame(new byte[] {0});
+      peer.frames.take();
+      NettyEventLoop loop = serverLoops.get(index);
+      CompletableFuture.runAsync(() -> loop.deferRequests(Long.MAX_VALUE), loop::execute).join();
+    }
+    for (int index = 0; index < 4 * LOOP_COUNT; index++) {
+      Client client = new Client(purpose, 0, index % LOOP_COUNT);
+      client.sendFrame(new byte[1 << 20]);
+      assertThat(client.frames.take().length).isEqualTo(1 << 20);
+      client.loop.execute(client.connection::close);
+      assertThat(serverCloseReasons.take()).isEqualTo(ChunkFormat.CloseReason.NORMAL.text());
+    }
   }
 
   @Test
@@ -201,7 +224,9 @@ class MultiplexingTest {
         }
 
         @Override
-        public void handleClose(String reason, boolean isRefused) {}
+        public void handleClose(String reason, boolean isRefused) {
+          serverCloseReasons.add(reason);
+        }
       };
     };
   }

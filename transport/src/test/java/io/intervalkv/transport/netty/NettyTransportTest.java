@@ -118,14 +118,13 @@ class NettyTransportTest {
             socket.acceptChannel(channel, WireFormat.MAX_VERSION);
             NettyConnection connection =
                 new NettyConnection(
-                    clientLoop,
+                    socket.getSource(clientLoop),
                     socket,
                     1,
                     handshake,
                     origin,
                     (request, accepted) -> createListener(clientFrames::add, clientCloses));
-            connection.handleChunk(
-                ChunkFormat.Type.OPEN, new byte[0], 0, 0, new PendingReplies(socket.output));
+            connection.handleChunk(ChunkFormat.Type.OPEN, new byte[0], 0, 0);
             channel.config().setAllocator(exhaustedAllocator);
             connection.send(writer -> writer.writeInt(1));
           });

@@ -1,0 +1,63 @@
+package io.intervalkv.transport.netty;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a loop handles requests while {@link EventLoop#deferRequests} keeps them from waking
+ * it. Confined to the loop, apart from {@link #isDeferring}. See journal/request-polling.md.
+ */
+final class RequestPoller {
+  static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+
+  /** A shorter deferral would save fewer wake-ups than its timer causes. */
+  static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  private final EventLoop loop;
+
+  /** Cleared before the last poll, so a chunk is either seen by that poll or wakes the loop. */
+  private volatile boolean isDeferring;
+
+  private long deadlineNanos;
+  private long nextPollNanos;
+
+  RequestPoller(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  boolean isDeferring() {
+    return isDeferring;
+  }
+
+  void deferRequests(long newDeadlineNanos) {
+    deadlineNanos = newDeadlineNanos;
+    long nowNanos = loop.getMonotonicNanos();
+    if (!isDeferring && deadlineNanos - nowNanos >= MIN_DELAY_NANOS) {
+      isDeferring = true;
+      schedulePoll(nowNanos);
+    }
+  }
+
+  /** Called in each iteration. Returns whether the caller must deliver the deferred requests. */
+  boolean tryStartPoll() {
+    if (!isDeferring) {
+      return false;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= deadlineNanos) {
+      isDeferring = false;
+    } else if (nowNanos >= nextPollNanos) {
+      schedulePoll(nowNanos);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Polls are whole intervals before the deadline, so that the last one has little to deliver. */
+  private void schedulePoll(long nowNanos) {
+    long intervalCount = Math.max(0, deadlineNanos - nowNanos - MIN_DELAY_NANOS) / INTERVAL_NANOS;
+    nextPollNanos = deadlineNanos - intervalCount * INTERVAL_NANOS;
+    loop.schedule(nextPollNanos - nowNanos, () -> {});
+  }
+}
