@@ -1,7 +1,6 @@
 package io.intervalkv.protocol.runtime;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 
 /**
@@ -11,6 +10,9 @@ import java.util.function.IntSupplier;
  */
 public final class IterationPacer {
   private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(90);
+
+  /** Each packet also costs a node a handoff to each of its loops, however few the nodes are. */
+  private static final int MIN_COUNTED_WRITES = 16;
 
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
@@ -26,7 +28,7 @@ public final class IterationPacer {
   private final IntSupplier pendingRequestCount;
   private long nextWriteNanos;
 
- public IterationPacer(IntSupplier pendingRequestCount) {
+  public IterationPacer(IntSupplier pendingRequestCount) {
     this.pendingRequestCount = pendingRequestCount;
   }
 
@@ -34,17 +36,18 @@ public final class IterationPacer {
    * Returns the time from an iteration with {@code writeCount} socket writes to the next writes.
    */
   static long computeIntervalNanos(int writeCount, int pendingRequestCount) {
+    int countedWrites = writeCount == 0 ? 0 : Math.max(MIN_COUNTED_WRITES, writeCount);
     return Math.min(
         MAX_INTERVAL_NANOS,
-        Math.min(writeCount * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
+        Math.min(countedWrites * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
   public boolean isWriteDue(long nowNanos) {
- return nextWriteNanos - nowNanos <= MIN_PAUSE_NANOS;
+    return nextWriteNanos - nowNanos <= MIN_PAUSE_NANOS;
   }
 
   /** Returns for how long the loop must run nothing, which may be 0. */
- public long finishIteration(int writeCount, long iterationStartNanos, long nowNanos) {
+  public long finishIteration(int writeCount, long iterationStartNanos, long nowNanos) {
     if (writeCount > 0) {
       nextWriteNanos =
           Math.max(nextWriteNanos, iterationStartNanos)
@@ -52,6 +55,6 @@ public final class IterationPacer {
     }
     long pauseNanos =
         Math.min(nextWriteNanos, iterationStartNanos + POLL_INTERVAL_NANOS) - nowNanos;
- return Math.max(0, pauseNanos - MIN_PAUSE_NANOS);
+    return Math.max(0, pauseNanos - MIN_PAUSE_NANOS);
   }
 }
