@@ -21,9 +21,6 @@ final class ElectionTimer {
   private int leaderlessTermCount;
   private double jitter;
 
-  /** The end of the deferral in the present timeout, or 0 if there was none. */
-  private long deferralEndNanos;
-
   ElectionTimer(ReplicaContext context, RandomGenerator random) {
     this.context = context;
     this.random = random;
@@ -34,17 +31,6 @@ final class ElectionTimer {
     this.leaderId = leaderId;
     startNanos = context.clockNanos;
     leaderlessTermCount = 0;
-    deferralEndNanos = 0;
-  }
-
-  /**
-   * Lets {@code candidateId}, which has received this member's pre-vote, finish first. This happens
-   * once per timeout, because a candidate that receives no responses asks forever.
-   */
-  void deferCampaign(int candidateId) {
-    if (deferralEndNanos == 0) {
-      deferralEndNanos = context.clockNanos + context.host.getElectionTimeoutNanos(candidateId) / 2;
-    }
   }
 
   /** Lengthens the timeout, so that an election also completes on disks that are slower than it. */
@@ -55,7 +41,6 @@ final class ElectionTimer {
 
   /** Starts a timeout during which no leader is known. */
   void restartTimeout() {
-    deferralEndNanos = 0;
     leaderId = 0;
     startNanos = context.clockNanos;
     jitter = random.nextDouble();
@@ -73,9 +58,6 @@ final class ElectionTimer {
   }
 
   boolean isExpired() {
-    if (context.clockNanos < deferralEndNanos) {
-      return false;
-    }
     long elapsedNanos = context.clockNanos - startNanos;
     if (leaderId == 0) {
       int exponent = Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_EXPONENT);

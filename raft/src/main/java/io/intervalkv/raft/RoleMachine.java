@@ -243,7 +243,6 @@ final class RoleMachine {
     if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
       abandonRole();
     }
-    electionTimer.deferCampaign(candidateId);
   }
 
   /** May start a pre-vote before the election timer expires. */

@@ -1,7 +1,5 @@
 package io.intervalkv.server.peer;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * Derives the election timeout for one peer from its round trips and the cluster's usual stalls.
  */
@@ -10,11 +8,8 @@ final class DelayEstimator {
   private static final int ROUND_TRIP_MULTIPLIER = 2;
   private static final double STALL_MULTIPLIER = 1.5;
 
-  /** Collector pauses have a long tail, which the timeout covers up to the following limit. */
+  /** Collector pauses have a long tail, which the timeout covers up to a limit. */
   private static final int STALL_TAIL_MULTIPLIER = 3;
-
-  /** The largest allowance with which a failover still takes less than 250 ms. */
-  private static final long MAX_STALL_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A round trip is sustained once it has lasted this many ticks. */
   private static final int SUSTAINED_TICK_COUNT = 5;
@@ -22,6 +17,7 @@ final class DelayEstimator {
   private final long tickNanos;
   private final long minTimeoutNanos;
   private final long maxTimeoutNanos;
+  private final long maxStallTailNanos;
 
   private final long[] recentRoundTripsNanos = new long[SUSTAINED_TICK_COUNT];
   private int recentIndex;
@@ -37,6 +33,7 @@ final class DelayEstimator {
     minTimeoutNanos = settings.minElectionTimeout().toNanos();
     maxTimeoutNanos = settings.maxElectionTimeout().toNanos();
 
+    maxStallTailNanos = settings.thresholds().maxStallTail().toNanos();
     recordStartup();
     tick(0, 1);
   }
@@ -74,7 +71,7 @@ final class DelayEstimator {
             + ROUND_TRIP_MULTIPLIER * roundTripNanos
             + Math.max(
                 (long) (STALL_MULTIPLIER * commonStallNanos),
-                Math.min(STALL_TAIL_MULTIPLIER * commonStallNanos, MAX_STALL_TAIL_NANOS));
+                Math.min(STALL_TAIL_MULTIPLIER * commonStallNanos, maxStallTailNanos));
     timeoutNanos =
         Math.min(
             Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);

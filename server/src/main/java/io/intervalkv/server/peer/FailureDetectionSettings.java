@@ -22,7 +22,55 @@ public record FailureDetectionSettings(
     Duration startupElectionTimeout,
     Duration delayHalfLife,
     Duration connectionTimeout,
-    Duration leaderReturnDelay) {
+    Duration leaderReturnDelay,
+    Thresholds thresholds) {
+  /** A round trip counts with this fraction, so that the distance between zones is not slow. */
+  private static final int ROUND_TRIP_DIVISOR = 3;
+
+  private static final int MAX_EXCLUSION_TIMEOUT_COUNT = 3;
+
+  /**
+   * The limits from which a leader that still responds is replaced.
+   *
+   * @param slowDelay the mean delay from which a loop or a link is slow
+   * @param slowRatio how many times faster a successor must be
+   * @param maxReplicationDelay by how much entries may be slower than pings, including the time
+   *     until the receiver's next tick
+   * @param maxStallTail the limit up to which the election timeout anticipates stalls that are
+   *     longer than the recent ones
+   * @param backoffPeriod the time within which repeated changes of leader raise the timeout
+   */
+  public record Thresholds(
+      Duration slowDelay,
+      int slowRatio,
+      Duration maxReplicationDelay,
+      Duration maxStallTail,
+      Duration backoffPeriod) {
+    public static final Thresholds DEFAULT =
+        new Thresholds(
+            Duration.ofMillis(12),
+            4,
+            Duration.ofMillis(60),
+            Duration.ofMillis(150),
+            Duration.ofSeconds(3));
+
+    public Thresholds {
+      if (!slowDelay.isPositive() || slowRatio <= 2) {
+        throw new IllegalArgumentException(
+            "expected slowDelay=%s > 0 and slowRatio=%d > 2".formatted(slowDelay, slowRatio));
+      }
+      requireOrder("slowDelay", slowDelay, "maxReplicationDelay", maxReplicationDelay);
+      requireOrder("maxStallTail", maxStallTail, "backoffPeriod", backoffPeriod);
+    }
+
+    private static void requireOrder(String lowName, Duration low, String highName, Duration high) {
+      if (low.compareTo(high) > 0) {
+        throw new IllegalArgumentException(
+            "expected %s=%s <= %s=%s".formatted(lowName, low, highName, high));
+      }
+    }
+  }
+
   public static final FailureDetectionSettings DEFAULT =
       new FailureDetectionSettings(
           Duration.ofMillis(10),
@@ -34,15 +82,60 @@ public record FailureDetectionSettings(
           Duration.ofSeconds(5));
 
   public FailureDetectionSettings {
-    if (!tickInterval.isPositive()
-        || !delayHalfLife.isPositive()
-        || minElectionTimeout.compareTo(tickInterval.multipliedBy(2)) < 0
-        || maxElectionTimeout.compareTo(minElectionTimeout) < 0) {
+    if (!tickInterval.isPositive() || !delayHalfLife.isPositive()) {
       throw new IllegalArgumentException(
-          ("expected delayHalfLife=%s > 0 and 0 < 2 * tickInterval=%s <= minElectionTimeout=%s <="
-                  + " maxElectionTimeout=%s")
-              .formatted(delayHalfLife, tickInterval, minElectionTimeout, maxElectionTimeout));
+          "tickInterval=%s and delayHalfLife=%s must be positive"
+              .formatted(tickInterval, delayHalfLife));
     }
+    Duration twoTicks = tickInterval.multipliedBy(2);
+    Thresholds.requireOrder("2 * tickInterval", twoTicks, "minElectionTimeout", minElectionTimeout);
+    Thresholds.requireOrder(
+        "2 * tickInterval", twoTicks, "maxReplicationDelay", thresholds.maxReplicationDelay);
+    Thresholds.requireOrder(
+        "minElectionTimeout", minElectionTimeout, "maxElectionTimeout", maxElectionTimeout);
+    Thresholds.requireOrder(
+        "minElectionTimeout", minElectionTimeout, "connectionTimeout", connectionTimeout);
+    Thresholds.requireOrder(
+        "minElectionTimeout", minElectionTimeout, "backoffPeriod", thresholds.backoffPeriod);
+  }
+
+  /** Uses {@link Thresholds#DEFAULT}. */
+  public FailureDetectionSettings(
+      Duration tickInterval,
+      Duration minElectionTimeout,
+      Duration maxElectionTimeout,
+      Duration startupElectionTimeout,
+      Duration delayHalfLife,
+      Duration connectionTimeout,
+      Duration leaderReturnDelay) {
+    this(
+        tickInterval,
+        minElectionTimeout,
+        maxElectionTimeout,
+        startupElectionTimeout,
+        delayHalfLife,
+        connectionTimeout,
+        leaderReturnDelay,
+        Thresholds.DEFAULT);
+  }
+
+  /** Bounds the time for which a leader is ignored, in case the other followers do not agree. */
+  long getMaxExclusionNanos() {
+    return MAX_EXCLUSION_TIMEOUT_COUNT * minElectionTimeout.toNanos();
+  }
+
+  static long computeLinkDelayNanos(long roundTripNanos) {
+    return roundTripNanos / ROUND_TRIP_DIVISOR;
+  }
+
+  boolean isLinkMuchSlower(long roundTripNanos, long otherRoundTripNanos) {
+    return isMuchSlower(
+        computeLinkDelayNanos(roundTripNanos), computeLinkDelayNanos(otherRoundTripNanos));
+  }
+
+  boolean isMuchSlower(long delayNanos, long otherDelayNanos) {
+    return delayNanos > thresholds.slowDelay.toNanos()
+        && delayNanos / thresholds.slowRatio > otherDelayNanos;
   }
 
   /** Returns the tick interval of an idle loop: a multiple of {@code tickInterval}. */

@@ -11,13 +11,6 @@ import java.util.concurrent.TimeUnit;
  * the leadership. It only raises the peak, so that the loop receives no further leadership.
  */
 public final class LoopHealth {
-  /** Four consecutive stalls of 50 ms reach this mean, as do continuous waits of about 20 ms. */
-  private static final long SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
-
-  private static final int SLOW_RATIO = 4;
-
-  /** A round trip counts with this fraction, so that the distance between zones is not slow. */
-  private static final int ROUND_TRIP_DIVISOR = 3;
 
   /** Bounds the time for which an outage affects the estimates. */
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -29,6 +22,7 @@ public final class LoopHealth {
   private static final double MEAN_TIME_CONSTANT_NANOS = 320e6;
   private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
 
+  private final FailureDetectionSettings settings;
   private final long tickNanos;
   private long storageDelayNanos;
   private double meanStorageNanos;
@@ -38,8 +32,9 @@ public final class LoopHealth {
   private long peakDelayNanos;
   private boolean isDraining;
 
-  LoopHealth(long tickNanos) {
-    this.tickNanos = tickNanos;
+  LoopHealth(FailureDetectionSettings settings) {
+    this.settings = settings;
+    this.tickNanos = settings.tickInterval().toNanos();
   }
 
   /** Sets the sample for the next tick. */
@@ -66,7 +61,9 @@ public final class LoopHealth {
     meanStallNanos +=
         computeWeight(Math.min(elapsedNanos, tickNanos + Math.min(latenessNanos, MAX_STALL_NANOS)))
             * (Math.min(stallNanos, MAX_STALL_NANOS) / 2.0 - meanStallNanos);
-    long linkNanos = Math.min(bestRoundTripNanos / ROUND_TRIP_DIVISOR, MAX_SAMPLE_NANOS);
+    long linkNanos =
+        Math.min(
+            FailureDetectionSettings.computeLinkDelayNanos(bestRoundTripNanos), MAX_SAMPLE_NANOS);
     delayNanos =
         isDraining
             ? DRAINING_DELAY_NANOS
@@ -100,28 +97,11 @@ public final class LoopHealth {
 
   /** Returns whether a leader should move to a peer with the given peak delay. */
   public boolean isMuchSlower(long peerPeakDelayNanos) {
-    return isMuchSlower(delayNanos, peerPeakDelayNanos);
+    return settings.isMuchSlower(delayNanos, peerPeakDelayNanos);
   }
 
   /** Returns whether a peer with the given peak delay is far from handing leadership back. */
   public boolean isComparable(long peerPeakDelayNanos) {
-    return !isDraining && !isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
-  }
-
-  private static boolean isSlow(long delayNanos) {
-    return delayNanos > SLOW_DELAY_NANOS;
-  }
-
-  boolean isLoopSlow() {
-    return meanLatenessNanos > SLOW_DELAY_NANOS;
-  }
-
-  static boolean isLinkMuchSlower(long roundTripNanos, long otherRoundTripNanos) {
-    return isMuchSlower(
-        roundTripNanos / ROUND_TRIP_DIVISOR, otherRoundTripNanos / ROUND_TRIP_DIVISOR);
-  }
-
-  private static boolean isMuchSlower(long delayNanos, long otherDelayNanos) {
-    return isSlow(delayNanos) && delayNanos / SLOW_RATIO > otherDelayNanos;
+    return !isDraining && !settings.isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
   }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An endpoint on another node that shares a shard with this loop, and its measured health. */
+/** The connections to an endpoint that shares a shard with this loop, and the pings on them. */
 public final class Peer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
 
@@ -26,29 +26,16 @@ public final class Peer {
   /** A replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
-  /** A peer is late once it has missed this many pings. */
-  private static final int LATE_TICK_COUNT = 2;
-
-  /** Bounds the time for which a leader is ignored, in case the other followers do not agree. */
-  private static final int MAX_EXCLUSION_TIMEOUT_COUNT = 3;
-
-  /** Exclusions are limited to about one part in this many of the time. */
-  private static final int EXCLUSION_RATE_DIVISOR = 20;
-
-  /** An exclusion ends at a round trip that is this many times below the one that starts it. */
-  private static final int HYSTERESIS_FACTOR = 2;
-
   private final PeerMonitor monitor;
   private final EventLoop loop;
   private final FailureDetectionSettings settings;
   private final int endpoint;
-  private final DelayEstimator delays;
-  private final StallEstimator stalls = new StallEstimator();
+  private final FailureDetector detector;
   private final PeerChannel control;
   private final PeerChannel replication;
   private final HeartbeatBatch heartbeats;
   private final AdmissionInquiry inquiry;
-  private final ReplicationProbe replicationProbe = new ReplicationProbe();
+  private final ReplicationProbe replicationProbe;
   private long incarnation;
   private long refusedIncarnation;
   private long refusalCount;
@@ -57,13 +44,8 @@ public final class Peer {
   private long lastPingArrivalNanos;
   private long lastReplicationPingSentNanos;
   private long nextKeepaliveNanos;
-  private long lastPingRunningNanos;
   private long peakDelayNanos;
-  private long recentExclusionNanos;
   private long nextTransferNanos;
-  private boolean hasReportedImpairment;
-  private boolean isExcluded;
-  private boolean isLastRoundTripSlow;
   private boolean isReachable;
   private String lastRefusal = "";
 
@@ -72,7 +54,8 @@ public final class Peer {
     this.loop = loop;
     this.settings = settings;
     this.endpoint = endpoint;
-    this.delays = new DelayEstimator(settings);
+    this.detector = new FailureDetector(settings, monitor::getRunningNanos);
+    this.replicationProbe = new ReplicationProbe(settings);
     this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
 
     this.control = createChannel(Handshake.Purpose.CONTROL);
@@ -165,7 +148,7 @@ public final class Peer {
   }
 
   private boolean isProcessAlive() {
-    return isReachable && getSilenceNanos() <= getElectionTimeoutNanos();
+    return isReachable && !detector.isTimedOut();
   }
 
   /** Sends the admissions, from which a replaced process learns that it must stop. */
@@ -187,42 +170,8 @@ public final class Peer {
     }
   }
 
-  /** Returns how long this peer may be silent before it is suspected. */
-  public long getElectionTimeoutNanos() {
-    return delays.getElectionTimeoutNanos();
-  }
-
-  /** Returns a timeout that covers an exchange of messages, with no allowance for stalls. */
-  public long getShortTimeoutNanos() {
-    return settings.minElectionTimeout().toNanos() / 2 + 4 * delays.getRoundTripNanos();
-  }
-
-  /** Returns whether the peer has missed pings, so that an election may be imminent. */
-  public boolean isLate() {
-    return isSuspected() || getSilenceNanos() > LATE_TICK_COUNT * settings.tickInterval().toNanos();
-  }
-
-  /** Returns whether followers should replace this peer without waiting for a timeout. */
-  public boolean isSuspected() {
-    return isExcluded() || isDisconnected();
-  }
-
-  /** Returns whether the connection to the peer has closed, after it had worked. */
-  public boolean isDisconnected() {
-    return !isReachable && lastPingArrivalNanos != 0;
-  }
-
-  /**
-   * Returns whether followers ignore this peer in order to depose it: its heartbeats arrive, but
-   * its link has just become slow or works in one direction only.
-   */
-  public boolean isExcluded() {
-    return isExcluded;
-  }
-
-  /** Returns whether the latest round trip was much longer than that to the nearest peer. */
-  public boolean isLastRoundTripSlow() {
-    return isLastRoundTripSlow;
+  public FailureDetector getDetector() {
+    return detector;
   }
 
   /** Returns the peer's {@link LoopHealth#getPeakDelayNanos}. */
@@ -235,54 +184,12 @@ public final class Peer {
     if (nowNanos < nextTransferNanos) {
       return false;
     }
-    nextTransferNanos = nowNanos + getElectionTimeoutNanos();
+    nextTransferNanos = nowNanos + detector.getElectionTimeoutNanos();
     return true;
   }
 
-  /**
-   * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
-   */
-  void updateExclusion(long bestRoundTripNanos) {
-    isLastRoundTripSlow =
-        LoopHealth.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
-    // Jitter must not end an exclusion before the other followers have started theirs.
-    long roundTripNanos = getSustainedRoundTripNanos() * (isExcluded ? HYSTERESIS_FACTOR : 1);
-    boolean isImpaired =
-        (hasReportedImpairment && !monitor.isReplicationThrottled())
-            || LoopHealth.isLinkMuchSlower(roundTripNanos, bestRoundTripNanos);
-    long tickNanos = settings.tickInterval().toNanos();
-    // After a local stall, the queued pings describe that stall and not the peer.
-    isExcluded =
-        isImpaired
-            && !monitor.getHealth().isLoopSlow()
-            && recentExclusionNanos
-                < MAX_EXCLUSION_TIMEOUT_COUNT * settings.minElectionTimeout().toNanos();
-    if (isExcluded) {
-      recentExclusionNanos += tickNanos;
-    } else if (!isImpaired) {
-      recentExclusionNanos = Math.max(0, recentExclusionNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
-    }
-  }
-
-  /** Returns the time since the last ping, without the stalls of this loop. */
-  private long getSilenceNanos() {
-    return monitor.getRunningNanos() - lastPingRunningNanos;
-  }
-
   boolean isReplicationThrottled() {
-    return replicationProbe.isThrottled(delays.getSustainedRoundTripNanos());
-  }
-
-  long getRecurringStallNanos() {
-    return stalls.getRecurringStallNanos();
-  }
-
-  long getSustainedRoundTripNanos() {
-    return delays.getSustainedRoundTripNanos();
-  }
-
-  long getRoundTripNanos() {
-    return delays.getRoundTripNanos();
+    return replicationProbe.isThrottled(detector.getDelays().getSustainedRoundTripNanos());
   }
 
   ConnectionListener acceptConnection(Handshake.Purpose purpose, Connection connection) {
@@ -304,20 +211,19 @@ public final class Peer {
     control.closeContender();
     replication.closeContender();
     isReachable = false;
-    isExcluded = false;
+    detector.recordDisconnect();
     incarnation = 0;
   }
 
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos, double decay) {
-    delays.tick(monitor.getCommonStallNanos(), decay);
-    stalls.applyDecay(decay);
+    detector.tick(monitor.getCommonStallNanos(), decay);
     boolean isKeepaliveDue = nowNanos >= nextKeepaliveNanos;
     boolean mayUseReplication =
         replication.hasActivity()
             && !isKeepaliveDue
-            && !isLate()
-            && !replicationProbe.isDelayed(delays.getSustainedRoundTripNanos());
+            && !detector.isLate()
+            && !replicationProbe.isDelayed(detector.getDelays().getSustainedRoundTripNanos());
     long intervalNanos = monitor.getTickTimer().getIntervalNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
     control.tick(nowNanos, intervalNanos, timeoutNanos);
@@ -347,28 +253,22 @@ public final class Peer {
         loop.getWallClockMicros(),
         monitor.getHealth().getPeakDelayNanos(),
         monitor.getTickTimer().getActivityNumber(),
-        getSilenceNanos() > getElectionTimeoutNanos() || monitor.isReplicationThrottled());
+        detector.isTimedOut() || monitor.isReplicationThrottled());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
     long nowNanos = loop.getMonotonicNanos();
-    if (ping.incarnation() != incarnation) {
-      incarnation = ping.incarnation();
-      delays.recordStartup();
-    } else if (ping.sentNanos() <= lastPingSentNanos) {
+    if (ping.incarnation() == incarnation && ping.sentNanos() <= lastPingSentNanos) {
       return;
-    } else {
-      stalls.recordStall(
-          getSilenceNanos() - settings.tickInterval().toNanos(), getElectionTimeoutNanos());
     }
     replicationProbe.handleEcho(
         ping.replicationEchoNanos(),
-        Math.min(getSilenceNanos(), settings.tickInterval().toNanos()));
+        Math.min(detector.getNanosSinceLastPing(), settings.tickInterval().toNanos()));
+    detector.recordPing(ping, ping.incarnation() != incarnation);
+    incarnation = ping.incarnation();
     lastPingSentNanos = ping.sentNanos();
     lastPingArrivalNanos = nowNanos;
-    lastPingRunningNanos = monitor.getRunningNanos();
     peakDelayNanos = ping.peakDelayNanos();
-    hasReportedImpairment = ping.isSenderImpaired();
     monitor.getTickTimer().observeActivityNumber(ping.activityNumber());
     if (!isReachable) {
       monitor.getTickTimer().recordActivity();
@@ -381,15 +281,16 @@ public final class Peer {
       return;
     }
     // A ping that waited in a queue bounds the peer's clock too loosely to expose a wrong clock.
-    if (roundTripNanos <= delays.getElectionTimeoutNanos()) {
+    if (roundTripNanos <= detector.getElectionTimeoutNanos()) {
       monitor.recordClockSample(endpoint, ping.wallClockMicros(), ping.echoNanos(), nowNanos);
     }
-    delays.recordRoundTrip(roundTripNanos);
+    detector.getDelays().recordRoundTrip(roundTripNanos);
   }
 
   private void handleControlClose(String reason, boolean isRefused) {
     if (isReachable) {
       isReachable = false;
+      detector.recordDisconnect();
       monitor.getTickTimer().recordActivity();
       // After an outage, TCP's retransmission backoff would delay the old connection further.
       replication.disconnect();

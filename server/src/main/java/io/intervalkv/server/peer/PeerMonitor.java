@@ -66,7 +66,7 @@ public final class PeerMonitor {
     this.localEndpoint = localEndpoint;
     this.frameHandler = frameHandler;
     this.reportFactory = reportFactory;
-    this.health = new LoopHealth(settings.tickInterval().toNanos());
+    this.health = new LoopHealth(settings);
     this.clock = clock;
     this.tickTimer = tickTimer;
     this.tickNanos = settings.tickInterval().toNanos();
@@ -169,7 +169,7 @@ public final class PeerMonitor {
     for (Peer peer : activePeers) {
       peer.tick(nowNanos, decay);
       if (peer.isResponsive()) {
-        roundTripsNanos[responsiveCount++] = peer.getRoundTripNanos();
+        roundTripsNanos[responsiveCount++] = peer.getDetector().getDelays().getRoundTripNanos();
         throttledCount += peer.isReplicationThrottled() ? 1 : 0;
       }
     }
@@ -195,9 +195,10 @@ public final class PeerMonitor {
     stallsNanos[count++] = localStalls.getRecurringStallNanos();
     long bestRoundTripNanos = Long.MAX_VALUE;
     for (Peer peer : activePeers) {
-      stallsNanos[count++] = peer.getRecurringStallNanos();
-      if (peer.isResponsive() && peer.getSustainedRoundTripNanos() > 0) {
-        bestRoundTripNanos = Math.min(bestRoundTripNanos, peer.getSustainedRoundTripNanos());
+      stallsNanos[count++] = peer.getDetector().getRecurringStallNanos();
+      long sustainedNanos = peer.getDetector().getDelays().getSustainedRoundTripNanos();
+      if (peer.isResponsive() && sustainedNanos > 0) {
+        bestRoundTripNanos = Math.min(bestRoundTripNanos, sustainedNanos);
       }
     }
     Arrays.sort(stallsNanos);
@@ -208,7 +209,7 @@ public final class PeerMonitor {
         Math.min(latenessNanos, offCpuNanos),
         bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
     for (Peer peer : activePeers) {
-      peer.updateExclusion(bestRoundTripNanos);
+      peer.getDetector().updateExclusion(bestRoundTripNanos);
     }
   }
 

@@ -1,17 +1,15 @@
 package io.intervalkv.server.peer;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * Detects a replication connection that is much slower than the control connection to the same
  * peer. It times one ping at a time on the former, which the peer confirms in its own pings.
  */
 final class ReplicationProbe {
-  /** Includes the time until the peer's next tick. */
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
   /** Large entries may take their time at 5 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 200;
+
+  private final long maxDelayNanos;
 
   /** The send time of the ping in flight, or 0. */
   private long sentNanos;
@@ -20,6 +18,10 @@ final class ReplicationProbe {
   private long delayNanos;
 
   private long lastDelayNanos;
+
+  ReplicationProbe(FailureDetectionSettings settings) {
+    maxDelayNanos = settings.thresholds().maxReplicationDelay().toNanos();
+  }
 
   boolean isInFlight() {
     return sentNanos != 0;
@@ -54,10 +56,10 @@ final class ReplicationProbe {
 
   /** Returns whether heartbeats would be late on the replication connection. */
   boolean isDelayed(long roundTripNanos) {
-    return Math.max(delayNanos, lastDelayNanos) > MAX_DELAY_NANOS / 3 + roundTripNanos;
+    return Math.max(delayNanos, lastDelayNanos) > maxDelayNanos / 3 + roundTripNanos;
   }
 
   boolean isThrottled(long roundTripNanos) {
-    return Math.max(delayNanos, lastDelayNanos) > MAX_DELAY_NANOS + 2 * roundTripNanos;
+    return Math.max(delayNanos, lastDelayNanos) > maxDelayNanos + 2 * roundTripNanos;
   }
 }

@@ -1,22 +1,27 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.Endpoints;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /**
  * Counts a shard's recent changes of leader. Load follows the leadership, so a flooded shard makes
  * each new leader look slow, and replacing them in turn would leave little time for commits.
  */
 final class ElectionBackoff {
-  private static final long RESET_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final int MAX_EXPONENT = 3;
 
+  private final long periodNanos;
   private int lastLeaderId = Endpoints.NONE;
   private long lastChangeNanos;
   private int recentChangeCount;
 
+  ElectionBackoff(Duration period) {
+    periodNanos = period.toNanos();
+  }
+
   void tick(int leaderId, long nowNanos) {
-    if (nowNanos - lastChangeNanos > RESET_NANOS) {
+    if (nowNanos - lastChangeNanos > periodNanos) {
       recentChangeCount = 0;
     }
     if (leaderId != Endpoints.NONE && leaderId != lastLeaderId) {

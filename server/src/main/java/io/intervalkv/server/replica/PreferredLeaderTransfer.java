@@ -77,7 +77,7 @@ final class PreferredLeaderTransfer {
     }
     Peer preferred = peers.getPeer(preferredId);
     if (!preferred.isResponsive()
-        || preferred.isSuspected()
+        || preferred.getDetector().isExcluded()
         || !health.isComparable(preferred.getPeakDelayNanos())) {
       healthyNanos = 0;
       return false;

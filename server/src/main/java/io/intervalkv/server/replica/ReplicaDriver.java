@@ -29,6 +29,7 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.request.RequestTarget;
+import io.intervalkv.server.restart.RaftTransport;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.DamageListener;
 import io.intervalkv.storage.state.RecoveredReplica;
@@ -48,8 +49,6 @@ public final class ReplicaDriver implements RequestTarget {
   /** A replica yields to the loop after applying this much, so that a replay delays no ping. */
   private static final int APPLY_QUANTUM_BYTES = 256 << 10;
 
-  private static final int RESTART_CAMPAIGN_DELAY_FACTOR = 4;
-
   /** The settings that a replica uses. */
   public record Settings(
       RaftSettings raft, SnapshotSettings snapshot, FailureDetectionSettings failureDetection) {}
@@ -62,29 +61,24 @@ public final class ReplicaDriver implements RequestTarget {
 
   private final ReplicaState state;
   private final MemberPeers peers;
+  private final RaftTransport transport;
   private final RaftReplica raft;
   private final RequestGate gate;
   private final TickTimer tickTimer;
-  private final ExcludedLeaderFilter leaderFilter;
+  private final ElectionPolicy elections;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final ReplicaMover mover;
   private final LeadershipTransfers leadershipTransfers;
   private final ChecksumService checksums;
 
-  private final ElectionBackoff electionBackoff = new ElectionBackoff();
   private final LagDetector lagDetector = new LagDetector();
-  private final long startupTimeoutNanos;
   private ShardInfo shard;
-
-  /** Spreads the shards with equal replica lists over different successors of their leader. */
-  private int successionOffset;
 
   private boolean isClosed;
   private boolean isDamaged;
   private StateMachine stateMachine;
   private Membership appliedMembership;
-  private boolean hasKnownLeader;
   private boolean isServicePending;
   private long quantumBytes;
 
@@ -107,6 +101,7 @@ public final class ReplicaDriver implements RequestTarget {
     appliedMembership = applied.membership();
     stateMachine = environment.createStateMachine(shard, state, recovered.memoryImage());
     peers = new MemberPeers(environment.getPeerMonitor());
+    transport = environment.getRestartCheck().getTransport();
 
     raft =
         new RaftReplica(
@@ -118,14 +113,13 @@ public final class ReplicaDriver implements RequestTarget {
             new StartupState(applied, storage.log(), recovered.isInstallInterrupted()));
 
     int shardId = shard.shardId();
-    leaderFilter = new ExcludedLeaderFilter(raft, electionBackoff);
+    elections = new ElectionPolicy(raft, peers, settings.failureDetection());
     environment.getRestartCheck().addReplica(shardId, raft);
     tickTimer = environment.getPeerMonitor().getTickTimer();
     gate = new RequestGate(environment, raft, peers);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
-    startupTimeoutNanos = settings.failureDetection().startupElectionTimeout().toNanos();
     leadershipTransfers =
         new LeadershipTransfers(
             environment, raft, peers, gate, settings.failureDetection().leaderReturnDelay());
@@ -140,14 +134,7 @@ public final class ReplicaDriver implements RequestTarget {
   public void applyMap() {
     ClusterMap map = environment.getClusterMap();
     shard = map.getShard(shard.shardId());
-    successionOffset =
-        (int)
-            map.getDataShards().stream()
-                .filter(
-                    other ->
-                        other.shardId() < shard.shardId()
-                            && other.replicas().equals(shard.replicas()))
-                .count();
+    elections.applyMap(map, shard);
     leadershipTransfers.applyMap(map, shard);
   }
 
@@ -166,12 +153,12 @@ public final class ReplicaDriver implements RequestTarget {
   }
 
   public void tick(long nowNanos) {
-    electionBackoff.tick(raft.getLeaderId(), nowNanos);
-    leaderFilter.tick();
+    elections.tick(nowNanos);
     raft.tick(nowNanos);
     recordProgress(nowNanos);
     startServiceIfReady();
-    leadershipTransfers.transferFromSlowLeader(shard.shardId(), successionOffset, nowNanos);
+    leadershipTransfers.transferFromSlowLeader(
+        shard.shardId(), elections.getSuccessionOffset(), nowNanos);
     if (gate.isServing()) {
       int successorId = mover.advanceMove(shard, nowNanos);
       if (successorId != Endpoints.NONE) {
@@ -217,7 +204,7 @@ public final class ReplicaDriver implements RequestTarget {
       case PeerFrame.RaftFrame raftFrame
           when ReplicaMover.isVoteRequestObsolete(shard, raft.getMemberId(), raftFrame.message()) ->
           environment.countEvent("obsolete_vote_requests");
-      case PeerFrame.RaftFrame raftFrame -> leaderFilter.handleMessage(sender, raftFrame.message());
+      case PeerFrame.RaftFrame raftFrame -> elections.deliverMessage(sender, raftFrame.message());
       case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
       case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);
       case PeerFrame.SnapshotAck ack -> snapshotSender.handleAck(sender, ack);
@@ -348,7 +335,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final class Host implements RaftHost {
     @Override
     public void sendMessage(int memberId, RaftMessage message) {
-      environment.getRestartCheck().sendMessage(memberId, shard.shardId(), message);
+      transport.sendMessage(memberId, shard.shardId(), message);
     }
 
     @Override
@@ -358,35 +345,22 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public long getElectionTimeoutNanos(int memberId) {
-      Peer peer = peers.getPeer(memberId);
-      if (hasKnownLeader || raft.getRole() == RaftRole.CANDIDATE) {
-        return electionBackoff.scaleTimeout(peer.getElectionTimeoutNanos());
-      }
-      // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
-      // cannot disturb an existing leader.
-      if (peer.isResponsive() && shard.replicas().getFirst() == raft.getMemberId()) {
-        return peer.getShortTimeoutNanos();
-      }
-      // After a restart it may be unable to win, because its log is short or its disk is old.
-      return peer.isResponsive() && raft.getLastIndex() > 0
-          ? RESTART_CAMPAIGN_DELAY_FACTOR * peer.getShortTimeoutNanos()
-          : Math.max(startupTimeoutNanos, peer.getElectionTimeoutNanos());
+      return elections.getElectionTimeoutNanos(memberId);
     }
 
     @Override
     public boolean isSuspected(int leaderId) {
-      Peer peer = peers.getPeer(leaderId);
-      return electionBackoff.isActive() ? peer.isDisconnected() : peer.isSuspected();
+      return elections.isSuspected(leaderId);
     }
 
     @Override
     public boolean isDelayed(int leaderId) {
-      return !electionBackoff.isActive() && peers.getPeer(leaderId).isLastRoundTripSlow();
+      return elections.isDelayed(leaderId);
     }
 
     @Override
     public int getSuccessionOffset() {
-      return successionOffset;
+      return elections.getSuccessionOffset();
     }
 
     @Override
@@ -419,7 +393,7 @@ public final class ReplicaDriver implements RequestTarget {
 
     @Override
     public void onRoleChanged(RaftRole role, long term, int leaderId) {
-      hasKnownLeader |= leaderId != Endpoints.NONE;
+      elections.handleRoleChange(leaderId);
       if (role == RaftRole.LEADER) {
         environment.countEvent(CounterNames.ELECTIONS_WON);
         LOGGER.info("Shard {} is led by this node in term {}", shard.shardId(), term);

@@ -155,7 +155,9 @@ final class ReplicaMover {
     } else if (markerIndex == 0) {
       markerIndex = Math.max(0, raft.changeMembership(membership));
       markerDeadlineNanos =
-          nowNanos + MARKER_TIMEOUT_COUNT * peers.getPeer(move.target()).getElectionTimeoutNanos();
+          nowNanos
+              + MARKER_TIMEOUT_COUNT
+                  * peers.getPeer(move.target()).getDetector().getElectionTimeoutNanos();
     }
   }
 
@@ -191,10 +193,13 @@ final class ReplicaMover {
     for (int rank = 0; rank < successorIds.size(); rank++) {
       int successorId = successorIds.get((transferCount + rank) % successorIds.size());
       Peer peer = peers.getPeer(successorId);
-      if (peer.isResponsive() && !peer.isLate() && raft.transferLeadership(successorId)) {
+      if (peer.isResponsive()
+          && !peer.getDetector().isLate()
+          && raft.transferLeadership(successorId)) {
         transferCount++;
         nextTransferNanos =
-            nowNanos + TRANSFER_INTERVAL_TIMEOUT_COUNT * peer.getElectionTimeoutNanos();
+            nowNanos
+                + TRANSFER_INTERVAL_TIMEOUT_COUNT * peer.getDetector().getElectionTimeoutNanos();
         environment.countEvent("move_leader_transfers");
         return successorId;
       }

@@ -160,7 +160,7 @@ final class RequestGate {
     int leaderId = raft.getLeaderId();
     return leaderId == Endpoints.NONE
         ? successorId == Endpoints.NONE
-        : peers.getPeer(leaderId).isLate();
+        : peers.getPeer(leaderId).getDetector().isLate();
   }
 
   private void holdRequest(InboundRequest request) {

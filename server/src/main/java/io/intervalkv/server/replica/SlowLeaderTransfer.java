@@ -53,7 +53,7 @@ final class SlowLeaderTransfer {
       Peer peer = peers.getPeer(memberId);
       if (follower.matchIndex() >= minMatchIndex
           && peer.isResponsive()
-          && !peer.isLate()
+          && !peer.getDetector().isLate()
           && health.isMuchSlower(peer.getPeakDelayNanos())
           && raft.transferLeadership(memberId)) {
         nextTransferNanos =

@@ -3,7 +3,6 @@ package io.intervalkv.server.restart;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.Peer;
@@ -50,10 +49,9 @@ public final class RestartCheck {
 
   private final Host host;
   private final WriteAheadLog log;
-  private final PeerMonitor peerMonitor;
+  private final RaftTransport transport;
   private final int endpoint;
   private final long diskId;
-  private final List<Witness> witnesses = new ArrayList<>();
   private final List<ReplicaCheck> replicas = new ArrayList<>();
   private final List<ReplicaCheck> uncheckedReplicas = new ArrayList<>();
 
@@ -63,15 +61,8 @@ public final class RestartCheck {
    */
   private final long processId;
 
-  private final DurablePosition startPosition;
   private boolean isStarted;
   private long nextQueryNanos;
-
-  /**
-   * Whether all replicas have been admitted. Until then peers get no position, so that this disk
-   * cannot make another one of the same node look old.
-   */
-  private boolean isPositionPublic;
 
   private List<Integer> lostShardIds = List.of();
 
@@ -81,18 +72,16 @@ public final class RestartCheck {
   public RestartCheck(Host host, WriteAheadLog log, PeerMonitor peerMonitor, int endpoint) {
     this.host = host;
     this.log = log;
-    this.peerMonitor = peerMonitor;
+    this.transport = new RaftTransport(log, peerMonitor);
     this.endpoint = endpoint;
     long storedDiskId = CheckState.decode(log.getCheckState()).diskId();
     this.diskId = storedDiskId != 0 ? storedDiskId : host.getEventLoop().getRandom().nextLong() | 1;
     this.processId = host.getEventLoop().getRandom().nextLong(1, 1L << 62);
-
-    this.startPosition = log.getDurablePosition();
   }
 
   /** Adds a replica that is in recovery mode. One that is added after {@link #start} is new. */
   public void addReplica(int shardId, RaftReplica raft) {
-    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host, this::getWitness, diskId);
+    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host, transport::getWitness, diskId);
     replicas.add(replica);
     uncheckedReplicas.add(replica);
     uncheckedCount++;
@@ -128,7 +117,7 @@ public final class RestartCheck {
     CheckState state = CheckState.decode(log.getCheckState());
     state
         .uncheckedPositions()
-        .forEach((peerId, position) -> getWitness(peerId).uncheckedPosition = position);
+        .forEach((peerId, position) -> transport.getWitness(peerId).uncheckedPosition = position);
     for (ReplicaCheck replica : replicas) {
       // A log that does not list the replica has deleted it, or has yet to receive it.
       // The node record lags behind the log, which holds the verdict from its first batch on.
@@ -138,7 +127,7 @@ public final class RestartCheck {
                   .getOrDefault(
                       replica.shardId, !isLogNew || lostShardIds.contains(replica.shardId))
               || lostLogShardIds.contains(replica.shardId);
-      replica.listOtherMembers().forEach(this::getWitness);
+      replica.listOtherMembers().forEach(transport::getWitness);
     }
 
     saveState();
@@ -170,18 +159,13 @@ public final class RestartCheck {
     replicas.forEach(ReplicaCheck::confirmDisk);
   }
 
-  /** Sends {@code message} with the durable position, or drops it if that must not be sent yet. */
-  public void sendMessage(int memberId, int shardId, RaftMessage message) {
-    Witness witness = getWitness(memberId);
-    if (witness.canSendPositions) {
-      witness.lastSentPosition = getPublicPosition();
-      witness.peer.sendFrame(new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, message));
-    }
+  public RaftTransport getTransport() {
+    return transport;
   }
 
   /** Must see each frame before a replica does. */
   public void handleFrame(Peer sender, PeerFrame frame) {
-    Witness witness = getWitness(sender.getEndpoint());
+    Witness witness = transport.getWitness(sender.getEndpoint());
     switch (frame) {
       case PeerFrame.RaftFrame raftFrame ->
           witness.peerPosition.advanceTo(raftFrame.senderPosition());
@@ -203,22 +187,12 @@ public final class RestartCheck {
     if (isQueryDue) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
     }
-    DurablePosition position = getPublicPosition();
-    for (Witness witness : witnesses) {
+    for (Witness witness : transport.getWitnesses()) {
       if (isQueryDue || witness.uncheckedPosition != null) {
         witness.peer.sendFrame(new PeerFrame.DiskQuery(processId));
       }
-      if (witness.canSendPositions
-          && witness.peer.isResponsive()
-          && !position.equals(witness.lastSentPosition)) {
-        witness.lastSentPosition = position;
-        witness.peer.sendFrame(new PeerFrame.DiskPosition(position));
-      }
+      transport.sendPosition(witness);
     }
-  }
-
-  private DurablePosition getPublicPosition() {
-    return isPositionPublic ? log.getDurablePosition() : DurablePosition.START;
   }
 
   private void finishCheck(ReplicaCheck replica) {
@@ -246,7 +220,7 @@ public final class RestartCheck {
           Math.max(
               log.getIncarnation() + 1,
               host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
-      log.runAfterDurable(() -> isPositionPublic = true);
+      log.runAfterDurable(transport::publishPosition);
     }
   }
 
@@ -260,7 +234,7 @@ public final class RestartCheck {
             .map(ReplicaCheck::createReport)
             .toList();
     return new PeerFrame.DiskReport(
-        queryId, getWitness(receiver.getEndpoint()).peerPosition.getPosition(), reports);
+        queryId, transport.getWitness(receiver.getEndpoint()).peerPosition.getPosition(), reports);
   }
 
   /** Stops a replaced process that no leader reaches. */
@@ -318,26 +292,11 @@ public final class RestartCheck {
     replicas.forEach(replica -> state.isLostByShardId().put(replica.shardId, replica.isLost));
     // After a restart, a position that no replica awaits would mark the checked ones as old.
     boolean arePositionsRequired = uncheckedReplicas.stream().anyMatch(replica -> !replica.isLost);
-    for (Witness witness : witnesses) {
+    for (Witness witness : transport.getWitnesses()) {
       if (witness.uncheckedPosition != null && arePositionsRequired) {
         state.uncheckedPositions().put(witness.peer.getEndpoint(), witness.uncheckedPosition);
       }
     }
     log.saveCheckState(state.encodeToBytes());
-  }
-
-  /** A linear search avoids boxing on each message. */
-  private Witness getWitness(int peerEndpoint) {
-    for (int index = 0; index < witnesses.size(); index++) {
-      if (witnesses.get(index).peer.getEndpoint() == peerEndpoint) {
-        return witnesses.get(index);
-      }
-    }
-    witnesses.add(
-        new Witness(
-            peerMonitor.getPeer(peerEndpoint),
-            log.getWitnessedPosition(peerEndpoint),
-            startPosition));
-    return witnesses.getLast();
   }
 }

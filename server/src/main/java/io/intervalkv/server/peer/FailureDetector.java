@@ -1,0 +1,125 @@
+package io.intervalkv.server.peer;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Derives from the pings of one peer how long it may be silent, and whether followers should
+ * replace it as their leader sooner.
+ */
+public final class FailureDetector {
+  /** A peer is late once it has missed this many pings. */
+  private static final int LATE_TICK_COUNT = 2;
+
+  /** Exclusions are limited to about one part in this many of the time. */
+  private static final int EXCLUSION_RATE_DIVISOR = 20;
+
+  private final FailureDetectionSettings settings;
+  private final long tickNanos;
+  private final LongSupplier runningClock;
+  private final DelayEstimator delays;
+  private final StallEstimator stalls = new StallEstimator();
+  private long lastPingRunningNanos;
+  private long recentExclusionNanos;
+  private boolean hasReportedImpairment;
+  private boolean isDisconnected;
+  private boolean isExcluded;
+  private boolean isLastRoundTripSlow;
+
+  /**
+   * @param runningClock see {@link PeerMonitor#getRunningNanos}
+   */
+  FailureDetector(FailureDetectionSettings settings, LongSupplier runningClock) {
+    this.settings = settings;
+    this.tickNanos = settings.tickInterval().toNanos();
+    this.runningClock = runningClock;
+    this.delays = new DelayEstimator(settings);
+  }
+
+  /** Returns how long the peer may be silent before it is suspected. */
+  public long getElectionTimeoutNanos() {
+    return delays.getElectionTimeoutNanos();
+  }
+
+  /** Returns a timeout that covers an exchange of messages, with no allowance for stalls. */
+  public long getShortTimeoutNanos() {
+    return settings.minElectionTimeout().toNanos() / 2 + 4 * delays.getRoundTripNanos();
+  }
+
+  /** Returns whether the peer has missed pings, so that an election may be imminent. */
+  public boolean isLate() {
+    return isExcluded || isDisconnected || getNanosSinceLastPing() > LATE_TICK_COUNT * tickNanos;
+  }
+
+  /** Returns whether the connection to the peer has closed, after it had worked. */
+  public boolean isDisconnected() {
+    return isDisconnected;
+  }
+
+  /**
+   * Returns whether followers ignore the peer in order to depose it: its heartbeats arrive, but its
+   * link has just become slow or works in one direction only.
+   */
+  public boolean isExcluded() {
+    return isExcluded;
+  }
+
+  /** Returns whether the latest round trip was much longer than that to the nearest peer. */
+  public boolean isLastRoundTripSlow() {
+    return isLastRoundTripSlow;
+  }
+
+  boolean isTimedOut() {
+    return getNanosSinceLastPing() > getElectionTimeoutNanos();
+  }
+
+  /** Omits the stalls of this loop. */
+  long getNanosSinceLastPing() {
+    return runningClock.getAsLong() - lastPingRunningNanos;
+  }
+
+  DelayEstimator getDelays() {
+    return delays;
+  }
+
+  long getRecurringStallNanos() {
+    return stalls.getRecurringStallNanos();
+  }
+
+  void recordPing(PeerFrame.Ping ping, boolean isNewProcess) {
+    if (isNewProcess) {
+      delays.recordStartup();
+    } else {
+      stalls.recordStall(getNanosSinceLastPing() - tickNanos, getElectionTimeoutNanos());
+    }
+    lastPingRunningNanos = runningClock.getAsLong();
+    hasReportedImpairment = ping.isSenderImpaired();
+    isDisconnected = false;
+  }
+
+  void recordDisconnect() {
+    isDisconnected = true;
+    isExcluded = false;
+  }
+
+  void tick(long commonStallNanos, double decay) {
+    delays.tick(commonStallNanos, decay);
+    stalls.applyDecay(decay);
+  }
+
+  /**
+   * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
+   */
+  void updateExclusion(long bestRoundTripNanos) {
+    isLastRoundTripSlow =
+        settings.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+    boolean isImpaired =
+        hasReportedImpairment
+            || settings.isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos);
+    isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
+    if (isExcluded) {
+      recentExclusionNanos += tickNanos;
+    } else if (!isImpaired) {
+      recentExclusionNanos = Math.max(0, recentExclusionNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.raft.RaftHost;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.FailureDetector;
+import io.intervalkv.server.peer.Peer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from the {@link FailureDetector}s of its peers when one replica gives up its leader. */
+final class ElectionPolicy {
+  private static final int RESTART_CAMPAIGN_DELAY_FACTOR = 4;
+
+  private record WithheldAppend(Peer sender, RaftMessage message) {}
+
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final ElectionBackoff backoff;
+  private final long startupTimeoutNanos;
+  private int successionOffset;
+  private boolean isPreferredLeader;
+  private boolean hasKnownLeader;
+  private @Nullable WithheldAppend lastAppend;
+
+  ElectionPolicy(RaftReplica raft, MemberPeers peers, FailureDetectionSettings settings) {
+    this.raft = raft;
+    this.peers = peers;
+    this.backoff = new ElectionBackoff(settings.thresholds().backoffPeriod());
+    this.startupTimeoutNanos = settings.startupElectionTimeout().toNanos();
+  }
+
+  void applyMap(ClusterMap map, ShardInfo shard) {
+    isPreferredLeader = shard.replicas().getFirst() == raft.getMemberId();
+    successionOffset =
+        (int)
+            map.getDataShards().stream()
+                .filter(
+                    other ->
+                        other.shardId() < shard.shardId()
+                            && other.replicas().equals(shard.replicas()))
+                .count();
+  }
+
+  /** Spreads the shards with equal replica lists over different successors of their leader. */
+  int getSuccessionOffset() {
+    return successionOffset;
+  }
+
+  void handleRoleChange(int leaderId) {
+    hasKnownLeader |= leaderId != Endpoints.NONE;
+  }
+
+  void tick(long nowNanos) {
+    backoff.tick(raft.getLeaderId(), nowNanos);
+    // The last append makes the leader resend the others without a timeout.
+    WithheldAppend append = lastAppend;
+    if (append != null && !append.sender.getDetector().isExcluded()) {
+      lastAppend = null;
+      raft.handleMessage(append.sender.getEndpoint(), append.message);
+    }
+  }
+
+  /**
+   * Passes {@code message} to Raft, unless it is from an excluded leader and would cancel the
+   * pre-vote or make the candidate's log outdated.
+   */
+  void deliverMessage(Peer sender, RaftMessage message) {
+    boolean isExcluded = isExcluded(sender.getDetector()) && message.term() == raft.getTerm();
+    if (isExcluded && message instanceof RaftMessage.AppendRequest) {
+      lastAppend = new WithheldAppend(sender, message);
+    } else if (!isExcluded || !(message instanceof RaftMessage.Heartbeat)) {
+      raft.handleMessage(sender.getEndpoint(), message);
+    }
+  }
+
+  /** See {@link RaftHost#getElectionTimeoutNanos}. */
+  long getElectionTimeoutNanos(int memberId) {
+    Peer peer = peers.getPeer(memberId);
+    FailureDetector detector = peer.getDetector();
+    if (hasKnownLeader || raft.getRole() == RaftRole.CANDIDATE) {
+      return backoff.scaleTimeout(detector.getElectionTimeoutNanos());
+    }
+    // At startup the preferred leader campaigns as soon as it reaches a quorum. Its pre-vote
+    // cannot disturb an existing leader.
+    if (peer.isResponsive() && isPreferredLeader) {
+      return detector.getShortTimeoutNanos();
+    }
+    // After a restart it may be unable to win, because its log is short or its disk is old.
+    return peer.isResponsive() && raft.getLastIndex() > 0
+        ? RESTART_CAMPAIGN_DELAY_FACTOR * detector.getShortTimeoutNanos()
+        : Math.max(startupTimeoutNanos, detector.getElectionTimeoutNanos());
+  }
+
+  /** See {@link RaftHost#isSuspected}. */
+  boolean isSuspected(int leaderId) {
+    FailureDetector detector = peers.getPeer(leaderId).getDetector();
+    return detector.isDisconnected() || isExcluded(detector);
+  }
+
+  /** See {@link RaftHost#isDelayed}. */
+  boolean isDelayed(int leaderId) {
+    return !backoff.isActive() && peers.getPeer(leaderId).getDetector().isLastRoundTripSlow();
+  }
+
+  private boolean isExcluded(FailureDetector detector) {
+    return detector.isExcluded() && !backoff.isActive();
+  }
+}
