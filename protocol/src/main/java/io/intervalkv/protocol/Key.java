@@ -147,6 +147,11 @@ public final class Key implements Encodable, Comparable<Key> {
     return (int) computeSize(namespaceLength, partitionLength, sortLength);
   }
 
+  /** Returns the number of bytes that {@link #encode} writes. */
+  public int getEncodedLength() {
+    return encoding.length;
+  }
+
   /** Returns the position in the hash space, an unsigned 32-bit integer. */
   public int getHashPosition() {
     return hashPosition;

@@ -3,107 +3,89 @@ package io.intervalkv.server.loop;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.storage.state.StoredRow;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The latest row of a key and the versions that precede it, as a {@link RowCache} stores them. */
+/**
+ * The latest row of a key that is in use. Its entry in a {@link RowCache} has the versions that
+ * precede it, and often the only copy of its value.
+ */
 public class CachedRow {
-  /** A result of {@link #findSuccessorVersion}: the observed version is the latest one. */
-  public static final long CURRENT = Long.MAX_VALUE;
-
-  /** A result of {@link #findSuccessorVersion}: no acceptable version has the observed value. */
-  public static final long STALE = 0;
-
   static final long NO_POSITION = 0;
-  static final int OLDER_VERSION_COUNT = 6;
-
-  private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
-  private static final long[] NO_VERSIONS =
-      LongStream.generate(() -> UNKNOWN_VERSION).limit(OLDER_VERSION_COUNT).toArray();
+  private static final int NOT_LOADED = Integer.MIN_VALUE;
 
   private final Key key;
-  private @Nullable StoredRow latestRow;
-
-  /**
-   * The direct predecessors of the latest row, newest first; {@code ~version} for an absent one.
-   */
-  private final long[] olderVersions = NO_VERSIONS.clone();
+  private long version;
+  private int valueLength = NOT_LOADED;
+  private byte @Nullable [] value;
 
   /** Whether the row cache has the latest row, and will keep it for some time. */
   boolean isCached;
 
-  /** Where the row cache has the value that {@link #latestRow} omits, or {@link #NO_POSITION}. */
-  long valuePosition = NO_POSITION;
+  /** Where the row cache has, or had, the latest row; otherwise {@link #NO_POSITION}. */
+  long entryPosition = NO_POSITION;
 
   public CachedRow(Key key) {
     this.key = key;
   }
 
-  public Key getKey() {
+  public final Key getKey() {
     return key;
   }
 
-  public boolean isLoaded() {
-    return latestRow != null;
+  public final boolean isLoaded() {
+    return valueLength != NOT_LOADED;
   }
 
-  public StoredRow getLatestRow() {
-    return Objects.requireNonNull(latestRow, "latestRow is not loaded");
+  /** See {@link StoredRow#version}. */
+  public final long getVersion() {
+    checkLoaded();
+    return version;
   }
 
-  /** Sets the first row, or the direct successor of the latest one. */
-  public void addLatestRow(StoredRow row) {
-    if (latestRow != null) {
-      if (row.version() <= latestRow.version()) {
-        throw new InvariantViolationError(
-            "version=" + row.version() + " of " + key + " is not above " + latestRow.version());
-      }
-      System.arraycopy(olderVersions, 0, olderVersions, 1, OLDER_VERSION_COUNT - 1);
-      olderVersions[0] = latestRow.isAbsent() ? ~latestRow.version() : latestRow.version();
-    }
-    latestRow = row;
-    isCached = false;
-    valuePosition = NO_POSITION;
+  /** See {@link StoredRow#valueLength}. */
+  public final int getValueLength() {
+    checkLoaded();
+    return valueLength;
   }
 
-  /** Returns the array itself, which the cache fills before {@link #restoreLatestRow}. */
-  long[] getOlderVersions() {
-    return olderVersions;
+  public final boolean isAbsent() {
+    return getValueLength() == StoredRow.ABSENT;
   }
 
-  void restoreLatestRow(StoredRow row) {
-    latestRow = row;
+  /** Returns null if the key is absent, or only the cache or the store has the value. */
+  public final byte @Nullable [] getValue() {
+    checkLoaded();
+    return value;
+  }
+
+  public final StoredRow toStoredRow() {
+    return new StoredRow(getVersion(), valueLength, value);
   }
 
   /**
-   * Finds the version that overwrote what a transaction read.
-   *
-   * @param observedVersion the write version that was read, or 0 for a key without a row
-   * @param floorVersion the transaction commits above this version, which is at least the garbage
-   *     collection version. Writes at or below it may be gone without a trace.
-   * @return that version, {@link #CURRENT} or {@link #STALE}. A read that is older than the
-   *     versions in memory is stale, which is safe.
+   * Sets the result of a lookup in the store. Has no effect on a loaded row: a write that was
+   * installed during the lookup is newer than its result.
    */
-  public long findSuccessorVersion(long observedVersion, long floorVersion) {
-    long maxVersion = Math.max(observedVersion, floorVersion);
-    long successorVersion = CURRENT;
-    long version = getLatestRow().version();
-    boolean isAbsent = getLatestRow().isAbsent();
-    for (int index = 0; version > maxVersion; index++) {
-      if (index == olderVersions.length || olderVersions[index] == UNKNOWN_VERSION) {
-        return STALE;
-      }
-      successorVersion = version;
-      isAbsent = olderVersions[index] < 0;
-      version = isAbsent ? ~olderVersions[index] : olderVersions[index];
+  public final void loadFromStore(StoredRow row) {
+    if (!isLoaded()) {
+      setRow(row.version(), row.valueLength(), row.value());
     }
-    boolean isObserved = version == observedVersion || (observedVersion == 0 && isAbsent);
-    return isObserved ? successorVersion : STALE;
+  }
+
+  final void setRow(long newVersion, int newValueLength, byte @Nullable [] newValue) {
+    version = newVersion;
+    valueLength = newValueLength;
+    value = newValue;
   }
 
   /** Returns whether the row is loaded, and the cache lacks it or is about to drop it. */
-  public boolean needsCaching() {
+  public final boolean needsCaching() {
     return isLoaded() && !isCached;
+  }
+
+  private void checkLoaded() {
+    if (!isLoaded()) {
+      throw new InvariantViolationError("the row of key " + key + " is not loaded");
+    }
   }
 }

@@ -5,7 +5,9 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.state.StoredRow;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +16,19 @@ import org.jspecify.annotations.Nullable;
  * in a ring of large arrays, so the garbage collector neither copies nor scans them. The cache may
  * drop any entry, but never returns a replaced one.
  *
- * <p>An entry holds the identity's length, the value's capacity, the identity (owner id and key),
- * the row's version, the value's length, the stored value's length, the older versions and the
- * value.
+ * <p>An entry holds the versions that precede the row, the row's version, four lengths, the
+ * identity (owner id and key) and the value.
  */
 public final class RowCache {
-  private static final int MAX_SLAB_BYTES = 1 << 20;
+  /** A result of {@link #findSuccessorVersion}: the observed version is the latest one. */
+  public static final long CURRENT = Long.MAX_VALUE;
+
+  /** A result of {@link #findSuccessorVersion}: no acceptable version has the observed value. */
+  public static final long STALE = 0;
+
+  /** G1 allocates an array of this size in the old generation, and never copies it. */
+  private static final int MAX_SLAB_BYTES = 4 << 20;
+
   private static final int MIN_SLAB_COUNT = 4;
   private static final int BUDGET_BYTES_PER_SLOT = 192;
 
@@ -36,16 +45,38 @@ public final class RowCache {
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
   private static final int ALIGNMENT_BYTES = 8;
   private static final long MAX_POSITION = (1L << (Long.SIZE - 2 - TAG_BITS)) * ALIGNMENT_BYTES;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int ROW_BYTES =
-      Long.BYTES * (1 + CachedRow.OLDER_VERSION_COUNT) + 2 * Integer.BYTES;
+
+  /**
+   * An entry starts with the direct predecessors of its row, newest first; {@code ~version} for an
+   * absent one.
+   */
+  private static final int OLDER_VERSION_COUNT = 6;
+
+  private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
+  private static final int VERSION_OFFSET = OLDER_VERSION_COUNT * Long.BYTES;
+  private static final int VALUE_LENGTH_OFFSET = VERSION_OFFSET + Long.BYTES;
+
+  /** The length of the value in the entry, or {@link #NO_VALUE}. */
+  private static final int STORED_LENGTH_OFFSET = VALUE_LENGTH_OFFSET + Integer.BYTES;
+
+  private static final int VALUE_CAPACITY_OFFSET = STORED_LENGTH_OFFSET + Integer.BYTES;
+  private static final int IDENTITY_LENGTH_OFFSET = VALUE_CAPACITY_OFFSET + Integer.BYTES;
+  private static final int IDENTITY_OFFSET = IDENTITY_LENGTH_OFFSET + Integer.BYTES;
   private static final int NO_VALUE = -1;
 
-  private final @Nullable ByteBuffer[] slabs;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private final byte[] @Nullable [] slabs;
   private final int slabBytes;
   private final long ringBytes;
   private final long[] slots;
   private final BinaryWriter identity = new BinaryWriter();
+
+  /** Those of the entry that is being replaced. */
+  private final long[] olderVersions = new long[OLDER_VERSION_COUNT];
 
   /** Positions only grow. The slab of a position is reused one ring length later. */
   private long appendPosition;
@@ -53,10 +84,6 @@ public final class RowCache {
   private long minValidPosition;
   private long lastOwnerId;
   private long nextPreloadNanos = Long.MIN_VALUE;
-
-  // Set by findSlot for the current identity.
-  private int bucketStart;
-  private long tag;
 
   /** Allocates the index at once, and the rest of {@code budgetBytes} as entries need it. */
   public RowCache(long budgetBytes) {
@@ -68,7 +95,7 @@ public final class RowCache {
     slabBytes =
         Math.clamp(entryBytes / MIN_SLAB_COUNT, ALIGNMENT_BYTES, MAX_SLAB_BYTES - 64)
             & -ALIGNMENT_BYTES;
-    slabs = new ByteBuffer[Math.clamp(entryBytes / slabBytes, MIN_SLAB_COUNT, Integer.MAX_VALUE)];
+    slabs = new byte[Math.clamp(entryBytes / slabBytes, MIN_SLAB_COUNT, Integer.MAX_VALUE)][];
     ringBytes = (long) slabs.length * slabBytes;
     clearEntries();
   }
@@ -108,21 +135,15 @@ public final class RowCache {
       return;
     }
     long position = getPosition(slot);
-    ByteBuffer slab =
-        getSlab(position).position(getOffset(position) + HEADER_BYTES + identity.getSize());
-    long version = slab.getLong();
-    int valueLength = slab.getInt();
-    int storedLength = slab.getInt();
-    long[] olderVersions = row.getOlderVersions();
-    for (int index = 0; index < olderVersions.length; index++) {
-      olderVersions[index] = slab.getLong();
-    }
-    row.restoreLatestRow(
-        new StoredRow(version, valueLength, storedLength == 0 ? new byte[0] : null));
+    byte[] slab = getSlab(position);
+    int offset = getOffset(position);
+    int storedLength = getInt(slab, offset + STORED_LENGTH_OFFSET);
+    row.setRow(
+        (long) LONG_VIEW.get(slab, offset + VERSION_OFFSET),
+        getInt(slab, offset + VALUE_LENGTH_OFFSET),
+        null);
     row.isCached = true;
-    if (storedLength > 0) {
-      row.valuePosition = position + slab.position() - getOffset(position);
-    }
+    row.entryPosition = position;
     if (isAboutToExpire(position)) {
       detachRow(row);
     } else if (storedLength <= TaggedValues.COUNTER_BYTES) {
@@ -141,83 +162,207 @@ public final class RowCache {
 
   /**
    * Returns whether {@link #encodeValue} can write the value of the loaded {@code row}, until the
-   * next {@link #storeRow}. Copies a value that the cache is about to drop.
+   * next row is stored. Copies a value that the cache is about to drop.
    */
   public boolean retainValue(CachedRow row) {
-    if (hasValue(row) && isAboutToExpire(row.valuePosition)) {
+    if (hasEntry(row) && isAboutToExpire(row.entryPosition)) {
       detachRow(row);
     }
-    return hasValue(row) || row.getLatestRow().isAbsent() || row.getLatestRow().value() != null;
+    return row.isAbsent() || row.getValue() != null || hasValue(row);
   }
 
   /** Writes the value like {@link BinaryWriter#writeNullableBytes}. See {@link #retainValue}. */
   public void encodeValue(CachedRow row, BinaryWriter writer) {
-    StoredRow latestRow = row.getLatestRow();
     if (hasValue(row)) {
-      ByteBuffer slab = getSlab(row.valuePosition);
       writer.writeBoolean(true);
-      writer.writeVarLong(latestRow.valueLength());
+      writer.writeVarLong(row.getValueLength());
       writer.writeRawBytes(
-          slab.array(), slab.arrayOffset() + getOffset(row.valuePosition), latestRow.valueLength());
-    } else if (latestRow.isAbsent() || latestRow.value() != null) {
-      writer.writeNullableBytes(latestRow.value());
+          getSlab(row.entryPosition), getValueOffset(row.entryPosition), row.getValueLength());
+    } else if (row.isAbsent() || row.getValue() != null) {
+      writer.writeNullableBytes(row.getValue());
     } else {
       throw new InvariantViolationError("the value of key " + row.getKey() + " is not in memory");
     }
   }
 
-  /** Completes the latest row of {@code row} with its value, if only the cache has that. */
+  /** Completes {@code row} with its value, if only the cache has that. */
   public void copyValue(CachedRow row) {
-    if (hasValue(row)) {
-      byte[] value = new byte[row.getLatestRow().valueLength()];
-      getSlab(row.valuePosition).get(getOffset(row.valuePosition), value);
-      row.restoreLatestRow(StoredRow.createRow(row.getLatestRow().version(), value));
-      row.valuePosition = CachedRow.NO_POSITION;
+    if (row.getValue() == null && hasValue(row)) {
+      int start = getValueOffset(row.entryPosition);
+      int length = row.getValueLength();
+      row.setRow(
+          row.getVersion(),
+          length,
+          Arrays.copyOfRange(getSlab(row.entryPosition), start, start + length));
     }
   }
 
+  /** Returns whether the entry of {@code row} is intact. Another key may have taken its slot. */
+  private boolean hasEntry(CachedRow row) {
+    return row.entryPosition >= minValidPosition && row.entryPosition < appendPosition;
+  }
+
   private boolean hasValue(CachedRow row) {
-    return row.valuePosition >= minValidPosition && row.valuePosition < appendPosition;
+    return hasEntry(row) && getField(row.entryPosition, STORED_LENGTH_OFFSET) != NO_VALUE;
+  }
+
+  /**
+   * Finds the version that overwrote what a transaction read of the loaded {@code row}.
+   *
+   * @param observedVersion the write version that was read, or 0 for a key without a row
+   * @param floorVersion the transaction commits above this version, which is at least the garbage
+   *     collection version. Writes at or below it may be gone without a trace.
+   * @return that version, {@link #CURRENT} or {@link #STALE}. A read that is older than the
+   *     versions in the cache is stale, which is safe.
+   */
+  public long findSuccessorVersion(CachedRow row, long observedVersion, long floorVersion) {
+    long maxVersion = Math.max(observedVersion, floorVersion);
+    long successorVersion = CURRENT;
+    long version = row.getVersion();
+    boolean isAbsent = row.isAbsent();
+    for (int index = 0; version > maxVersion; index++) {
+      long olderVersion = getOlderVersion(row, index);
+      if (olderVersion == UNKNOWN_VERSION) {
+        return STALE;
+      }
+      successorVersion = version;
+      isAbsent = olderVersion < 0;
+      version = isAbsent ? ~olderVersion : olderVersion;
+    }
+    boolean isObserved = version == observedVersion || (observedVersion == 0 && isAbsent);
+    return isObserved ? successorVersion : STALE;
+  }
+
+  private long getOlderVersion(CachedRow row, int index) {
+    return index < OLDER_VERSION_COUNT && hasEntry(row)
+        ? (long)
+            LONG_VIEW.get(
+                getSlab(row.entryPosition), getOffset(row.entryPosition) + index * Long.BYTES)
+        : UNKNOWN_VERSION;
   }
 
   /** Adds or replaces the entry of the loaded {@code row}. */
   public void storeRow(long ownerId, CachedRow row) {
+    copyValue(row);
+    saveOlderVersions(row, 0);
+    writeEntry(ownerId, row);
+  }
+
+  /**
+   * Replaces {@code row}, which need not be loaded, and its entry with its direct {@code
+   * successor}.
+   */
+  public void storeSuccessor(long ownerId, CachedRow row, StoredRow successor) {
+    if (!row.isLoaded()) {
+      olderVersions[0] = UNKNOWN_VERSION;
+    } else if (successor.version() > row.getVersion()) {
+      olderVersions[0] = row.isAbsent() ? ~row.getVersion() : row.getVersion();
+    } else {
+      throw new InvariantViolationError(
+          "version="
+              + successor.version()
+              + " of "
+              + row.getKey()
+              + " is not above "
+              + row.getVersion());
+    }
+    saveOlderVersions(row, 1);
+    row.setRow(successor.version(), successor.valueLength(), successor.value());
+    writeEntry(ownerId, row);
+  }
+
+  private void saveOlderVersions(CachedRow row, int startIndex) {
+    for (int index = startIndex; index < OLDER_VERSION_COUNT; index++) {
+      olderVersions[index] = getOlderVersion(row, index - startIndex);
+    }
+  }
+
+  /** Writes {@code row} and {@link #olderVersions}, over the row's entry if that is possible. */
+  private void writeEntry(long ownerId, CachedRow row) {
+    byte[] value = row.getValue();
+    int storedLength = value == null ? 0 : value.length;
+    row.isCached = true;
+    if (!hasEntry(row)
+        || isAboutToExpire(row.entryPosition)
+        || getField(row.entryPosition, VALUE_CAPACITY_OFFSET) < storedLength) {
+      row.entryPosition = replaceEntry(ownerId, row.getKey(), storedLength);
+      if (row.entryPosition == CachedRow.NO_POSITION) {
+        return;
+      }
+    }
+    byte[] slab = getSlab(row.entryPosition);
+    int offset = getOffset(row.entryPosition);
+    for (int index = 0; index < OLDER_VERSION_COUNT; index++) {
+      LONG_VIEW.set(slab, offset + index * Long.BYTES, olderVersions[index]);
+    }
+    LONG_VIEW.set(slab, offset + VERSION_OFFSET, row.getVersion());
+    INT_VIEW.set(slab, offset + VALUE_LENGTH_OFFSET, row.getValueLength());
+    INT_VIEW.set(slab, offset + STORED_LENGTH_OFFSET, value == null ? NO_VALUE : storedLength);
+    if (value != null) {
+      System.arraycopy(value, 0, slab, getValueOffset(row.entryPosition), storedLength);
+    }
+  }
+
+  /**
+   * Drops the entry of {@code key}, if it has one. Returns the position of a new entry that lacks
+   * its row, or {@link CachedRow#NO_POSITION} if that would be too large.
+   */
+  private long replaceEntry(long ownerId, Key key, int valueCapacity) {
     if (appendPosition >= MAX_POSITION) {
       clearEntries();
     }
-    StoredRow latestRow = row.getLatestRow();
-    byte[] value = latestRow.value();
-    int storedLength = value == null ? 0 : value.length;
-    int slot = findSlot(ownerId, row.getKey());
-    long position = slot < 0 ? 0 : getPosition(slot);
-    if (slot < 0
-        || isAboutToExpire(position)
-        || getSlab(position).getInt(getOffset(position) + Integer.BYTES) < storedLength) {
-      slot = slot < 0 ? findOldestSlot() : slot;
-      int entryBytes = HEADER_BYTES + identity.getSize() + ROW_BYTES + storedLength;
-      if (entryBytes > slabBytes) {
-        slots[slot] = 0;
+    long hash = computeHash(ownerId, key);
+    int slot = findSlot(ownerId, key);
+    slot = slot < 0 ? findOldestSlot(getBucketStart(hash)) : slot;
+    int entryBytes = IDENTITY_OFFSET + identity.getSize() + valueCapacity;
+    if (entryBytes > slabBytes) {
+      slots[slot] = 0;
+      return CachedRow.NO_POSITION;
+    }
+    long position = allocateEntry(entryBytes);
+    slots[slot] = ((position / ALIGNMENT_BYTES) << TAG_BITS) | getTag(hash);
+    byte[] slab = getSlab(position);
+    int offset = getOffset(position);
+    INT_VIEW.set(slab, offset + VALUE_CAPACITY_OFFSET, valueCapacity);
+    INT_VIEW.set(slab, offset + IDENTITY_LENGTH_OFFSET, identity.getSize());
+    System.arraycopy(identity.getBuffer(), 0, slab, offset + IDENTITY_OFFSET, identity.getSize());
+    return position;
+  }
+
+  /** Loads the bucket of {@code key} into the CPU cache. See {@link MemoryLoader#consumeValue}. */
+  public long prefetchBucket(long ownerId, Key key) {
+    int bucketStart = getBucketStart(computeHash(ownerId, key));
+    return slots[bucketStart] + slots[bucketStart + BUCKET_SLOT_COUNT - 1];
+  }
+
+  /** Adds what {@link #loadRow} will probably read after the bucket to {@code loader}. */
+  public void collectHeader(long ownerId, Key key, MemoryLoader loader) {
+    long hash = computeHash(ownerId, key);
+    int bucketStart = getBucketStart(hash);
+    for (int slot = bucketStart; slot < bucketStart + BUCKET_SLOT_COUNT; slot++) {
+      if (isCandidate(slot, hash)) {
+        collectBytes(
+            getPosition(slot) + VERSION_OFFSET, estimateValueOffset(key) - VERSION_OFFSET, loader);
         return;
       }
-      position = allocateEntry(entryBytes);
-      slots[slot] = ((position / ALIGNMENT_BYTES) << TAG_BITS) | tag;
-      getSlab(position)
-          .position(getOffset(position))
-          .putInt(identity.getSize())
-          .putInt(storedLength)
-          .put(identity.getBuffer(), 0, identity.getSize());
     }
-    ByteBuffer slab =
-        getSlab(position).position(getOffset(position) + HEADER_BYTES + identity.getSize());
-    slab.putLong(latestRow.version())
-        .putInt(latestRow.valueLength())
-        .putInt(value == null ? NO_VALUE : storedLength);
-    for (long olderVersion : row.getOlderVersions()) {
-      slab.putLong(olderVersion);
+  }
+
+  /** Adds the entry of {@code row}, with its value, to {@code loader}. */
+  public void collectEntry(CachedRow row, MemoryLoader loader) {
+    if (hasEntry(row)) {
+      collectBytes(
+          row.entryPosition, estimateValueOffset(row.getKey()) + row.getValueLength(), loader);
     }
-    if (value != null) {
-      slab.put(value);
-    }
+  }
+
+  private static int estimateValueOffset(Key key) {
+    return IDENTITY_OFFSET + 1 + key.getEncodedLength();
+  }
+
+  private void collectBytes(long position, int length, MemoryLoader loader) {
+    int offset = getOffset(position);
+    loader.addBytes(getSlab(position), offset, Math.min(length, slabBytes - offset));
   }
 
   /** Makes the key the current identity, and returns the index of its slot, or -1. */
@@ -225,31 +370,43 @@ public final class RowCache {
     identity.clear();
     identity.writeVarLong(ownerId);
     key.encode(identity);
-    long hash = (key.hashCode() + (ownerId << Integer.SIZE)) * 0x9E3779B97F4A7C15L;
-    bucketStart =
-        (int) (((hash >>> Integer.SIZE) * (slots.length / BUCKET_SLOT_COUNT)) >>> Integer.SIZE)
-            * BUCKET_SLOT_COUNT;
-    tag = (hash >>> (Integer.SIZE - TAG_BITS)) & TAG_MASK;
+    long hash = computeHash(ownerId, key);
+    int bucketStart = getBucketStart(hash);
     for (int slot = bucketStart; slot < bucketStart + BUCKET_SLOT_COUNT; slot++) {
-      if ((slots[slot] & TAG_MASK) == tag && hasCurrentIdentity(getPosition(slot))) {
+      if (isCandidate(slot, hash) && hasCurrentIdentity(getPosition(slot))) {
         return slot;
       }
     }
     return -1;
   }
 
-  private boolean hasCurrentIdentity(long position) {
-    if (position < minValidPosition) {
-      return false;
-    }
-    ByteBuffer slab = getSlab(position);
-    int start = slab.arrayOffset() + getOffset(position) + HEADER_BYTES;
-    int size = identity.getSize();
-    return slab.getInt(getOffset(position)) == size
-        && Arrays.equals(slab.array(), start, start + size, identity.getBuffer(), 0, size);
+  private static long computeHash(long ownerId, Key key) {
+    return (key.hashCode() + (ownerId << Integer.SIZE)) * 0x9E3779B97F4A7C15L;
   }
 
-  private int findOldestSlot() {
+  private int getBucketStart(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * (slots.length / BUCKET_SLOT_COUNT)) >>> Integer.SIZE)
+        * BUCKET_SLOT_COUNT;
+  }
+
+  private static long getTag(long hash) {
+    return (hash >>> (Integer.SIZE - TAG_BITS)) & TAG_MASK;
+  }
+
+  private boolean isCandidate(int slot, long hash) {
+    return (slots[slot] & TAG_MASK) == getTag(hash) && getPosition(slot) >= minValidPosition;
+  }
+
+  private boolean hasCurrentIdentity(long position) {
+    byte[] slab = getSlab(position);
+    int offset = getOffset(position);
+    int start = offset + IDENTITY_OFFSET;
+    int size = identity.getSize();
+    return getInt(slab, offset + IDENTITY_LENGTH_OFFSET) == size
+        && Arrays.equals(slab, start, start + size, identity.getBuffer(), 0, size);
+  }
+
+  private int findOldestSlot(int bucketStart) {
     int oldestSlot = bucketStart;
     for (int slot = bucketStart + 1; slot < bucketStart + BUCKET_SLOT_COUNT; slot++) {
       if (slots[slot] < slots[oldestSlot]) {
@@ -288,11 +445,23 @@ public final class RowCache {
     return (int) (position % slabBytes);
   }
 
-  private ByteBuffer getSlab(long position) {
+  private int getValueOffset(long position) {
+    return getOffset(position) + IDENTITY_OFFSET + getField(position, IDENTITY_LENGTH_OFFSET);
+  }
+
+  private int getField(long position, int fieldOffset) {
+    return getInt(getSlab(position), getOffset(position) + fieldOffset);
+  }
+
+  private static int getInt(byte[] slab, int offset) {
+    return (int) INT_VIEW.get(slab, offset);
+  }
+
+  private byte[] getSlab(long position) {
     int index = (int) (position / slabBytes % slabs.length);
-    ByteBuffer slab = slabs[index];
+    byte[] slab = slabs[index];
     if (slab == null) {
-      slab = ByteBuffer.allocate(slabBytes);
+      slab = new byte[slabBytes];
       slabs[index] = slab;
     }
     return slab;

@@ -6,11 +6,13 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.state.StoredRow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,42 +24,68 @@ class RowCacheTest {
     SplittableRandom random = new SplittableRandom(budgetBytes);
     RowCache cache = new RowCache(budgetBytes);
     long[] ownerIds = {cache.createOwnerId(), cache.createOwnerId()};
-    Map<List<Object>, CachedRow> expectedRows = new HashMap<>();
+    Map<List<Object>, List<StoredRow>> histories = new HashMap<>();
+    MemoryLoader loader = new MemoryLoader();
     int hitCount = 0;
     for (int version = 1; version <= 50_000; version++) {
       long ownerId = ownerIds[random.nextInt(2)];
       Key key =
           Key.of("k".repeat(random.nextInt(3)), "s" + random.nextInt(1 + random.nextInt(300)));
-      CachedRow expected =
-          expectedRows.computeIfAbsent(List.of(ownerId, key), _ -> new CachedRow(key));
+      List<StoredRow> history =
+          histories.computeIfAbsent(
+              List.of(ownerId, key), _ -> new ArrayList<>(List.of(StoredRow.NONE)));
+      StoredRow expected = history.getLast();
       CachedRow actual = new CachedRow(key);
+      cache.prefetchBucket(ownerId, key);
+      cache.collectHeader(ownerId, key, loader);
       cache.loadRow(ownerId, actual);
+      cache.collectEntry(actual, loader);
       if (actual.isLoaded()) {
         hitCount++;
-        byte[] expectedValue = expected.getLatestRow().value();
         assertThat(cache.retainValue(actual))
-            .isEqualTo(expectedValue != null || expected.getLatestRow().isAbsent());
+            .isEqualTo(expected.value() != null || expected.isAbsent());
         if (cache.retainValue(actual)) {
-          assertThat(readValue(cache, actual)).isEqualTo(expectedValue);
+          assertThat(readValue(cache, actual)).isEqualTo(expected.value());
         }
         cache.copyValue(actual);
-        assertThat(actual.getLatestRow().version()).isEqualTo(expected.getLatestRow().version());
-        assertThat(actual.getLatestRow().valueLength())
-            .isEqualTo(expected.getLatestRow().valueLength());
-        assertThat(actual.getLatestRow().value()).isEqualTo(expected.getLatestRow().value());
-        assertThat(actual.getOlderVersions()).isEqualTo(expected.getOlderVersions());
+        assertThat(actual.getVersion()).isEqualTo(expected.version());
+        assertThat(actual.getValueLength()).isEqualTo(expected.valueLength());
+        assertThat(actual.getValue()).isEqualTo(expected.value());
+        int index = Math.max(1, history.size() - 1 - random.nextInt(8));
+        long successorVersion = history.get(index).version();
+        assertThat(cache.findSuccessorVersion(actual, history.get(index - 1).version(), 0))
+            .isIn(
+                successorVersion, index == history.size() - 1 ? successorVersion : RowCache.STALE);
       }
       byte[] value = new byte[random.nextInt(1 << random.nextInt(11))];
       random.nextBytes(value);
-      expected.addLatestRow(
+      history.add(
           switch (random.nextInt(5)) {
             case 0 -> StoredRow.createRow(version, null);
             case 1 -> new StoredRow(version, 1 << 20, null);
             default -> StoredRow.createRow(version, value);
           });
-      cache.storeRow(ownerId, expected);
+      actual.loadFromStore(expected);
+      cache.storeSuccessor(ownerId, actual, history.getLast());
     }
     assertThat(hitCount).isGreaterThanOrEqualTo(Math.min(budgetBytes / 100, 45_000));
+  }
+
+  @Test
+  void keepsSixOlderVersionsWhileValueGrows() {
+    RowCache cache = new RowCache(100_000);
+    long ownerId = cache.createOwnerId();
+    CachedRow writtenRow = createRow(Key.of("key"));
+    for (int version = 2; version <= 8; version++) {
+      cache.storeSuccessor(
+          ownerId, writtenRow, StoredRow.createRow(version, new byte[version / 2]));
+    }
+    CachedRow row = new CachedRow(writtenRow.getKey());
+    cache.loadRow(ownerId, row);
+    assertThat(
+            LongStream.rangeClosed(1, 8)
+                .map(version -> cache.findSuccessorVersion(row, version, 0)))
+        .containsExactly(RowCache.STALE, 3L, 4L, 5L, 6L, 7L, 8L, RowCache.CURRENT);
   }
 
   @Test
@@ -85,7 +113,7 @@ class RowCacheTest {
     byte[] value = new byte[100];
     Arrays.fill(value, (byte) 7);
     CachedRow storedRow = new CachedRow(Key.of("pinned"));
-    storedRow.addLatestRow(StoredRow.createRow(1, value));
+    storedRow.loadFromStore(StoredRow.createRow(1, value));
     cache.storeRow(ownerId, storedRow);
     CachedRow row = new CachedRow(storedRow.getKey());
     cache.loadRow(ownerId, row);
@@ -100,7 +128,7 @@ class RowCacheTest {
 
     assertThat(cache.retainValue(row)).isEqualTo(isUsed);
     cache.copyValue(row);
-    assertThat(row.getLatestRow().value()).isEqualTo(isUsed ? value : null);
+    assertThat(row.getValue()).isEqualTo(isUsed ? value : null);
     assertThat(row.needsCaching()).isEqualTo(isUsed);
   }
 
@@ -112,7 +140,7 @@ class RowCacheTest {
 
   private static CachedRow createRow(Key key) {
     CachedRow row = new CachedRow(key);
-    row.addLatestRow(StoredRow.createRow(1, new byte[500]));
+    row.loadFromStore(StoredRow.createRow(1, new byte[500]));
     return row;
   }
 }

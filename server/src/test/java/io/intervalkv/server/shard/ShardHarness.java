@@ -250,6 +250,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   Call sendRequest(Request request) {
     Call call = new Call();
+    leader.announceRequest(request);
     leader.handleRequest(request, call);
     runPendingTasks();
     return call;

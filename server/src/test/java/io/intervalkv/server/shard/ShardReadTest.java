@@ -42,7 +42,7 @@ class ShardReadTest {
       CachedRow row = new CachedRow(storedKey);
       shard.rowCache.loadRow(ownerId, row);
       shard.rowCache.copyValue(row);
-      assertThat(row.getLatestRow().value()).isEqualTo(FIRST);
+      assertThat(row.getValue()).isEqualTo(FIRST);
     }
     assertThat(shard.readLatest(keys.getFirst()).getResult().value()).isEqualTo(SECOND);
   }

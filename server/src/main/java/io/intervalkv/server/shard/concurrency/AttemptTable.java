@@ -125,6 +125,18 @@ public final class AttemptTable {
     return undecidedAttempts.getValue(id);
   }
 
+  /** Loads the table slots of {@code id} into the CPU cache. */
+  public long prefetchSlots(AttemptId id) {
+    return storedCreationMicros[getSlot(id)] + undecidedAttempts.prefetchBucket(id.hashCode());
+  }
+
+  /**
+   * Adds the attempt that probably has {@code id} to {@code attempts}, without dereferencing it.
+   */
+  public void collectProbableAttempt(AttemptId id, List<ShardAttempt> attempts) {
+    undecidedAttempts.collectProbableValue(id.hashCode(), attempts);
+  }
+
   /** Adds the record of an id for which {@link #findAttempt} has just found none. */
   public ShardAttempt addAttempt(AttemptId id, long startMicros, TransactionTag tag) {
     ShardAttempt attempt = new ShardAttempt(id, startMicros, tag);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommandLog {
   private static final int TARGET_ENTRY_BYTES = 256 * 1024;
   private static final int INITIAL_BUFFER_BYTES = 4096;
+  private static final int PREFETCH_CALLBACK_COUNT = 32;
 
   private final ProposalScheduler scheduler;
   private final Proposer proposer;
@@ -116,7 +118,8 @@ public final class CommandLog {
     return proposedBytes + writer.getSize();
   }
 
-  public void handleApplied(long index) {
+  /** Runs the callbacks of the entry in groups, each of which {@code prefetcher} receives first. */
+  public void handleApplied(long index, Consumer<List<Runnable>> prefetcher) {
     Batch batch = proposedBatches.poll();
     if (batch == null || batch.index != index) {
       throw new InvariantViolationError("applied index=" + index + " is not the next proposal");
@@ -125,8 +128,13 @@ public final class CommandLog {
     List<Runnable> callbacks = Objects.requireNonNull(batch.callbacks);
     batch.callbacks = null;
     lastCallbackCount = callbacks.size();
-    for (Runnable callback : callbacks) {
-      callback.run();
+    for (int start = 0; start < callbacks.size(); start += PREFETCH_CALLBACK_COUNT) {
+      List<Runnable> group =
+          callbacks.subList(start, Math.min(callbacks.size(), start + PREFETCH_CALLBACK_COUNT));
+      prefetcher.accept(group);
+      for (Runnable callback : group) {
+        callback.run();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.concurrency;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
 
 /** The identity, the priority and the expiry that all intents of one attempt on one shard share. */
 public class IntentLease {
@@ -69,9 +70,14 @@ public class IntentLease {
   }
 
   /** Returns whether a validation has to respect this owner's intents. */
-  boolean precedes(Request.Prepare request, long nowNanos) {
+  boolean precedes(Request.Prepare request, EventLoop eventLoop) {
     return ownerId != request.intentOwnerId()
         && startMicros <= request.startMicros()
-        && !isExpired(nowNanos);
+        && !isExpired(eventLoop.getMonotonicNanos());
+  }
+
+  /** Loads the first and the last cache line of the lease into the CPU cache. */
+  public long prefetchFields() {
+    return ownerId + activeReadCount;
   }
 }

@@ -6,9 +6,8 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.CachedRow;
-import io.intervalkv.storage.state.StoredRow;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ public final class KeyState extends CachedRow {
   private CommandLog.@Nullable Batch installingBatch;
   private @Nullable KeyHolder writer;
 
-  /** Null if empty. */
+  /** Null if empty, and possibly immutable with one element. */
   private @Nullable List<KeyHolder> readers;
 
   private @Nullable CounterEscrow escrow;
@@ -58,10 +57,13 @@ public final class KeyState extends CachedRow {
     return true;
   }
 
-  /** Adds the direct successor of the latest row, which the store gets from {@code batch}. */
-  void installRow(StoredRow row, CommandLog.Batch batch) {
-    addLatestRow(row);
+  void setInstallingBatch(CommandLog.Batch batch) {
     installingBatch = batch;
+  }
+
+  /** Loads each cache line of this object, and its key, into the CPU cache. */
+  public long prefetchFields() {
+    return getKey().hashCode() + readVersion + (queue == null ? 0 : 1);
   }
 
   /** Returns the entry that installed the latest row, or null if the row was loaded. */
@@ -96,12 +98,12 @@ public final class KeyState extends CachedRow {
 
   /** Returns the highest committed version, including adds that are not in a row yet. */
   long getWriteVersion() {
-    return Math.max(getLatestRow().version(), escrow == null ? 0 : escrow.getMaxUnsettledVersion());
+    return Math.max(getVersion(), escrow == null ? 0 : escrow.getMaxUnsettledVersion());
   }
 
   /** Returns the value of the latest row, which is a counter. */
   long getCounterValue() {
-    byte[] value = getLatestRow().value();
+    byte[] value = getValue();
     if (value == null || !TaggedValues.isCounter(value)) {
       throw new InvariantViolationError("key " + getKey() + " has adds, but is not a counter");
     }
@@ -109,7 +111,7 @@ public final class KeyState extends CachedRow {
   }
 
   CounterEscrow.BoundCheckResult checkAdd(CounterAdd add) {
-    byte[] value = getLatestRow().value();
+    byte[] value = getValue();
     if (value == null || !TaggedValues.isCounter(value)) {
       return CounterEscrow.BoundCheckResult.NEVER;
     }
@@ -182,10 +184,7 @@ public final class KeyState extends CachedRow {
     if (escrow != null) {
       escrow.getAdders().forEach(adder -> checkOrder(reader, adder));
     }
-    if (readers == null) {
-      readers = new ArrayList<>(2);
-    }
-    readers.add(reader);
+    readers = readers == null ? List.of(reader) : SmallLists.appendElement(readers, reader);
   }
 
   void addWriter(KeyHolder newWriter) {
@@ -220,11 +219,17 @@ public final class KeyState extends CachedRow {
   void removeHolder(KeyHolder holder) {
     if (holder.equals(writer)) {
       writer = null;
-    } else if (readers != null && readers.remove(holder)) {
-      readers = readers.isEmpty() ? null : readers;
-    } else if (escrow == null || !escrow.removeUndecided(holder)) {
+    } else if (!removeReader(holder) && (escrow == null || !escrow.removeUndecided(holder))) {
       throw new InvariantViolationError(holder + " does not hold key " + getKey());
     }
+  }
+
+  private boolean removeReader(KeyHolder holder) {
+    if (readers == null || readers.size() > 1) {
+      return readers != null && readers.remove(holder);
+    }
+    readers = holder.equals(readers.get(0)) ? null : readers;
+    return readers == null;
   }
 
   /** Must follow the settlement of all committed adds that no undecided add can precede. */

@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.concurrency;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.server.loop.MemoryLoader;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.ShardState;
@@ -21,16 +22,22 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   private static final int READ_VERSION_SLOT_COUNT = 4096;
 
-  /** Keeps {@code state} pinned, because the store does not have the row of {@code batch} yet. */
-  private record UnwrittenRow(KeyState state, CommandLog.Batch batch) {}
+  /**
+   * Keeps {@code states} pinned, because the store does not have their rows of {@code batch} yet.
+   */
+  private record UnwrittenRows(CommandLog.Batch batch, List<KeyState> states) {}
 
   private final ShardState store;
   private final RowCache cache;
   private final int maxCachedValueBytes;
   private final long cacheOwnerId;
   private final BucketMap<Key, KeyState> states = new BucketMap<>();
-  private final Deque<UnwrittenRow> unwrittenRows = new ArrayDeque<>();
+  private final Deque<UnwrittenRows> unwrittenRows = new ArrayDeque<>();
   private final long[] readVersions = new long[READ_VERSION_SLOT_COUNT];
+
+  /** Keeps the compiler from removing the first loop of {@link #unpinStates}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   /**
    * Creates a table without states.
@@ -54,7 +61,7 @@ public final class KeyTable {
   /** Returns the state of {@code key}, possibly not loaded. It stays until {@link #unpinState}. */
   public KeyState pinState(Key key) {
     while (!unwrittenRows.isEmpty() && unwrittenRows.getFirst().batch().isWritten()) {
-      unpinState(unwrittenRows.removeFirst().state());
+      unpinStates(unwrittenRows.removeFirst().states());
     }
     KeyState state = states.getValue(key);
     if (state == null) {
@@ -75,6 +82,36 @@ public final class KeyTable {
     readVersions[slot] = Math.max(readVersions[slot], state.getReadVersion());
     if (state.needsCaching()) {
       cache.storeRow(cacheOwnerId, state);
+    }
+  }
+
+  private void unpinStates(List<KeyState> writtenStates) {
+    long sum = 0;
+    for (KeyState state : writtenStates) {
+      sum += state.prefetchFields() + prefetchSlots(state.getKey());
+    }
+    prefetchSum = sum;
+    for (KeyState state : writtenStates) {
+      unpinState(state);
+    }
+  }
+
+  /** Loads the table slots that {@link #pinState} uses into the CPU cache. */
+  public long prefetchLookup(Key key) {
+    return prefetchSlots(key) + cache.prefetchBucket(cacheOwnerId, key);
+  }
+
+  /** Loads the table slots that {@link #unpinState} uses into the CPU cache. */
+  public long prefetchSlots(Key key) {
+    return readVersions[getSlot(key)] + states.prefetchBucket(key.hashCode());
+  }
+
+  /**
+   * Adds the probable state of {@code key} to {@code keyStates}, or else its row to {@code loader}.
+   */
+  public void collectProbableState(Key key, List<KeyState> keyStates, MemoryLoader loader) {
+    if (!states.collectProbableValue(key.hashCode(), keyStates)) {
+      cache.collectHeader(cacheOwnerId, key, loader);
     }
   }
 
@@ -105,13 +142,18 @@ public final class KeyTable {
    * Makes a committed write the latest row, ahead of the store, which gets it from {@code batch}.
    */
   void installRow(KeyState state, long version, byte @Nullable [] value, CommandLog.Batch batch) {
-    StoredRow row =
-        value != null && value.length > Math.max(maxCachedValueBytes, TaggedValues.COUNTER_BYTES)
-            ? new StoredRow(version, value.length, null)
-            : StoredRow.createRow(version, value);
-    state.installRow(row, batch);
+    int valueLength = value == null ? StoredRow.ABSENT : value.length;
+    boolean isLarge = valueLength > Math.max(maxCachedValueBytes, TaggedValues.COUNTER_BYTES);
+    cache.storeSuccessor(
+        cacheOwnerId, state, new StoredRow(version, valueLength, isLarge ? null : value));
+    state.setInstallingBatch(batch);
     state.addPin();
-    unwrittenRows.add(new UnwrittenRow(state, batch));
+    UnwrittenRows rows = unwrittenRows.peekLast();
+    if (rows == null || !rows.batch().equals(batch)) {
+      rows = new UnwrittenRows(batch, new ArrayList<>(rows == null ? 1 : rows.states().size()));
+      unwrittenRows.add(rows);
+    }
+    rows.states().add(state);
   }
 
   private void readLatestRows(KeyState[] keyStates, Runnable callback) {
@@ -129,10 +171,7 @@ public final class KeyTable {
         Limits.MAX_VALUE_BYTES,
         rows -> {
           for (int index = 0; index < rows.size(); index++) {
-            // A write that was installed during the lookup is newer than its result.
-            if (!missingStates.get(index).isLoaded()) {
-              missingStates.get(index).addLatestRow(rows.get(index));
-            }
+            missingStates.get(index).loadFromStore(rows.get(index));
           }
           callback.run();
         });

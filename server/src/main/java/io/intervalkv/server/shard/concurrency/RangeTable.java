@@ -93,6 +93,11 @@ public final class RangeTable {
     slotFields[index] = Math.max(slotFields[index], version);
   }
 
+  /** Loads the slot of {@code key} into the CPU cache. */
+  public long prefetchSlot(Key key) {
+    return getReadVersion(key);
+  }
+
   /** Returns a version at or above each one at which a scan has covered {@code key}. */
   long getReadVersion(Key key) {
     return slotFields[getFieldIndex(key, READ_VERSION)];

@@ -21,11 +21,7 @@ public final class ShardAttempt extends KeyHolder {
 
     /** A rejection leads from {@link #VALIDATING} directly to {@link #DECIDED}. */
     private boolean canTransitionTo(Status target) {
-      return switch (this) {
-        case VALIDATING -> target != VALIDATING;
-        case VOTED -> target == DECIDED;
-        case DECIDED -> false;
-      };
+      return compareTo(target) < 0;
     }
   }
 
@@ -114,6 +110,11 @@ public final class ShardAttempt extends KeyHolder {
       sortedModifiedKeys = getAccept().getModifiedKeys().sorted().toArray(Key[]::new);
     }
     return range.containsAnyKey(sortedModifiedKeys);
+  }
+
+  /** Loads this attempt, its id and its vote into the CPU cache. */
+  public long prefetchVote() {
+    return getId().nonce() + heldStates.length + (accept == null ? 0 : accept.vote().upper());
   }
 
   /** Returns the connection of the latest prepare request, or 0. */

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
@@ -219,8 +220,9 @@ public final class Validator {
     private void checkRead(KeyState state, long observedVersion, AccessMode mode) {
       requireAbove(observedVersion);
       long successorVersion =
-          state.findSuccessorVersion(observedVersion, bounds.getVoteFloorVersion());
-      if (successorVersion != KeyState.CURRENT) {
+          keys.getCache()
+              .findSuccessorVersion(state, observedVersion, bounds.getVoteFloorVersion());
+      if (successorVersion != RowCache.CURRENT) {
         // Undecided writes and adds are above the latest row, so they cannot lower this bound.
         requireBelow(successorVersion, state.getKey());
       } else if (mode == AccessMode.READ) {
@@ -255,7 +257,7 @@ public final class Validator {
       KeyHolder holder = state.findConflictingHolder(mode);
       waitIfContended(state, mode, holder);
       IntentLease lease = state.getIntentLease();
-      if (lease != null && lease.precedes(request, eventLoop.getMonotonicNanos())) {
+      if (lease != null && lease.precedes(request, eventLoop)) {
         if (access.isRead()) {
           // The owner is about to overwrite what this transaction has read.
           recordRejection(AbortReason.WRITE_CONFLICT, state.getKey());
@@ -289,10 +291,10 @@ public final class Validator {
         recordWait(new WaitReason(partition.queue, key, mode, null, holders.getFirst()));
         return;
       }
-      long nowNanos = eventLoop.getMonotonicNanos();
+
       boolean isClaimed =
           partition.intents.findOwners(key).stream()
-              .anyMatch(lease -> lease.precedes(request, nowNanos));
+              .anyMatch(lease -> lease.precedes(request, eventLoop));
       if (isClaimed
           || hasEarlierWaiter(
               partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {

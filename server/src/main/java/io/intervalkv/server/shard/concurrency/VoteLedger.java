@@ -14,6 +14,7 @@ import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.SmallLists;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
@@ -112,12 +113,11 @@ public final class VoteLedger {
       } else if (access.isWrite()) {
         writes =
             SmallLists.appendElement(
-                writes,
-                new PendingWrite(
-                    access.key(), states[index].getLatestRow().version(), access.value()));
-      } else if (states[index].findSuccessorVersion(
-              access.observedVersion(), bounds.getVoteFloorVersion())
-          == KeyState.CURRENT) {
+                writes, new PendingWrite(access.key(), states[index].getVersion(), access.value()));
+      } else if (keys.getCache()
+              .findSuccessorVersion(
+                  states[index], access.observedVersion(), bounds.getVoteFloorVersion())
+          == RowCache.CURRENT) {
         // Also below an undecided writer: if that aborts, the next one may have a smaller lower.
         heldReads = SmallLists.appendElement(heldReads, access.key());
       }
@@ -258,8 +258,7 @@ public final class VoteLedger {
       long value = state.getCounterValue();
       CommandLog.Batch batch =
           log.appendCommand(
-              new ShardCommand.Settle(
-                  state.getKey(), state.getLatestRow().version(), value, minLower - 1));
+              new ShardCommand.Settle(state.getKey(), state.getVersion(), value, minLower - 1));
       for (; delta != null; delta = escrow.pollDeltaBelow(minLower)) {
         value += delta.getValue();
         installRow(state, delta.getKey(), TaggedValues.encodeCounter(value), batch);

@@ -6,11 +6,18 @@ import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The intents of one attempt on one shard. Only the {@link IntentTable} modifies them. */
 final class IntentOwner extends IntentLease {
-  /** Pinned. Other owners may have taken over the intents of some. */
-  final List<KeyState> states = new ArrayList<>(2);
+  /**
+   * The first key whose intent was granted, and the later ones, which are rare. All are pinned.
+   * Other owners may have taken over the intents of some.
+   */
+  private @Nullable KeyState firstState;
+
+  private @Nullable List<KeyState> laterStates;
 
   List<ScanRange> ranges = List.of();
   long connectionId;
@@ -22,5 +29,34 @@ final class IntentOwner extends IntentLease {
 
   IntentOwner(IntentClaim claim) {
     super(claim.ownerId(), claim.startMicros());
+  }
+
+  int getStateCount() {
+    return (firstState == null ? 0 : 1) + (laterStates == null ? 0 : laterStates.size());
+  }
+
+  void addState(KeyState state) {
+    if (firstState == null) {
+      firstState = state;
+      return;
+    }
+    if (laterStates == null) {
+      laterStates = new ArrayList<>();
+    }
+    laterStates.add(state);
+  }
+
+  KeyState removeLastState() {
+    if (laterStates != null && !laterStates.isEmpty()) {
+      return laterStates.removeLast();
+    }
+    KeyState state = Objects.requireNonNull(firstState, "owner has no key");
+    firstState = null;
+    return state;
+  }
+
+  @Override
+  public long prefetchFields() {
+    return super.prefetchFields() + ranges.size();
   }
 }

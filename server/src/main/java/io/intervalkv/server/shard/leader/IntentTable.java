@@ -93,7 +93,7 @@ final class IntentTable {
   void startRead(Request.Read request, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     owner.setTag(request.tag());
-    int firstStateIndex = owner.states.size();
+    int firstStateIndex = owner.getStateCount();
     int keyIndex = acquireFreeIntents(owner, request, 0);
     if (keyIndex == ALL_ACQUIRED) {
       serveRead(request, owner, claim.readMode() != IntentClaim.ReadMode.NEVER, responder);
@@ -121,6 +121,10 @@ final class IntentTable {
     } else {
       owner.extendLease(term.getMonotonicNanos());
     }
+  }
+
+  long prefetchOwnerSlot(long ownerId) {
+    return owners.prefetchBucket(Long.hashCode(ownerId));
   }
 
   void handleConnectionClosed(long connectionId) {
@@ -194,7 +198,7 @@ final class IntentTable {
       loopContext.countEvent("intent_takeovers");
     }
     state.setIntentLease(owner);
-    owner.states.add(state);
+    owner.addState(state);
     owner.extendLease(term.getMonotonicNanos());
   }
 
@@ -320,8 +324,8 @@ final class IntentTable {
   }
 
   private void releaseKeys(IntentOwner owner, int firstStateIndex) {
-    while (owner.states.size() > firstStateIndex) {
-      KeyState state = owner.states.removeLast();
+    while (owner.getStateCount() > firstStateIndex) {
+      KeyState state = owner.removeLastState();
       if (owner.equals(state.getIntentLease())) {
         state.setIntentLease(null);
         state.wakeWaiters();

@@ -53,6 +53,10 @@ final class PointRead extends ReadOperation implements Encodable {
     }
   }
 
+  KeyState getFirstState() {
+    return states[0];
+  }
+
   @Override
   void promiseVersion() {
     for (KeyState state : states) {
@@ -74,7 +78,7 @@ final class PointRead extends ReadOperation implements Encodable {
   boolean isSecondRoundNeeded() {
     for (KeyState state : states) {
       if ((state.getEscrow() != null && state.getEscrow().getMaxUnsettledVersion() > 0)
-          || isProvisionalCounter(state.getLatestRow())) {
+          || isProvisionalCounter(state)) {
         return true;
       }
     }
@@ -85,15 +89,16 @@ final class PointRead extends ReadOperation implements Encodable {
    * Returns whether a counter's row is above every committed entry. If its decision is lost, the
    * next leader accepts other adds at or below its version, which change its value.
    */
-  private boolean isProvisionalCounter(StoredRow row) {
-    return !coordinator.isCovered(row.version())
-        && row.value() != null
-        && TaggedValues.isCounter(row.value());
+  private boolean isProvisionalCounter(KeyState state) {
+    byte[] value = state.getValue();
+    return !coordinator.isCovered(state.getVersion())
+        && value != null
+        && TaggedValues.isCounter(value);
   }
 
-  /** Returns whether the read returns {@code latestRow}, and not an older row. */
-  private boolean isSelected(StoredRow latestRow) {
-    return latestRow.version() <= getVersion() || (isLatest && !isProvisionalCounter(latestRow));
+  /** Returns whether the read returns the latest row of {@code state}, and not an older one. */
+  private boolean isSelected(KeyState state) {
+    return state.getVersion() <= getVersion() || (isLatest && !isProvisionalCounter(state));
   }
 
   @Override
@@ -108,10 +113,10 @@ final class PointRead extends ReadOperation implements Encodable {
   private boolean hasAllRowsInMemory() {
     long valueBytes = 0;
     for (KeyState state : states) {
-      if (!isSelected(state.getLatestRow()) || !keys.getCache().retainValue(state)) {
+      if (!isSelected(state) || !keys.getCache().retainValue(state)) {
         return false;
       }
-      valueBytes += Math.max(state.getLatestRow().valueLength(), 0);
+      valueBytes += Math.max(state.getValueLength(), 0);
     }
     return valueBytes <= MAX_REPLY_VALUE_BYTES;
   }
@@ -124,7 +129,7 @@ final class PointRead extends ReadOperation implements Encodable {
     Reply.ReadReply.encodeHeader(writer, states.length);
     for (KeyState state : states) {
       keys.getCache().encodeValue(state, writer);
-      createResult(state.getLatestRow()).encodeVersions(writer);
+      createResult(state.toStoredRow()).encodeVersions(writer);
     }
   }
 
@@ -136,8 +141,8 @@ final class PointRead extends ReadOperation implements Encodable {
     long valueBytes = 0;
     for (KeyState state : states) {
       keys.getCache().copyValue(state);
-      StoredRow row = state.getLatestRow();
-      boolean isSelected = isSelected(row);
+      StoredRow row = state.toStoredRow();
+      boolean isSelected = isSelected(state);
       valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
       if (valueBytes > MAX_REPLY_VALUE_BYTES) {
         break;
@@ -214,7 +219,7 @@ final class PointRead extends ReadOperation implements Encodable {
     void addQuery(int keyIndex, long maxVersion) {
       KeyState state = states[keyIndex];
       // Only an estimate if an older row is selected.
-      expectedBytes += Math.max(state.getLatestRow().valueLength(), 0);
+      expectedBytes += Math.max(state.getValueLength(), 0);
       queries.add(new RowQuery(state.getKey(), maxVersion));
       rowIndexes.add(keyIndex);
       if (state.getInstallingBatch() != null) {

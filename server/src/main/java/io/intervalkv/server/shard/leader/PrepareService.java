@@ -4,7 +4,6 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.TransactionTag;
-import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.shard.ShardSettings;
@@ -92,8 +91,7 @@ final class PrepareService {
    * could lose it, and the next leader could answer differently.
    */
   static void sendState(ShardAttempt attempt, Responder responder) {
-    Reply reply = new Reply.StateReply(attempt.getState());
-    attempt.getBatch().runAfterApplied(() -> responder.sendReply(reply));
+    attempt.getBatch().runAfterApplied(new PendingStateReply(attempt.getState(), responder));
   }
 
   /** Validates the first request of the new {@code attempt}. */

@@ -134,7 +134,7 @@ abstract class ReadOperation implements Runnable {
     }
     if (blockedMessage != null) {
       coordinator.countEvent("reads_blocked_too_long");
-      responder.sendReply(new Reply.Failure(ErrorCode.OVERLOADED, blockedMessage));
+      responder.sendReply(new Reply.Failure(ErrorCode.WAIT_EXPIRED, blockedMessage));
     } else if (isLatest
         && isFirstRound
         && maxAwaitedCommitVersion > version

@@ -76,9 +76,7 @@ final class RowPreloader {
       if (row.value().length <= settings.maxCachedValueBytes()) {
         // A key with a write that is not applied yet is pinned, and so loaded.
         KeyState state = keys.pinState(row.key());
-        if (!state.isLoaded()) {
-          state.addLatestRow(StoredRow.createRow(row.writeVersion(), row.value()));
-        }
+        state.loadFromStore(StoredRow.createRow(row.writeVersion(), row.value()));
         keys.unpinState(state);
       }
     }

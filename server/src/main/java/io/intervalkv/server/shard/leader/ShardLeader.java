@@ -49,6 +49,7 @@ final class ShardLeader implements LeaderService {
   private final RetentionService retention;
   private final IdempotencyExpiry idempotencyExpiry;
   private final RowPreloader preloader;
+  private final Prefetcher prefetcher;
   private final Runnable stopCallback;
 
   /**
@@ -119,6 +120,7 @@ final class ShardLeader implements LeaderService {
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
     preloader = new RowPreloader(context, term, settings, store, context.getRowCache(), keys);
+    prefetcher = new Prefetcher(keys, ranges, attempts, intents);
   }
 
   void startTerm() {
@@ -139,7 +141,13 @@ final class ShardLeader implements LeaderService {
   }
 
   @Override
+  public void announceRequest(Request request) {
+    prefetcher.addRequest(request);
+  }
+
+  @Override
   public void handleRequest(Request request, Responder responder) {
+    prefetcher.prefetchRequests();
     if (deferredRequests != null) {
       deferredRequests.add(() -> handleRequest(request, responder));
       return;
@@ -200,11 +208,7 @@ final class ShardLeader implements LeaderService {
           responder.sendReply(diagnostics.listUndecidedVotes(list.minAgeMillis()));
       case Request.ReportLowDiskSpace report -> retention.handleLowDiskSpace(report, responder);
       case Request.ReportResolved report -> retention.handleReport(report, responder);
-      case Request.GetClusterMap _,
-          Request.GetStatus _,
-          Request.ConfirmDisk _,
-          Request.GetChecksum _,
-          Request.MembershipRequest _ ->
+      default ->
           responder.sendReply(
               new Reply.Failure(
                   ErrorCode.INVALID_REQUEST,
@@ -236,7 +240,7 @@ final class ShardLeader implements LeaderService {
   }
 
   void handleApplied(long index) {
-    log.handleApplied(index);
+    log.handleApplied(index, prefetcher::prefetchReplies);
   }
 
   @Override
