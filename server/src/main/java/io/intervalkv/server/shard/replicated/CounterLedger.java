@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated record of adds that are committed but not yet in a row. Adds commit out of version
@@ -65,7 +66,7 @@ final class CounterLedger {
     store.putVote(record.id(), record);
   }
 
-  void applySettle(Settle settle) {
+  void applySettle(Settle settle, @Nullable RowListener listener) {
     PriorityQueue<Delta> deltas = deltasByKey.get(settle.key());
     if (deltas == null) {
       throw new InvariantViolationError("no unsettled add for key " + settle.key());
@@ -77,8 +78,11 @@ final class CounterLedger {
       value += delta.delta();
       removeAdd(delta.id(), settle.key());
       if (deltas.isEmpty() || deltas.element().version() > delta.version()) {
-        store.putRow(
-            settle.key(), delta.version(), TaggedValues.encodeCounter(value), previousVersion);
+        byte[] row = TaggedValues.encodeCounter(value);
+        store.putRow(settle.key(), delta.version(), row, previousVersion);
+        if (listener != null) {
+          listener.handleRow(settle.key(), delta.version(), row);
+        }
         previousVersion = delta.version();
       }
     }

@@ -39,6 +39,7 @@ public final class ShardStateMachine {
   private RetentionClock retentionClock;
   private long lastCommandIndex;
   private int undecidedCount;
+  private @Nullable RowListener rowListener;
 
   /** {@code loggedTimeListener} receives the cluster time of each applied {@link LoggedBounds}. */
   public ShardStateMachine(
@@ -76,6 +77,10 @@ public final class ShardStateMachine {
     }
   }
 
+  public void setRowListener(@Nullable RowListener listener) {
+    rowListener = listener;
+  }
+
   public void applyCommand(long index, byte[] payload) {
     BinaryReader reader = new BinaryReader(payload);
     while (reader.hasRemaining()) {
@@ -108,7 +113,7 @@ public final class ShardStateMachine {
           retentionClock = new RetentionClock(time.elapsedMicros(), retentionClock.limits());
       case ShardCommand.SetExpiryLimits expiry ->
           retentionClock = new RetentionClock(retentionClock.elapsedMicros(), expiry.limits());
-      case ShardCommand.Settle settle -> counters.applySettle(settle);
+      case ShardCommand.Settle settle -> counters.applySettle(settle, rowListener);
       case ShardCommand.SetPins setPins -> pins = setPins.pins();
       case ShardCommand.SetRestore setRestore -> restore = setRestore.restore();
       case ShardCommand.SetEarlyCollection update -> earlyCollection = update.collection();
@@ -196,7 +201,7 @@ public final class ShardStateMachine {
             "version=%d of id=%s is outside %s or below %s"
                 .formatted(version, id, vote.toAccept().vote(), bounds));
       }
-      List<PendingAdd> adds = vote.installWrites(store, version);
+      List<PendingAdd> adds = vote.installWrites(store, version, rowListener);
       if (!adds.isEmpty()) {
         counters.commitAdds(new ShardCommand.CommittedAdds(id, version, adds));
       }

@@ -15,6 +15,7 @@ import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An undecided {@link Accept} in a replica's memory. Both forms have the encoding of the command.
@@ -29,7 +30,7 @@ sealed interface StoredVote extends Encodable {
   Accept toAccept();
 
   /** Writes the vote's rows at {@code version}, and returns its adds. */
-  List<PendingAdd> installWrites(ShardState store, long version);
+  List<PendingAdd> installWrites(ShardState store, long version, @Nullable RowListener listener);
 
   /**
    * A part of a log entry. Only a new leader needs most fields of a vote, so replicas do not decode
@@ -93,7 +94,8 @@ sealed interface StoredVote extends Encodable {
     }
 
     @Override
-    public List<PendingAdd> installWrites(ShardState store, long version) {
+    public List<PendingAdd> installWrites(
+        ShardState store, long version, @Nullable RowListener listener) {
       if (endOffset - writesOffset == 2 * EMPTY_LIST_BYTES) {
         return List.of();
       }
@@ -105,6 +107,14 @@ sealed interface StoredVote extends Encodable {
         int valueLength = reader.readBoolean() ? reader.readVarInt() : StoredRow.ABSENT;
         store.putEncodedRow(
             entry, keyOffset, reader.getPosition(), valueLength, version, previousVersion);
+        if (listener != null) {
+          listener.handleRow(
+              Key.decode(createReader(keyOffset)),
+              version,
+              entry,
+              reader.getPosition(),
+              valueLength);
+        }
         reader.skipBytes(Math.max(valueLength, 0));
       }
       return reader.getRemainingBytes() == EMPTY_LIST_BYTES
@@ -148,9 +158,13 @@ sealed interface StoredVote extends Encodable {
     }
 
     @Override
-    public List<PendingAdd> installWrites(ShardState store, long version) {
+    public List<PendingAdd> installWrites(
+        ShardState store, long version, @Nullable RowListener listener) {
       for (PendingWrite write : accept.writes()) {
         store.putRow(write.key(), version, write.value(), write.previousVersion());
+        if (listener != null) {
+          listener.handleRow(write.key(), version, write.value());
+        }
       }
       return accept.adds();
     }
