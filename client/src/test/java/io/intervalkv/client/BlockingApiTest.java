@@ -50,10 +50,12 @@ class BlockingApiTest {
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request> decisions = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request.UpdateIntents> intentUpdates = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request> ignoredReads = new LinkedBlockingQueue<>();
   private final NettyEventLoop serverLoop = new NettyEventLoop("node", true, fatalErrors::add);
   private NettyServer server;
   private volatile NodeAddress address;
   private volatile boolean isReadReplyInvalid;
+  private volatile boolean isReadIgnored;
 
   @BeforeEach
   void startNode() throws BindException {
@@ -94,6 +96,37 @@ class BlockingApiTest {
           .isEqualTo(new ParticipantState.Committed(9));
     }
     assertThatThrownBy(database::getClusterStatus).hasMessageContaining("closed");
+  }
+
+  @Test
+  void runsTheListenerOfABlockingCommitOnTheLoop() {
+    try (Database database = Database.connect(address.toString())) {
+      BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
+      for (int index = 0; index < 200; index++) {
+        Transaction transaction = database.beginTransaction();
+        transaction.setResultListener(result -> threads.add(Thread.currentThread()));
+        assertThat(transaction.commit()).isInstanceOf(CommitResult.NoWrites.class);
+      }
+
+      assertThat(threads).hasSize(200).doesNotContain(Thread.currentThread());
+    }
+  }
+
+  @Test
+  void runsACallbackOnTheLoopWhenABlockingCommitEndsItsRead() throws InterruptedException {
+    isReadIgnored = true;
+    try (Database database = Database.connect(address.toString())) {
+      for (int index = 0; index < 20; index++) {
+        Transaction transaction = database.beginTransaction();
+        CompletableFuture<Thread> thread =
+            transaction.getAsync(KEY).handle((value, error) -> Thread.currentThread());
+        ignoredReads.take();
+
+        transaction.commit();
+
+        assertThat(thread.join()).isNotSameAs(Thread.currentThread());
+      }
+    }
   }
 
   @Test
@@ -339,6 +372,8 @@ class BlockingApiTest {
           decisions.add(frame.request());
         } else if (frame.request() instanceof Request.UpdateIntents update) {
           intentUpdates.add(update);
+        } else if (isReadIgnored && frame.request() instanceof Request.Read) {
+          ignoredReads.add(frame.request());
         } else {
           connection.send(
               new ReplyFrame(

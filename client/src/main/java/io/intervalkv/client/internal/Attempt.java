@@ -53,7 +53,7 @@ final class Attempt implements Transaction {
   /** Includes the tokens of the session's earlier transactions; 0 once the reader covers them. */
   private long inheritedVersion;
 
-  private volatile Consumer<CommitResult> resultListener = result -> {};
+  private volatile @Nullable Consumer<CommitResult> resultListener;
 
   /**
    * @param runnerGate the gate of the {@link TransactionRunner}, if the attempt has one
@@ -93,17 +93,17 @@ final class Attempt implements Transaction {
   @Override
   public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
     session.checkBlockingAllowed();
-    return session.awaitCall(submitRead(updateKeys, plainKeys));
+    return session.awaitCall(submitRead(updateKeys, plainKeys, /* isBlocking= */ true));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedForUpdateAsync(
       List<Key> updateKeys, List<Key> plainKeys) {
-    return wrapRead(submitRead(updateKeys, plainKeys));
+    return wrapRead(submitRead(updateKeys, plainKeys, /* isBlocking= */ false));
   }
 
   private CompletableFuture<List<VersionedValue>> submitRead(
-      List<Key> updateKeys, List<Key> plainKeys) {
+      List<Key> updateKeys, List<Key> plainKeys, boolean isBlocking) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
     submitCall(
@@ -113,6 +113,7 @@ final class Attempt implements Transaction {
                 Arrays.asList(call.entries),
                 session.getValueSizes().estimateReadBytes(call.entries)),
         deadlineNanos,
+        isBlocking,
         () -> reader.startRead(call, deadlineNanos));
     return call.result;
   }
@@ -120,11 +121,15 @@ final class Attempt implements Transaction {
   @Override
   public ScanPage scan(ScanQuery query) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(scanAsync(query));
+    return Futures.awaitResult(submitScan(query, /* isBlocking= */ true));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
+    return submitScan(query, /* isBlocking= */ false);
+  }
+
+  private CompletableFuture<ScanPage> submitScan(ScanQuery query, boolean isBlocking) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
       return wrapRead(CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
@@ -134,6 +139,7 @@ final class Attempt implements Transaction {
         call,
         () -> admission.tryAdmitScan(query.range().partition().getHashPosition()),
         deadlineNanos,
+        isBlocking,
         () -> reader.startScan(call, deadlineNanos));
     return wrapRead(call.result);
   }
@@ -152,7 +158,11 @@ final class Attempt implements Transaction {
   }
 
   private void submitCall(
-      PendingCall<?> call, BooleanSupplier admissionCheck, long deadlineNanos, Runnable start) {
+      PendingCall<?> call,
+      BooleanSupplier admissionCheck,
+      long deadlineNanos,
+      boolean isBlocking,
+      Runnable start) {
     session.submitOperation(
         call.result,
         () -> {
@@ -161,14 +171,17 @@ final class Attempt implements Transaction {
             call.result.completeExceptionally(ConsistentReader.createEndedException());
           } else if (inheritedVersion > reader.getReadVersion()) {
             applyInheritedVersion(
-                deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
+                deadlineNanos,
+                () -> submitCall(call, admissionCheck, deadlineNanos, isBlocking, start));
           } else if (admissionCheck.getAsBoolean()) {
             start.run();
           } else {
             admission.runAfterWait(
-                deadlineNanos, () -> submitCall(call, admissionCheck, deadlineNanos, start));
+                deadlineNanos,
+                () -> submitCall(call, admissionCheck, deadlineNanos, isBlocking, start));
           }
-        });
+        },
+        isBlocking);
   }
 
   private void applyInheritedVersion(long deadlineNanos, Runnable continuation) {
@@ -264,8 +277,11 @@ final class Attempt implements Transaction {
 
   /** Passes {@code result} to the listener, and returns it. */
   CommitResult reportResult(CommitResult result) {
+    Consumer<CommitResult> listener = resultListener;
     try {
-      resultListener.accept(result);
+      if (listener != null) {
+        listener.accept(result);
+      }
     } catch (Throwable error) {
       // Otherwise the result would be lost, and a blocking commit would never return.
       LOGGER.error("The result listener of a transaction threw an exception", error);
@@ -276,18 +292,22 @@ final class Attempt implements Transaction {
   @Override
   public CommitResult commit() {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(commitAsync());
+    return Futures.awaitResult(submitCommit(/* isBlocking= */ true));
   }
 
   @Override
   public CompletableFuture<CommitResult> commitAsync() {
+    return submitCommit(/* isBlocking= */ false);
+  }
+
+  private CompletableFuture<CommitResult> submitCommit(boolean isBlocking) {
     checkNoRunner("commit");
     if (!accesses.trySeal()) {
       throw AccessSet.createSealedException();
     }
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
     session.submitOperation(
-        result, () -> startCommit(outcome -> result.complete(reportResult(outcome))));
+        result, () -> startCommit(outcome -> result.complete(reportResult(outcome))), isBlocking);
     return ClientFuture.wrapCancellable(session, result, gate, outcome -> outcome);
   }
 
@@ -346,7 +366,12 @@ final class Attempt implements Transaction {
             deadlineNanos,
             result -> {
               admission.releasePermit();
-              resultHandler.accept(result);
+              if (resultListener == null || session.isLoopThread()) {
+                resultHandler.accept(result);
+              } else {
+                // The listener is application code, which only the loop's thread may run.
+                session.getLoop().execute(() -> resultHandler.accept(result));
+              }
             });
     if (!accesses.hasWrites()
         || admission.tryAdmit(accesses.getEntries(), accesses.getSizeBytes())) {

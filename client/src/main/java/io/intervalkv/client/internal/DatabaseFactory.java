@@ -33,6 +33,7 @@ public final class DatabaseFactory {
     NettyEventLoop loop =
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
+    loop.execute(loop::enableInlineTasks);
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
     loop.execute(
         () ->
@@ -56,6 +57,7 @@ public final class DatabaseFactory {
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
         loop::isLoopThread,
+        loop::tryRunInline,
         createCounterSource(loop),
         loop::close,
         new FutureRuntime(
@@ -79,7 +81,8 @@ public final class DatabaseFactory {
             DatabaseFactory::startTimer,
             (result, gate) -> {});
     LoopAccess access =
-        new LoopAccess(() -> true, createCounterSource(connector), () -> {}, runtime);
+        new LoopAccess(
+            () -> true, task -> false, createCounterSource(connector), () -> {}, runtime);
     openSession(loop, connector, access, connectString, options, database, router -> {});
     return ClientFuture.wrapResource(runtime, database, Database::close);
   }

@@ -22,6 +22,13 @@ final class OpenCalls {
     results.add(result);
   }
 
+  boolean isEmpty() {
+    while (!results.isEmpty() && results.get(results.size() - 1).isDone()) {
+      results.subList(results.size() - 1, results.size()).clear();
+    }
+    return results.isEmpty();
+  }
+
   void failCalls(Throwable error) {
     List<CompletableFuture<?>> failedResults = List.copyOf(results);
     results.clear();

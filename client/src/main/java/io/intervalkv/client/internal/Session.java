@@ -36,7 +36,8 @@ final class Session {
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
-  private final OpenCalls openCalls = new OpenCalls();
+  private final OpenCalls asyncCalls = new OpenCalls();
+  private final OpenCalls blockingCalls = new OpenCalls();
 
   // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
   private final RetryBudget conflictBudget;
@@ -272,14 +273,26 @@ final class Session {
    * if the operation throws, or if the session is closed and so the operation does not run.
    */
   void submitOperation(CompletableFuture<?> result, Runnable operation) {
+    submitOperation(result, operation, /* isBlocking= */ false);
+  }
+
+  /**
+   * @param isBlocking whether the caller will wait for {@code result}, which has no callback of the
+   *     application. The operation may then run on the calling thread, while the loop is idle.
+   */
+  void submitOperation(CompletableFuture<?> result, Runnable operation, boolean isBlocking) {
+    OpenCalls calls = isBlocking ? blockingCalls : asyncCalls;
     if (isLoopThread()) {
-      runOperation(result, operation);
+      runOperation(calls, result, operation);
+      return;
+    }
+    if (isBlocking && access.inlineRunner().test(() -> tryRunInline(result, operation))) {
       return;
     }
     synchronized (this) {
       // Under the lock, the task precedes the one that stops the loop.
       if (!isClosed) {
-        loop.execute(() -> runOperation(result, operation));
+        loop.execute(() -> runOperation(calls, result, operation));
         return;
       }
     }
@@ -319,7 +332,11 @@ final class Session {
   void closeAfterError(Throwable error) {
     close();
     Error failure = new InternalError("the session was closed after an internal error", error);
-    loop.execute(() -> openCalls.failCalls(failure));
+    loop.execute(
+        () -> {
+          asyncCalls.failCalls(failure);
+          blockingCalls.failCalls(failure);
+        });
   }
 
   void close() {
@@ -341,12 +358,21 @@ final class Session {
     access.releaseLoop().run();
   }
 
-  private void runOperation(CompletableFuture<?> result, Runnable operation) {
+  /** An operation can complete another call, whose callbacks must run on the loop's thread. */
+  private boolean tryRunInline(CompletableFuture<?> result, Runnable operation) {
+    if (!asyncCalls.isEmpty()) {
+      return false;
+    }
+    runOperation(blockingCalls, result, operation);
+    return true;
+  }
+
+  private void runOperation(OpenCalls calls, CompletableFuture<?> result, Runnable operation) {
     if (isClosed) {
       result.completeExceptionally(createClosedException());
       return;
     }
-    openCalls.addCall(result);
+    calls.addCall(result);
     try {
       operation.run();
     } catch (RuntimeException | Error error) {

@@ -83,16 +83,21 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public List<VersionedValue> getAllVersioned(List<Key> keys) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(getAllVersionedAsync(keys));
+    return Futures.awaitResult(submitRead(keys, /* isBlocking= */ true));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
+    return submitRead(keys, /* isBlocking= */ false);
+  }
+
+  private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys, boolean isBlocking) {
     if (keys.isEmpty()) {
       return ClientFuture.wrapCall(session, CompletableFuture.completedFuture(List.of()));
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
+        isBlocking,
         (call, resultHandler) ->
             call.readKeys(
                 copiedKeys,
@@ -103,16 +108,21 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public ScanPage scan(ScanQuery query) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(scanAsync(query));
+    return Futures.awaitResult(submitScan(query, /* isBlocking= */ true));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
+    return submitScan(query, /* isBlocking= */ false);
+  }
+
+  private CompletableFuture<ScanPage> submitScan(ScanQuery query, boolean isBlocking) {
     if (query.range().isEmpty()) {
       return ClientFuture.wrapCall(
           session, CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
+        isBlocking,
         (call, resultHandler) ->
             call.readRange(
                 query,
@@ -182,7 +192,8 @@ final class SnapshotReader implements SnapshotTransaction {
     startWaitingCalls();
   }
 
-  private <T> CompletableFuture<T> submitCall(BiConsumer<SnapshotCall, Consumer<T>> operation) {
+  private <T> CompletableFuture<T> submitCall(
+      boolean isBlocking, BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
     LongConsumer start =
@@ -202,7 +213,8 @@ final class SnapshotReader implements SnapshotTransaction {
         () -> {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();
-        });
+        },
+        isBlocking);
     return ClientFuture.wrapCall(session, result);
   }
 

@@ -77,13 +77,16 @@ final class TransactionRunner<T extends @Nullable Object> {
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
       Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
+      boolean isCommit = false;
       try {
         T value = body.apply(attempt);
         completionTask = () -> commitAttempt(attempt, value, retry);
+        isCommit = true;
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
       }
-      session.submitOperation(result, completionTask);
+      // An error is reported to the result listener at once, and so needs the loop's thread.
+      session.submitOperation(result, completionTask, /* isBlocking= */ isCommit);
       attemptEnd.join();
     }
     return result;
@@ -260,7 +263,8 @@ final class TransactionRunner<T extends @Nullable Object> {
         () ->
             budget.acquireToken(
                 context,
-                () -> session.submitOperation(result, retry),
+                () ->
+                    session.submitOperation(result, retry, /* isBlocking= */ asyncAttempt == null),
                 () -> failWithAbort(aborted)));
   }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
@@ -133,6 +134,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   public void execute(Runnable task) {
     try {
       ioLoop.execute(task);
+      ioLoop.getLock().recordTask();
     } catch (RejectedExecutionException exception) {
       if (!ioLoop.isShutdown()) {
         throw exception;
@@ -164,6 +166,39 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   /** Delays frames by up to 8 ms for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);
+  }
+
+  /** Enables {@link #tryRunInline}. Called on the loop, before its first connection. */
+  public void enableInlineTasks() {
+    ioLoop.getLock().enableLock();
+  }
+
+  /**
+   * If the loop is idle, runs {@code task} on the calling thread as if it were the loop's, and
+   * writes the frames that it has sent. This saves the loop's wake-up. {@code task} must not block,
+   * and {@link #isLoopThread} is false during it. Returns false if it has not run, and otherwise
+   * its result.
+   */
+  public boolean tryRunInline(BooleanSupplier task) {
+    LockingIoHandler lock = ioLoop.getLock();
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      long startNanos = getMonotonicNanos();
+      if ((pacer != null && !pacer.isWriteDue(startNanos)) || !task.getAsBoolean()) {
+        return false;
+      }
+      int writeCount = writeScheduler.flushConnections();
+      if (pacer != null) {
+        pacer.finishIteration(writeCount, startNanos, startNanos);
+      }
+    } catch (Throwable error) {
+      execute(() -> reportFatalError(error));
+    } finally {
+      lock.unlock();
+    }
+    return true;
   }
 
   /** Sets {@link Handshake#isAdministrative} for all later connections. */
@@ -286,11 +321,26 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       super(
           null,
           new DefaultThreadFactory(threadName, isDaemon),
-          executor -> new DeferringIoHandler(executor, poller));
+          executor -> new LockingIoHandler(new DeferringIoHandler(executor, poller)));
     }
 
     DeferringIoHandler getIoHandler() {
-      return (DeferringIoHandler) ioHandler();
+      return (DeferringIoHandler) getLock().getDelegate();
+    }
+
+    LockingIoHandler getLock() {
+      return (LockingIoHandler) ioHandler();
+    }
+
+    /** Netty asks whether a timer of another thread, here of an inline task, needs a wake-up. */
+    @Override
+    protected boolean beforeScheduledTaskSubmitted(long deadlineNanos) {
+      return getLock().recordTimer(deadlineNanos);
+    }
+
+    @Override
+    protected boolean afterScheduledTaskSubmitted(long deadlineNanos) {
+      return false;
     }
 
     @Override

@@ -30,11 +30,16 @@ final class SocketOutput {
   /** Only chunks without data, which the other side causes and does not read, can reach this. */
   private static final int MAX_QUEUED_BYTES = 4 * BULK_LIMIT_BYTES;
 
+  /** A buffer up to this capacity is reused, which is cheaper than the allocator. */
+  private static final int MAX_SPARE_BYTES = 4 << 10;
+
   /** What a write waits for, until the limit of the {@link WriteScheduler}. */
   enum Batching {
     NONE,
     /** The {@link ReplyBarrier}. */
     UNTIL_COMPLETE,
+    /** A call of {@link NettyConnection#flush}. */
+    UNTIL_FLUSHED,
     /** The frames of a proxy's other sessions. */
     PER_PASS
   }
@@ -53,6 +58,7 @@ final class SocketOutput {
   private @Nullable SocketChannel channel;
   private @Nullable FileDescriptor descriptor;
   private @Nullable ByteBuf pending;
+  private @Nullable ByteBuf spare;
 
   /** The bytes in the owner's pipeline. Written under the lock. */
   private volatile int pipelineBytes;
@@ -157,7 +163,8 @@ final class SocketOutput {
         return;
       }
     }
-    if (caller == owner) {
+    // Not from an inline task, whose write Netty would queue and let a later one overtake.
+    if (owner.isLoopThread()) {
       writeToPipeline();
     } else {
       owner.execute(this::writeToPipeline);
@@ -184,7 +191,7 @@ final class SocketOutput {
     boolean isWritten = tryWriteDirectly(target, bytes, caller);
     synchronized (this) {
       if (isWritten) {
-        bytes.release();
+        recycleBuffer(bytes);
         resumeBlockedConnections();
         return false;
       }
@@ -204,6 +211,10 @@ final class SocketOutput {
       synchronized (this) {
         isClosed = true;
         descriptor = null;
+        if (spare != null) {
+          spare.release();
+          spare = null;
+        }
         if (channel == null && pending != null) {
           pending.release();
           pending = null;
@@ -278,7 +289,19 @@ final class SocketOutput {
     return pipelineBytes + (pending == null ? 0 : pending.readableBytes());
   }
 
+  private void recycleBuffer(ByteBuf buffer) {
+    if (spare == null && buffer.capacity() <= MAX_SPARE_BYTES) {
+      spare = buffer.clear();
+    } else {
+      buffer.release();
+    }
+  }
+
   private ByteBuf getPendingBuffer(int bodyBytes) {
+    if (pending == null) {
+      pending = spare;
+      spare = null;
+    }
     if (pending == null) {
       ByteBufAllocator allocator = channel == null ? Sockets.CLIENT_ALLOCATOR : channel.alloc();
       pending = allocator.directBuffer(bodyBytes + 2048);
