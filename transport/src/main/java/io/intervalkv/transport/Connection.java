@@ -15,6 +15,12 @@ public interface Connection {
    */
   void send(Encodable frame);
 
+  /**
+   * Ends a proxy's wait for further frames to the same session. The frames of other connections
+   * need no such call.
+   */
+  default void flush() {}
+
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();
 

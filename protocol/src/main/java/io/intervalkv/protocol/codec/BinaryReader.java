@@ -142,11 +142,9 @@ public final class BinaryReader {
     return values;
   }
 
-  /** Returns the next byte, unsigned, without consuming it. */
-  public int peekByte() {
-    int value = readByte();
-    position--;
-    return value;
+  /** Returns a reader of the remaining bytes, which has its own position. */
+  public BinaryReader duplicate() {
+    return new BinaryReader(buffer, position, limit - position);
   }
 
   public void transferRemainingBytes(BinaryWriter target) {

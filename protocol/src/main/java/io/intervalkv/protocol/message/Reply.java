@@ -178,6 +178,10 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  static boolean isReadOrStateType(int type) {
+    return type == 2 || type == 3;
+  }
+
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {

@@ -58,6 +58,24 @@ public record ReplyFrame(
     writer.writeBoolean(isSaturated);
   }
 
+  /** Returns the {@link #requestId} of an encoded frame, without consuming input. */
+  public static long peekRequestId(BinaryReader reader) {
+    return reader.duplicate().readVarLong();
+  }
+
+  /** Returns whether an encoded frame has a {@link Reply.ReadReply} or {@link Reply.StateReply}. */
+  public static boolean peekIsReadOrState(BinaryReader reader) {
+    BinaryReader header = reader.duplicate();
+    header.readVarLong();
+    header.readLong();
+    header.readVarLong();
+    header.readVarLong();
+    header.readVarLong();
+    header.readVarLong();
+    header.readBoolean();
+    return Reply.isReadOrStateType(header.readByte());
+  }
+
   public static ReplyFrame decode(BinaryReader reader) {
     ReplyFrame frame =
         new ReplyFrame(

@@ -76,9 +76,9 @@ public record RequestFrame(
     writer.writeNullable(assertedOrigin);
   }
 
-  /** Returns whether an encoded frame has a {@link #requestId}, without consuming input. */
-  public static boolean peekHasReply(BinaryReader reader) {
-    return reader.peekByte() != 0;
+  /** Returns the {@link #requestId} of an encoded frame, without consuming input. */
+  public static long peekRequestId(BinaryReader reader) {
+    return reader.duplicate().readVarLong();
   }
 
   public static RequestFrame decode(BinaryReader reader) {

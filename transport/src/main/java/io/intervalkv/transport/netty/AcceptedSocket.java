@@ -33,7 +33,7 @@ final class AcceptedSocket extends MultiplexedSocket {
       Handshake handshake,
       RequestOrigin origin,
       ListenerContext listener) {
-    super(loop, peerName, handshake);
+    super(loop, peerName, handshake, listener.proxiedClusterId() != 0);
     this.listener = listener;
     this.purpose = handshake.purpose();
     this.origin = origin;
@@ -92,7 +92,7 @@ final class AcceptedSocket extends MultiplexedSocket {
     NettyEventLoop target = listener.loops().get(loopIndex);
     NettyConnection connection =
         new NettyConnection(
-            isOnProxy() ? new OutputSource(target, output) : getSource(target),
+            getSource(target),
             this,
             connectionId,
             handshake,

@@ -45,11 +45,15 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   private boolean isEstablished;
   private volatile boolean isClosed;
 
-  MultiplexedSocket(NettyEventLoop loop, String peerName, Handshake handshake) {
+  MultiplexedSocket(
+      NettyEventLoop loop, String peerName, Handshake handshake, boolean isProxyListener) {
     this.loop = loop;
     this.peerName = peerName;
     this.isUrgent = handshake.purpose() != Handshake.Purpose.REQUESTS;
-    this.output = new SocketOutput(loop, selectBatching(handshake));
+    this.output =
+        new SocketOutput(
+            loop,
+            isProxyListener ? SocketOutput.Batching.UNTIL_FLUSHED : selectBatching(handshake));
     this.lastInputNanos = loop.getMonotonicNanos();
   }
 

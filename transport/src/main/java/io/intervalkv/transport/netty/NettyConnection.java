@@ -108,6 +108,11 @@ final class NettyConnection
   }
 
   @Override
+  public void flush() {
+    source.recordChunk(/* isUrgentChunk= */ true);
+  }
+
+  @Override
   public long getQueuedBytes() {
     return isClosed ? 0 : queue.getSizeBytes() + output.getPipelineBytes();
   }

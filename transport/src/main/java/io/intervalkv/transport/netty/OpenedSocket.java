@@ -48,7 +48,7 @@ final class OpenedSocket extends MultiplexedSocket {
       NodeAddress address,
       Handshake handshake,
       Consumer<OpenedSocket> closeListener) {
-    super(loop, address.toString(), handshake);
+    super(loop, address.toString(), handshake, /* isProxyListener= */ false);
     this.address = address;
     this.handshake = handshake;
     this.closeListener = closeListener;

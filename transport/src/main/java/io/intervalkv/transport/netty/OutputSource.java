@@ -1,8 +1,8 @@
 package io.intervalkv.transport.netty;
 
 /**
- * The connections of one socket whose frames become ready together: those of one loop, or on a
- * proxy's accepted socket a single one. Confined to their loop.
+ * The connections of one socket and one loop, whose frames become ready together. Confined to that
+ * loop.
  */
 final class OutputSource extends ReplyBarrier.Party {
   final NettyEventLoop loop;
@@ -40,7 +40,14 @@ final class OutputSource extends ReplyBarrier.Party {
 
   /** Publishes the changes of this iteration, and returns whether the socket's write is due. */
   boolean publishChanges() {
-    boolean isDue = output.updateParty(this, hasAppended, pendingConnectionCount > 0) || isUrgent;
+    boolean isDue =
+        switch (output.batching) {
+          case NONE -> true;
+          case UNTIL_COMPLETE ->
+              output.updateParty(this, hasAppended, pendingConnectionCount > 0) || isUrgent;
+          case UNTIL_FLUSHED -> isUrgent;
+          case PER_PASS -> false;
+        };
     isChanged = false;
     hasAppended = false;
     isUrgent = false;

@@ -25,6 +25,11 @@ final class WriteScheduler {
   private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(3);
   private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
+  /** Above the spread of the nodes' rounds, and below the delay of a session's leader search. */
+  private static final long MAX_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long PHASE_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(250);
+
   /** The default timer slack of Linux, by which every pause is exceeded. */
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
@@ -86,10 +91,9 @@ final class WriteScheduler {
     }
     for (OutputSource source; (source = changedSources.poll()) != null; ) {
       SocketOutput output = source.output;
-      boolean isComplete = source.publishChanges();
+      boolean isDue = source.publishChanges();
       long delayNanos = computeDelayNanos(output.batching);
-      if (delayNanos <= 0
-          || (isComplete && output.batching == SocketOutput.Batching.UNTIL_COMPLETE)) {
+      if (delayNanos <= 0 || isDue) {
         output.writePendingBytes(loop);
       } else {
         DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
@@ -118,6 +122,10 @@ final class WriteScheduler {
           Math.max(
               group.minWriteDelayNanos,
               Math.min(MAX_DELAY_NANOS, recentWriteCount * DELAY_NANOS_PER_WRITE));
+      case UNTIL_FLUSHED ->
+          Math.max(
+              group.minWriteDelayNanos,
+              Math.min(MAX_PHASE_NANOS, activeSessionCount * PHASE_NANOS_PER_SESSION));
       case PER_PASS ->
           Math.min(
               MAX_DELAY_NANOS,

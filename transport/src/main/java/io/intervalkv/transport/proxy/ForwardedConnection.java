@@ -2,6 +2,7 @@ package io.intervalkv.transport.proxy;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -22,12 +23,14 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private final Connector connector;
   private final MemberLocator locator;
   private final ForwardingBacklog backlog;
+  private final SessionTable sessions;
+  private final PhaseTracker phases;
 
   /** The frames that arrived before the node's address was known. */
   private final List<byte[]> earlyFrames = new ArrayList<>();
 
   private @Nullable Connection node;
-  private int pendingReplyCount;
+
   private boolean isClosed;
 
   /** The size of all frames of both directions, as their connections count it. */
@@ -38,19 +41,24 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       Handshake handshake,
       Connector connector,
       MemberLocator locator,
-      ForwardingBacklog backlog) {
+      ForwardingBacklog backlog,
+      SessionTable sessions) {
     this.session = session;
     this.handshake = handshake;
     this.connector = connector;
     this.locator = locator;
     this.backlog = backlog;
+    this.sessions = sessions;
+    this.phases = sessions.addConnection(session.getOrigin().sessionId());
   }
 
   @Override
   public void handleAddress(NodeAddress address) {
     if (!isClosed) {
       node = connector.connect(address, handshake, new NodeListener());
-      earlyFrames.forEach(frame -> handleFrame(new BinaryReader(frame)));
+      for (byte[] frame : earlyFrames) {
+        forwardFrame(new BinaryReader(frame), node);
+      }
       earlyFrames.clear();
     }
   }
@@ -62,19 +70,13 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
 
   @Override
   public void handleFrame(BinaryReader frame) {
+    phases.addRequest(RequestFrame.peekRequestId(frame));
     if (node == null) {
       earlyFrames.add(frame.readRawBytes(frame.getRemainingBytes()));
       return;
     }
-    if (RequestFrame.peekHasReply(frame)) {
-      pendingReplyCount++;
-    }
-    forwardFrame(frame, node);
-  }
 
-  @Override
-  public boolean hasPendingReply() {
-    return pendingReplyCount > 0;
+    forwardFrame(frame, node);
   }
 
   @Override
@@ -85,6 +87,9 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   /** Closes both connections. */
   @Override
   public void handleClose(String reason, boolean isRefused) {
+    if (!isClosed) {
+      sessions.removeConnection(session.getOrigin().sessionId());
+    }
     isClosed = true;
     earlyFrames.clear();
     session.closeWithReason(reason, isRefused);
@@ -111,8 +116,13 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private final class NodeListener implements ConnectionListener {
     @Override
     public void handleFrame(BinaryReader frame) {
-      pendingReplyCount--;
+      // The session reacts to a redirect or a refusal without the other replies.
+      boolean mayWait =
+          phases.addReply(ReplyFrame.peekRequestId(frame)) && ReplyFrame.peekIsReadOrState(frame);
       forwardFrame(frame, session);
+      if (!mayWait) {
+        session.flush();
+      }
     }
 
     @Override

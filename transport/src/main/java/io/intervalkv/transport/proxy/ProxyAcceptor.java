@@ -15,11 +15,13 @@ public final class ProxyAcceptor implements Acceptor {
   private final Connector connector;
   private final MemberLocator locator;
   private final ForwardingBacklog backlog;
+  private final SessionTable sessions;
 
   public ProxyAcceptor(EventLoop loop, Connector connector, MemberLocator locator) {
     this.connector = connector;
     this.locator = locator;
     this.backlog = new ForwardingBacklog(loop);
+    this.sessions = new SessionTable(loop);
   }
 
   @Override
@@ -43,7 +45,8 @@ public final class ProxyAcceptor implements Acceptor {
             /* isAdministrative= */ false,
             connection.getOrigin());
     ForwardedConnection forwarded =
-        new ForwardedConnection(connection, forwardedHandshake, connector, locator, backlog);
+        new ForwardedConnection(
+            connection, forwardedHandshake, connector, locator, backlog, sessions);
     locator.locateEndpoint(handshake.targetEndpoint(), forwarded);
     return forwarded;
   }

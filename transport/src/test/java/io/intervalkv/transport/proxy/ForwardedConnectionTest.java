@@ -2,10 +2,14 @@ package io.intervalkv.transport.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.Test;
 class ForwardedConnectionTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ForwardingBacklog backlog = new ForwardingBacklog(loop);
+  private final SessionTable sessions = new SessionTable(loop);
 
   @Test
   void sendsEarlyFramesInOrderAndThenTheClose() {
@@ -27,12 +32,26 @@ class ForwardedConnectionTest {
     assertThat(route.forwarded.isBacklogged()).isTrue();
     route.connectNode();
     route.sendRequest(0);
-    assertThat(route.forwarded.hasPendingReply()).isTrue();
-    route.sendReply(1);
-    assertThat(route.forwarded.hasPendingReply()).isFalse();
+
     route.forwarded.handleClose("the session has died", false);
     assertThat(route.node.firstBytes).containsExactly(0, 7, 0);
     assertThat(route.node.isClosed).isTrue();
+  }
+
+  @Test
+  void flushesOnlyARedirectAndTheLastReplyOfAPhase() {
+    List<Route> routes = Stream.generate(() -> new Route().connectNode()).limit(4).toList();
+    for (int index = 0; index < routes.size(); index++) {
+      routes.get(index).sendRequest(index + 1);
+    }
+    loop.advanceMillis(1);
+
+    routes.get(0).sendReply(1, new Reply.ReadReply(List.of()));
+    routes.get(1).sendReply(2, new Reply.Failure(ErrorCode.NOT_LEADER, "follower"));
+    routes.get(2).sendReply(3, new Reply.StateReply(new ParticipantState.Vote(9, 9, 9)));
+    routes.get(3).sendReply(4, new Reply.ReadReply(List.of()));
+
+    assertThat(routes).map(route -> route.session.flushCount).containsExactly(0, 1, 0, 1);
   }
 
   @Test
@@ -74,7 +93,8 @@ class ForwardedConnectionTest {
               return node;
             },
             null,
-            backlog);
+            backlog,
+            sessions);
 
     Route connectNode() {
       forwarded.handleAddress(new NodeAddress("node1", 7400));
@@ -83,6 +103,12 @@ class ForwardedConnectionTest {
 
     void sendRequest(int requestId) {
       forwarded.handleFrame(new BinaryReader(new byte[] {(byte) requestId}));
+    }
+
+    void sendReply(long requestId, Reply reply) {
+      nodeListener.handleFrame(
+          new BinaryReader(
+              new ReplyFrame(requestId, 1, 500, 300, 3, 0, true, reply).encodeToBytes()));
     }
 
     void sendReply(int sizeBytes) {
@@ -94,6 +120,12 @@ class ForwardedConnectionTest {
     final List<Integer> firstBytes = new ArrayList<>();
     long queuedBytes;
     boolean isClosed;
+    int flushCount;
+
+    @Override
+    public void flush() {
+      flushCount++;
+    }
 
     @Override
     public void send(Encodable frame) {
