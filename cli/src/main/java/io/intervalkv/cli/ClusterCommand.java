@@ -48,7 +48,8 @@ final class ClusterCommand {
     @Option(
         names = "--loops",
         paramLabel = "N",
-        description = "Event loops per node. Default: a share of this machine's cores.")
+        description =
+            "Event loops per node. A higher count than before applies from a node's next start. Default: its share of this machine's cores.")
     @Nullable Integer loopCount;
 
     @Option(
@@ -71,6 +72,9 @@ final class ClusterCommand {
       }
       checkUnchanged("--shards", shardCount, settings.shardCount());
       checkUnchanged("--base-port", basePort, settings.basePort());
+      if (loopCount != null && loopCount > settings.loopCount()) {
+        settings = settings.withLoopCount(loopCount);
+      }
       checkUnchanged("--loops", loopCount, settings.loopCount());
       if (hasTls && !settings.hasTls()) {
         throw new IllegalArgumentException(
@@ -88,7 +92,9 @@ final class ClusterCommand {
                   Objects.requireNonNullElse(shardCount, ServerDefaults.SHARD_COUNT),
                   Objects.requireNonNullElse(basePort, ServerDefaults.PORT))
               .withTls(hasTls);
-      return loopCount == null ? settings : settings.withLoopCount(loopCount);
+      return loopCount == null
+          ? settings.withLoopPerLeader(Runtime.getRuntime().availableProcessors())
+          : settings.withLoopCount(loopCount);
     }
 
     private void checkUnchanged(String flag, @Nullable Integer requestedValue, int storedValue) {

@@ -12,6 +12,7 @@ import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.Endpoints;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starts, kills and restarts real node processes. */
 class ClusterCommandTest {
@@ -106,6 +109,62 @@ class ClusterCommandTest {
                 .startsWith("COMMITTED");
     assertThat(runClient("get", "key").assertSuccess()).isEqualTo(isCommitted ? "new" : "old");
     runClient("put", "key", "newer").assertSuccess();
+  }
+
+  @Test
+  void raisesLoopCountOfExistingCluster() throws Exception {
+    runClusterCommand(
+            "start", "--nodes=1", "--shards=2", "--loops=1", "--base-port=" + settings.basePort())
+        .assertSuccess();
+    runClient("put", "key", "value").assertSuccess();
+    runClusterCommand("stop").assertSuccess();
+
+    String connectString = runClusterCommand("start", "--loops=2").assertSuccess().strip();
+
+    try (Database database = Database.connect(connectString)) {
+      Conditions.waitUntil(
+          Duration.ofMinutes(1),
+          () ->
+              database
+                  .getClusterStatus()
+                  .map()
+                  .getShard(2)
+                  .replicas()
+                  .equals(List.of(Endpoints.createEndpoint(1, 1))));
+    }
+    assertThat(runClient("get", "key").assertSuccess()).isEqualTo("value");
+    assertThat(
+            cluster
+                .getNodes()
+                .getFirst()
+                .findProcess()
+                .orElseThrow()
+                .info()
+                .arguments()
+                .orElseThrow())
+        .contains("-XX:ParallelGCThreads=2");
+    runClusterCommand("start", "--loops=1").assertError(ExitCode.USAGE_ERROR, "--loops is 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 8, 12, 1, 227",
+    "8, 16, 12, 2, 455",
+    "16, 128, 15, 5, 3640",
+    "64, 512, 12, 4, 4096"
+  })
+  void sizesThreeNodesForMachine(
+      int coreCount,
+      long memoryGibibytes,
+      int shardCount,
+      int expectedLoopCount,
+      long expectedMebibytes) {
+    LocalClusterSettings sized =
+        LocalClusterSettings.createSettings(3, shardCount, settings.basePort())
+            .withLoopPerLeader(coreCount);
+    assertThat(sized.loopCount()).isEqualTo(expectedLoopCount);
+    assertThat(sized.computeInitialHeapMebibytes(memoryGibibytes << 10))
+        .isEqualTo(expectedMebibytes);
   }
 
   @Test

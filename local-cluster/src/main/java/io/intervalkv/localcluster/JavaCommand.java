@@ -15,21 +15,14 @@ public final class JavaCommand {
 
   private JavaCommand() {}
 
-  /**
-   * Returns a builder that runs {@code mainClass}. The caller sets the redirections.
-   *
-   * @param isHeapPretouched whether the process maps its whole heap at startup, as the {@code
-   *     server} command does, so that no collector pause includes page faults
-   */
+  /** Returns a builder that runs {@code mainClass}. The caller sets the redirections. */
   public static ProcessBuilder createProcessBuilder(
-      long maxHeapMebibytes, boolean isHeapPretouched, String mainClass, List<String> arguments) {
+      HeapOptions heap, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common-jvm.options"));
     command.addAll(readOptions("node-jvm.options"));
-    command.add("-Xmx" + maxHeapMebibytes + "m");
-    command.addAll(
-        readOptions(isHeapPretouched ? "pretouched-heap.options" : "growing-heap.options"));
+    command.addAll(heap.options());
     String userOptions = System.getenv("INTERVALKV_JAVA_OPTIONS");
     if (userOptions != null && !userOptions.isBlank()) {
       command.addAll(List.of(userOptions.strip().split("\\s+")));
@@ -53,7 +46,7 @@ public final class JavaCommand {
         : classPath;
   }
 
-  private static List<String> readOptions(String resourceName) {
+  static List<String> readOptions(String resourceName) {
     try (InputStream input = JavaCommand.class.getResourceAsStream(resourceName)) {
       return new String(
               Objects.requireNonNull(input, resourceName).readAllBytes(), StandardCharsets.UTF_8)

@@ -99,9 +99,14 @@ public class LocalCluster implements AutoCloseable {
 
   /** Returns the command that runs {@code intervalkv arguments} as {@code node}. */
   protected ProcessBuilder createNodeCommand(NodeProcess node, List<String> arguments) {
+    HeapOptions heap =
+        isTemporary
+            ? HeapOptions.createGrowing(settings.getHeapMebibytes())
+            : HeapOptions.createPartlyPretouched(
+                settings.computeInitialHeapMebibytes(HeapOptions.getMachineMebibytes()),
+                settings.getHeapMebibytes());
     return JavaCommand.createProcessBuilder(
-        settings.getHeapMebibytes(),
-        /* isHeapPretouched= */ false,
+        heap.withCollectorThreads(settings.getCollectorThreadCount()),
         JavaCommand.CLI_MAIN_CLASS,
         arguments);
   }
@@ -307,7 +312,11 @@ public class LocalCluster implements AutoCloseable {
     if (storedSettings.isPresent()) {
       LocalClusterSettings stored = storedSettings.get();
       int nodeCount = Math.max(stored.nodeCount(), settings.nodeCount());
-      if (!stored.withNodeCounts(nodeCount, stored.initialNodeCount()).equals(newSettings)) {
+      int loopCount = Math.max(stored.loopCount(), settings.loopCount());
+      if (!stored
+          .withNodeCounts(nodeCount, stored.initialNodeCount())
+          .withLoopCount(loopCount)
+          .equals(newSettings)) {
         throw new LocalClusterException(
             directory + " holds a cluster with " + stored + ", not " + newSettings);
       }

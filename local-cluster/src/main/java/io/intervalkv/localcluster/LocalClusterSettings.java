@@ -2,12 +2,10 @@ package io.intervalkv.localcluster;
 
 import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.io.Reader;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -75,6 +73,11 @@ public record LocalClusterSettings(
   /** Returns these settings with one event loop for each CPU that only the nodes use. */
   public LocalClusterSettings withDedicatedCpus(int cpuCount) {
     return withLoopCount(Math.clamp(cpuCount / nodeCount, 1, MAX_DEFAULT_LOOP_COUNT));
+  }
+
+  /** Like {@link #withDedicatedCpus}, but with no more loops than a node leads shards. */
+  public LocalClusterSettings withLoopPerLeader(int cpuCount) {
+    return withDedicatedCpus(Math.min(cpuCount, Math.ceilDiv(shardCount, nodeCount) * nodeCount));
   }
 
   public LocalClusterSettings withLoopCount(int newLoopCount) {
@@ -182,8 +185,19 @@ public record LocalClusterSettings(
 
   /** Divides a third of this machine's memory among the heaps of the nodes. */
   public long getHeapMebibytes() {
-    long totalMebibytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return Math.clamp(totalMebibytes / (3L * nodeCount), 512, 8192);
+    return Math.clamp(HeapOptions.getMachineMebibytes() / (3L * nodeCount), 512, 8192);
+  }
+
+  /**
+   * Returns what a node maps at startup: 1 GiB per loop, and together at most a twelfth of the
+   * machine.
+   */
+  public long computeInitialHeapMebibytes(long machineMebibytes) {
+    return Math.min(machineMebibytes / (12L * nodeCount), 1024L * loopCount);
+  }
+
+  /** The cores of its own loops are the only ones that are certainly idle during a node's pause. */
+  public int getCollectorThreadCount() {
+    return Math.max(2, loopCount);
   }
 }

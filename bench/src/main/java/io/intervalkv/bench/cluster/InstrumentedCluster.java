@@ -2,6 +2,7 @@ package io.intervalkv.bench.cluster;
 
 import io.intervalkv.bench.network.ClusterProxy;
 import io.intervalkv.bench.network.NetworkConditions;
+import io.intervalkv.localcluster.HeapOptions;
 import io.intervalkv.localcluster.JavaCommand;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LocalClusterException;
@@ -77,8 +78,10 @@ public final class InstrumentedCluster extends LocalCluster {
   protected ProcessBuilder createNodeCommand(NodeProcess node, List<String> arguments) {
     ProcessBuilder builder =
         JavaCommand.createProcessBuilder(
-            settings.getHeapMebibytes(),
-            /* isHeapPretouched= */ !cpus.isInherited(),
+            (cpus.isInherited()
+                    ? HeapOptions.createGrowing(settings.getHeapMebibytes())
+                    : HeapOptions.createPretouched(settings.getHeapMebibytes()))
+                .withCollectorThreads(settings.getCollectorThreadCount()),
             JavaCommand.CLI_MAIN_CLASS,
             arguments);
     if (features.contains(ClusterFeature.FOLLOWER_NODE)

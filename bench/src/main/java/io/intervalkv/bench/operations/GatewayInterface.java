@@ -19,6 +19,7 @@ import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.gateway.v1.Write;
+import io.intervalkv.localcluster.HeapOptions;
 import io.intervalkv.localcluster.JavaCommand;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
@@ -39,8 +40,7 @@ record GatewayInterface(Process process, ManagedChannel channel)
     int port = LoopbackPorts.findFreeRange(1);
     Process process =
         JavaCommand.createProcessBuilder(
-                HEAP_MEBIBYTES,
-                /* isHeapPretouched= */ false,
+                HeapOptions.createGrowing(HEAP_MEBIBYTES),
                 JavaCommand.CLI_MAIN_CLASS,
                 List.of(
                     "gateway",

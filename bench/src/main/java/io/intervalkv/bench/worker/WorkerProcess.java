@@ -3,6 +3,7 @@ package io.intervalkv.bench.worker;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.verification.LoggedRequest;
 import io.intervalkv.bench.verification.RequestLog;
+import io.intervalkv.localcluster.HeapOptions;
 import io.intervalkv.localcluster.JavaCommand;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,8 +38,9 @@ public final class WorkerProcess implements AutoCloseable {
     process =
         cpus.pinProcess(
                 JavaCommand.createProcessBuilder(
-                    MAX_HEAP_MEBIBYTES,
-                    /* isHeapPretouched= */ settings.role() == WorkerSettings.Role.MEASURED,
+                    settings.role() == WorkerSettings.Role.MEASURED
+                        ? HeapOptions.createPretouched(MAX_HEAP_MEBIBYTES)
+                        : HeapOptions.createGrowing(MAX_HEAP_MEBIBYTES),
                     WorkerMain.class.getName(),
                     List.of(logFile.toString())))
             .redirectError(Redirect.INHERIT)
