@@ -100,9 +100,7 @@ public final class RowCache {
     clearEntries();
   }
 
-  /**
-   * Returns an id that has no entries. A leader takes one per term, since other leaders also write.
-   */
+  /** Returns an id that has no entries. A replica takes a new one after it has missed writes. */
   public long createOwnerId() {
     return ++lastOwnerId;
   }
@@ -239,6 +237,21 @@ public final class RowCache {
             LONG_VIEW.get(
                 getSlab(row.entryPosition), getOffset(row.entryPosition) + index * Long.BYTES)
         : UNKNOWN_VERSION;
+  }
+
+  /** Makes {@code row} independent of its entry, which other objects may then replace. */
+  public void releaseEntry(CachedRow row) {
+    if (row.isLoaded()) {
+      copyValue(row);
+    }
+    row.entryPosition = CachedRow.NO_POSITION;
+  }
+
+  public void removeEntry(long ownerId, Key key) {
+    int slot = findSlot(ownerId, key);
+    if (slot >= 0) {
+      slots[slot] = 0;
+    }
   }
 
   /** Adds or replaces the entry of the loaded {@code row}. */

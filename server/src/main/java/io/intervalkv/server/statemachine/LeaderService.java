@@ -1,10 +1,14 @@
 package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.message.ContendedKey;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Serves requests during one term of leadership. No method is called after {@link #stop}. */
+/**
+ * Serves requests during one term of leadership. Only {@link #exportState} follows {@link #stop}.
+ */
 public interface LeaderService {
   /**
    * Reports each request of a batch before the first is handled, so that the service can overlap
@@ -30,4 +34,12 @@ public interface LeaderService {
    * NOT_LEADER}, and ignores later calls to their responders.
    */
   void stop();
+
+  /** Proposes all commands that wait for a round, because a transfer is about to start. */
+  default void flushCommands() {}
+
+  /** Returns what a successor may inherit, if anything. It must follow {@link #stop}. */
+  default @Nullable LeaderState exportState() {
+    return null;
+  }
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
 import java.util.List;
@@ -15,6 +16,25 @@ public interface StateMachine {
 
   /** Called once this replica leads and has applied an entry of its own term. */
   LeaderService startLeading(Proposer proposer);
+
+  /**
+   * Like {@link #startLeading(Proposer)}. The caller asserts that no leader has served since the
+   * export of {@code inheritedState}, and that the log has exactly the commands of that leader.
+   */
+  default LeaderService startLeading(Proposer proposer, LeaderState inheritedState) {
+    return startLeading(proposer);
+  }
+
+  /** Sets whether the replica keeps a leader's cache current while it follows. */
+  default void setStandby(boolean isStandby) {}
+
+  /** Loads the rows of {@code keys} into the cache of a standby. */
+  default void prefetchRows(List<Key> keys) {}
+
+  /** Returns false while a standby still fills its cache. */
+  default boolean isCacheWarm() {
+    return true;
+  }
 
   /** Returns the count of votes in the applied log that have no decision. */
   int getUndecidedCount();

@@ -36,8 +36,8 @@ class ShardReadTest {
     shard.commitWrite(keys.getFirst(), SECOND);
     shard.advanceMillis(3000);
 
-    // The first leader had the first id.
-    long ownerId = 2;
+    // The first leader had the first id, and took the second when it stopped.
+    long ownerId = 3;
     for (Key storedKey : keys.subList(1, keys.size())) {
       CachedRow row = new CachedRow(storedKey);
       shard.rowCache.loadRow(ownerId, row);

@@ -151,7 +151,8 @@ public final class CommandLog {
     return openBatch;
   }
 
-  private void proposeOpenBatch() {
+  /** Proposes the appended commands without waiting for the next round. */
+  public void proposeOpenBatch() {
     Batch batch = openBatch;
     if (batch == null) {
       return;

@@ -31,6 +31,14 @@ public final class EffectiveRoundTrip {
     meanUndecidedNanos += (sampleNanos - meanUndecidedNanos) / SMOOTHING_DIVISOR;
   }
 
+  public long getMeanUndecidedNanos() {
+    return meanUndecidedNanos;
+  }
+
+  public void setMeanUndecidedNanos(long meanNanos) {
+    meanUndecidedNanos = meanNanos;
+  }
+
   public long getNanos() {
     return Math.max(
         loopContext.getRoundTripNanos(), meanUndecidedNanos / UNDECIDED_ROUND_TRIP_COUNT);

@@ -85,6 +85,10 @@ public abstract class KeyHolder {
     resolveAtNanos = Math.min(resolveAtNanos, deadlineNanos);
   }
 
+  public final long getRecoveryDeadlineNanos() {
+    return resolveAtNanos;
+  }
+
   public final boolean isRecoveryDue(long nowNanos) {
     return nowNanos >= resolveAtNanos;
   }

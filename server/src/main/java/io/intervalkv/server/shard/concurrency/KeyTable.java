@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.concurrency;
 
+import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
@@ -30,7 +31,7 @@ public final class KeyTable {
   private final ShardState store;
   private final RowCache cache;
   private final int maxCachedValueBytes;
-  private final long cacheOwnerId;
+  private long cacheOwnerId;
   private final BucketMap<Key, KeyState> states = new BucketMap<>();
   private final Deque<UnwrittenRows> unwrittenRows = new ArrayDeque<>();
   private final long[] readVersions = new long[READ_VERSION_SLOT_COUNT];
@@ -42,16 +43,54 @@ public final class KeyTable {
   /**
    * Creates a table without states.
    *
+   * @param cacheOwnerId each of its entries must be the latest applied row of its key
    * @param initialReadVersion covers the barriers of earlier leaders, and the commit versions of
    *     their readers
    */
   public KeyTable(
-      ShardState store, RowCache cache, int maxCachedValueBytes, long initialReadVersion) {
+      ShardState store,
+      RowCache cache,
+      long cacheOwnerId,
+      int maxCachedValueBytes,
+      long initialReadVersion) {
     this.store = store;
     this.cache = cache;
     this.maxCachedValueBytes = maxCachedValueBytes;
-    this.cacheOwnerId = cache.createOwnerId();
+    this.cacheOwnerId = cacheOwnerId;
     Arrays.fill(readVersions, initialReadVersion);
+  }
+
+  /** Returns for each slot a version that covers all promises, also those to intent owners. */
+  public long[] copyReadVersions() {
+    long[] versions = readVersions.clone();
+    for (KeyState state : states.listValues(_ -> true)) {
+      int slot = getSlot(state.getKey());
+      versions[slot] = Math.max(versions[slot], state.getReadVersion());
+    }
+    return versions;
+  }
+
+  /** Replaces the initial read version with the previous leader's {@link #copyReadVersions}. */
+  public void setReadVersions(long[] versions) {
+    if (versions.length != READ_VERSION_SLOT_COUNT) {
+      throw new InvariantViolationError("inherited " + versions.length + " key slots");
+    }
+    System.arraycopy(versions, 0, readVersions, 0, READ_VERSION_SLOT_COUNT);
+  }
+
+  /**
+   * Leaves only applied rows under the cache owner id of the constructor. The operations that
+   * outlive the term continue under another id.
+   */
+  public void close() {
+    for (KeyState state : states.listValues(_ -> true)) {
+      cache.releaseEntry(state);
+      CommandLog.Batch batch = state.getInstallingBatch();
+      if (batch != null && !batch.isWritten()) {
+        cache.removeEntry(cacheOwnerId, state.getKey());
+      }
+    }
+    cacheOwnerId = cache.createOwnerId();
   }
 
   private static int getSlot(Key key) {

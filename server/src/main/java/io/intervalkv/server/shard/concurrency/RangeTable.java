@@ -103,6 +103,22 @@ public final class RangeTable {
     return slotFields[getFieldIndex(key, READ_VERSION)];
   }
 
+  public long[] copyReadVersions() {
+    long[] versions = new long[SLOT_COUNT];
+    Arrays.setAll(versions, slot -> slotFields[slot * FIELD_COUNT + READ_VERSION]);
+    return versions;
+  }
+
+  /** Takes over the previous leader's {@link #copyReadVersions}. */
+  public void setReadVersions(long[] versions) {
+    if (versions.length != SLOT_COUNT) {
+      throw new InvariantViolationError("inherited " + versions.length + " range slots");
+    }
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      slotFields[slot * FIELD_COUNT + READ_VERSION] = versions[slot];
+    }
+  }
+
   public void raiseReadVersion(ScanRange range, long version) {
     raiseField(range.partition(), READ_VERSION, version);
   }

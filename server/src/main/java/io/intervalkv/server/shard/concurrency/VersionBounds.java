@@ -79,7 +79,7 @@ public final class VersionBounds {
   }
 
   /** Returns a read version for all keys, which enumerations raise. */
-  long getShardReadVersion() {
+  public long getShardReadVersion() {
     return shardReadVersion;
   }
 

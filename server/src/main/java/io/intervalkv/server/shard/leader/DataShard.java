@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -7,6 +8,7 @@ import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
@@ -20,6 +22,7 @@ public final class DataShard implements StateMachine {
   private final ShardInfo shard;
   private final ShardState store;
   private final ShardStateMachine stateMachine;
+  private final ReplicaCache cache;
   private @Nullable ShardLeader leader;
 
   public DataShard(
@@ -33,6 +36,7 @@ public final class DataShard implements StateMachine {
     this.shard = shard;
     this.store = store;
     this.stateMachine = new ShardStateMachine(shard, store, image, shardContext::observeLoggedTime);
+    this.cache = new ReplicaCache(shardContext, settings, store, stateMachine);
   }
 
   @Override
@@ -45,12 +49,44 @@ public final class DataShard implements StateMachine {
 
   @Override
   public LeaderService startLeading(Proposer proposer) {
+    return startLeading(proposer, null);
+  }
+
+  @Override
+  public LeaderService startLeading(Proposer proposer, @Nullable LeaderState inheritedState) {
     ShardLeader newLeader =
         new ShardLeader(
-            shardContext, settings, shard, store, stateMachine, proposer, () -> leader = null);
+            shardContext,
+            settings,
+            shard,
+            store,
+            stateMachine,
+            cache.startTerm(),
+            proposer,
+            this::endTerm);
     leader = newLeader;
-    newLeader.startTerm();
+    newLeader.startTerm(inheritedState);
     return newLeader;
+  }
+
+  private void endTerm() {
+    leader = null;
+    cache.endTerm();
+  }
+
+  @Override
+  public void setStandby(boolean isStandby) {
+    cache.setStandby(isStandby);
+  }
+
+  @Override
+  public void prefetchRows(List<Key> keys) {
+    cache.prefetchRows(keys);
+  }
+
+  @Override
+  public boolean isCacheWarm() {
+    return cache.isWarm();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.server.shard.concurrency.IntentLease;
@@ -7,6 +8,7 @@ import io.intervalkv.server.shard.concurrency.KeyState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The intents of one attempt on one shard. Only the {@link IntentTable} modifies them. */
@@ -25,6 +27,7 @@ final class IntentOwner extends IntentLease {
   /** The requests that are queued for an intent. */
   int queuedRequestCount;
 
+  boolean isRenewed;
   boolean isReleased;
 
   IntentOwner(IntentClaim claim) {
@@ -44,6 +47,15 @@ final class IntentOwner extends IntentLease {
       laterStates = new ArrayList<>();
     }
     laterStates.add(state);
+  }
+
+  /** Returns the keys whose intents no other owner has taken over. */
+  List<Key> listClaimedKeys() {
+    return Stream.concat(
+            Stream.ofNullable(firstState), Stream.ofNullable(laterStates).flatMap(List::stream))
+        .filter(state -> equals(state.getIntentLease()))
+        .map(KeyState::getKey)
+        .toList();
   }
 
   KeyState removeLastState() {

@@ -131,6 +131,11 @@ final class IntentQueue {
     return (turnCount + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
   }
 
+  void setHoldTimes(long newHoldNanos, long newSustainedHoldNanos) {
+    holdNanos = newHoldNanos;
+    sustainedHoldNanos = newSustainedHoldNanos;
+  }
+
   long getGrantNanos() {
     return grantNanos;
   }

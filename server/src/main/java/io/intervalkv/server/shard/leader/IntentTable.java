@@ -20,6 +20,7 @@ import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,25 @@ final class IntentTable {
     releaseOwners(owner -> owner.connectionId == connectionId);
   }
 
+  List<IntentOwner> listLiveOwners() {
+    long nowNanos = term.getMonotonicNanos();
+    return owners.listValues(owner -> !owner.isExpired(nowNanos));
+  }
+
+  Map<Key, IntentQueue> getQueues() {
+    return Collections.unmodifiableMap(queues);
+  }
+
+  /** Queues a claim of one key that the previous leader had admitted, and returns its queue. */
+  IntentQueue restoreWaiter(Request.Read request, IntentClaim claim, Responder responder) {
+    IntentOwner owner = getOrCreateOwner(claim, responder);
+    KeyState state = keys.pinState(request.keys().getFirst());
+    IntentQueue queue = getOrCreateQueue(state.getKey());
+    addWaiter(
+        new Acquisition(request, responder, owner, claim, owner.getStateCount()), state, queue);
+    return queue;
+  }
+
   private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
     IntentOwner owner = owners.getValue(claim.ownerId());
     if (owner == null) {
@@ -138,6 +158,7 @@ final class IntentTable {
       owners.addEntry(claim.ownerId(), owner);
     }
     owner.connectionId = responder.getConnectionId();
+    owner.isRenewed = claim.isRenewed();
     owner.setDurationNanos(claim.isRenewed() ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
     scheduleSweep();
     return owner;
@@ -205,12 +226,8 @@ final class IntentTable {
   private void joinQueue(Acquisition acquisition, int keyIndex) {
     acquisition.keyIndex = keyIndex;
     KeyState state = keys.pinState(acquisition.request.keys().get(keyIndex));
-    long nowNanos = term.getMonotonicNanos();
     contention.recordConflict(state.getKey());
-    IntentQueue queue = queues.get(state.getKey());
-    if (queue == null) {
-      queue = new IntentQueue(nowNanos, HANDOVER_ROUND_TRIP_COUNT * roundTrip.getNanos());
-    }
+    IntentQueue queue = getOrCreateQueue(state.getKey());
     int position = queue.findPosition(acquisition);
     int turnCount = queue.countTurns(position);
     long waitNanos = queue.estimateWaitNanos(turnCount, acquisition.claim.isLongWait());
@@ -223,8 +240,23 @@ final class IntentTable {
       return;
     }
     loopContext.countEvent("intent_waits");
+    addWaiter(acquisition, state, queue);
+  }
+
+  /** A new queue enters {@link #queues} with its first waiter. */
+  private IntentQueue getOrCreateQueue(Key key) {
+    IntentQueue queue = queues.get(key);
+    return queue != null
+        ? queue
+        : new IntentQueue(
+            term.getMonotonicNanos(), HANDOVER_ROUND_TRIP_COUNT * roundTrip.getNanos());
+  }
+
+  /** Takes over one pin of {@code state}. */
+  private void addWaiter(Acquisition acquisition, KeyState state, IntentQueue queue) {
+    int position = queue.findPosition(acquisition);
     queues.put(state.getKey(), queue);
-    acquisition.queuedAtNanos = nowNanos;
+    acquisition.queuedAtNanos = term.getMonotonicNanos();
     IntentLease holder = state.getIntentLease();
     acquisition.blocker =
         new Blocker(state.getKey(), null, holder == null ? TransactionTag.NONE : holder.getTag());

@@ -1,11 +1,16 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
+import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.LoopContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -65,9 +70,30 @@ final class RecoveryService {
     resolveWithin(attempt, baseNanos - blockingBaseNanos + blockingNanos + staggerNanos);
   }
 
-  /** The clients of inherited votes have probably sent their decisions to the previous leader. */
-  void resolveInheritedVotes() {
-    attempts.listVotedAttempts().forEach(attempt -> resolveWithin(attempt, 0));
+  /**
+   * Continues the timeouts of a leader that has handed over, and so forwards late decisions. Any
+   * other vote is resolved at once, because its decision has probably been lost.
+   */
+  void watchInheritedVotes(List<LeaderState.VoteTimeouts> inheritedTimeouts) {
+    Map<AttemptId, LeaderState.VoteTimeouts> timeoutsById = new HashMap<>();
+    inheritedTimeouts.forEach(timeouts -> timeoutsById.put(timeouts.id(), timeouts));
+    for (ShardAttempt attempt : attempts.listVotedAttempts()) {
+      LeaderState.VoteTimeouts timeouts = timeoutsById.get(attempt.getId());
+      attempt.setBlockingLimitNanos(timeouts == null ? 0 : timeouts.blockingLimitNanos());
+      resolveWithin(attempt, timeouts == null ? 0 : timeouts.recoveryDelayNanos());
+    }
+  }
+
+  List<LeaderState.VoteTimeouts> listVoteTimeouts() {
+    long nowNanos = term.getMonotonicNanos();
+    return attempts.listVotedAttempts().stream()
+        .map(
+            attempt ->
+                new LeaderState.VoteTimeouts(
+                    attempt.getId(),
+                    Math.max(0, attempt.getRecoveryDeadlineNanos() - nowNanos),
+                    attempt.getBlockingLimitNanos()))
+        .toList();
   }
 
   /** Shortens the recovery delay of a vote that another request waits for. */

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ContendedKey;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -18,6 +19,7 @@ import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.concurrency.VoteLedger;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.state.ShardState;
@@ -48,7 +50,7 @@ final class ShardLeader implements LeaderService {
   private final RequestChecker checker;
   private final RetentionService retention;
   private final IdempotencyExpiry idempotencyExpiry;
-  private final RowPreloader preloader;
+  private final LeaderStateTransfer stateTransfer;
   private final Prefetcher prefetcher;
   private final Runnable stopCallback;
 
@@ -63,6 +65,7 @@ final class ShardLeader implements LeaderService {
       ShardInfo shard,
       ShardState store,
       ShardStateMachine stateMachine,
+      KeyTable keys,
       Proposer proposer,
       Runnable stopCallback) {
     this.stateMachine = stateMachine;
@@ -75,8 +78,6 @@ final class ShardLeader implements LeaderService {
         new CommandLog(
             context.getProposalScheduler(), proposer, store, stateMachine.getLastCommandIndex());
     this.bounds = new VersionBounds(context, log, settings, stateMachine);
-    KeyTable keys =
-        new KeyTable(store, context.getRowCache(), settings.maxCachedValueBytes(), maxVersion);
     AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
     EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
@@ -119,22 +120,27 @@ final class ShardLeader implements LeaderService {
     idempotencyExpiry =
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
-    preloader = new RowPreloader(context, term, settings, store, context.getRowCache(), keys);
+    stateTransfer = new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents);
     prefetcher = new Prefetcher(keys, ranges, attempts, intents);
   }
 
-  void startTerm() {
-    ledger.restoreState(stateMachine, this::startServing);
+  void startTerm(@Nullable LeaderState inheritedState) {
+    if (inheritedState != null) {
+      stateTransfer.importReadVersions(inheritedState.readVersions());
+    }
+    ledger.restoreState(stateMachine, () -> startServing(inheritedState));
   }
 
-  private void startServing() {
+  private void startServing(@Nullable LeaderState inheritedState) {
     if (term.hasEnded()) {
       return;
     }
-    recovery.resolveInheritedVotes();
+    recovery.watchInheritedVotes(inheritedState == null ? List.of() : inheritedState.votes());
+    if (inheritedState != null) {
+      stateTransfer.importIntents(inheritedState);
+    }
     retention.logBounds();
     idempotencyExpiry.scheduleFirstPass();
-    preloader.schedulePreload();
     List<Runnable> requests = Objects.requireNonNull(deferredRequests);
     deferredRequests = null;
     requests.forEach(Runnable::run);
@@ -259,6 +265,21 @@ final class ShardLeader implements LeaderService {
   @Override
   public long getMaxUndecidedMillis() {
     return diagnostics.getMaxUndecidedMillis();
+  }
+
+  @Override
+  public void flushCommands() {
+    // Each transfer would otherwise extend the retention periods by up to a maintenance interval.
+    retentionClock.logElapsedTime();
+    log.proposeOpenBatch();
+  }
+
+  @Override
+  public @Nullable LeaderState exportState() {
+    if (!term.hasEnded()) {
+      throw new InvariantViolationError("a serving leader exports its read versions");
+    }
+    return deferredRequests == null ? stateTransfer.exportState() : null;
   }
 
   @Override
