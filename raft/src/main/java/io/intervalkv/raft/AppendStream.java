@@ -58,6 +58,10 @@ final class AppendStream {
     return matchIndex;
   }
 
+  boolean hasSentAllEntries() {
+    return !isProbing && nextIndex > entries.getLastIndex();
+  }
+
   boolean isSendingSnapshot() {
     return isSendingSnapshot;
   }

@@ -50,6 +50,14 @@ final class Election {
     }
   }
 
+  void recordAdvanceVote(int senderId, RaftMessage.AdvanceVote vote) {
+    if (!new LogPosition(request.lastIndex(), request.lastTerm()).isBehind(vote.lastPosition())) {
+      recordResponse(
+          senderId,
+          new VoteResponse(vote.term(), vote.credential(), vote.candidateToken(), false, true));
+    }
+  }
+
   boolean isWon() {
     return hasTrustedMajority() || context.quorumRules.isUnanimous(supporters);
   }

@@ -50,8 +50,9 @@ final class ElectionTimer {
    * Returns whether pre-votes must be refused. Half of the timeout applies, since members measure
    * different timeouts and the first to expire should not be refused after a real failure.
    */
-  boolean isLeaderAlive() {
+  boolean isOtherLeaderAlive(int candidateId) {
     return leaderId != 0
+        && leaderId != candidateId
         && !context.host.isSuspected(leaderId)
         && !context.host.isDelayed(leaderId)
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;

@@ -29,15 +29,20 @@ final class Leader {
   /** The no-op that must be applied before the host is told that the leader is ready. */
   private long readyIndex;
 
+  /** The entry before {@link #readyIndex}. */
+  private LogPosition inheritedPosition;
+
   private boolean isReady;
   private @Nullable FollowerProgress transferTarget;
   private long transferDeadlineNanos;
+  private boolean isTargetConfirmed;
   private boolean isTimeoutNowSent;
 
   /** The first entry of the term admits the recovering processes that voted in {@code election}. */
   Leader(ReplicaContext context, Election election) {
     this.context = context;
     this.log = context.log;
+    inheritedPosition = log.getLastPosition();
     updateFollowers();
     isUnanimityRequired = !election.hasTrustedMajority();
     Membership membership = log.getMembership();
@@ -61,6 +66,10 @@ final class Leader {
   boolean updateReadiness() {
     isReady = transferTarget == null && log.getAppliedIndex() >= readyIndex;
     return isReady;
+  }
+
+  LogPosition getInheritedPosition() {
+    return inheritedPosition;
   }
 
   boolean isAcceptingProposals() {
@@ -88,12 +97,17 @@ final class Leader {
     return index;
   }
 
-  boolean startTransfer(int targetId) {
+  boolean canStartTransfer(int targetId) {
     FollowerProgress target = findFollower(targetId);
-    if (transferTarget != null || target == null || !isEligibleSuccessor(target)) {
+    return transferTarget == null && target != null && isEligibleSuccessor(target);
+  }
+
+  boolean startTransfer(int targetId, boolean isConfirmed) {
+    if (!canStartTransfer(targetId)) {
       return false;
     }
-    transferTarget = target;
+    transferTarget = findFollower(targetId);
+    isTargetConfirmed = isConfirmed;
     isTimeoutNowSent = false;
     transferDeadlineNanos =
         context.clockNanos
@@ -102,11 +116,28 @@ final class Leader {
     return true;
   }
 
+  /** Returns the process of a confirmed target, once that has been sent its {@link TimeoutNow}. */
+  @Nullable Admission findConfirmedSuccessor() {
+    return transferTarget != null && isTargetConfirmed && isTimeoutNowSent
+        ? log.getMembership().findAdmission(transferTarget.memberId)
+        : null;
+  }
+
+  /**
+   * Returns whether a message that is sent now reaches {@code follower} soon, after all entries.
+   */
+  private boolean isLogAboutToArrive(FollowerProgress follower) {
+    return follower.stream.hasSentAllEntries()
+        && log.countBytesAfter(follower.stream.getMatchIndex())
+            <= context.settings.maxAppendBytes();
+  }
+
   /** Aborts an expired transfer. The new no-op separates earlier proposals from later ones. */
   void expireTransfer() {
     if (transferTarget != null && context.clockNanos >= transferDeadlineNanos) {
       transferTarget = null;
       isReady = false;
+      inheritedPosition = log.getLastPosition();
       readyIndex = appendNoOp();
     }
   }
@@ -153,7 +184,9 @@ final class Leader {
     }
     if (transferTarget != null
         && !isTimeoutNowSent
-        && transferTarget.getQuorumIndex() == log.getLastIndex()) {
+        && (isTargetConfirmed
+            ? isLogAboutToArrive(transferTarget)
+            : transferTarget.getQuorumIndex() == log.getLastIndex())) {
       isTimeoutNowSent = true;
       context.host.sendMessage(transferTarget.memberId, new TimeoutNow(context.getTerm()));
     }

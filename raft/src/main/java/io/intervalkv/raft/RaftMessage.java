@@ -11,11 +11,13 @@ import java.util.List;
 public sealed interface RaftMessage {
   long term();
 
-  /** Returns whether the message detects failures or elects, and must not queue behind entries. */
+  /** Returns whether the message must not queue behind entries. Those of a transfer must. */
   default boolean isControl() {
     return !(this instanceof AppendRequest
         || this instanceof AppendResponse
-        || this instanceof AppendRejection);
+        || this instanceof AppendRejection
+        || this instanceof TimeoutNow
+        || this instanceof AdvanceVote);
   }
 
   /**
@@ -103,4 +105,15 @@ public sealed interface RaftMessage {
 
   /** Tells the target of a leadership transfer to start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
+
+  /**
+   * The vote of the previous term's leader for the target of its transfer, which saves the round
+   * trip of a {@link VoteRequest}. The candidate compares the logs in place of the voter.
+   *
+   * @param candidateToken that of the target's admitted process
+   * @param lastPosition the end of the voter's log
+   */
+  record AdvanceVote(
+      long term, Credential credential, long candidateToken, LogPosition lastPosition)
+      implements RaftMessage {}
 }

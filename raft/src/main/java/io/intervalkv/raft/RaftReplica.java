@@ -124,8 +124,35 @@ public final class RaftReplica {
    *     target is a responsive voter that has nearly caught up
    */
   public boolean transferLeadership(int targetId) {
+    return transferLeadership(targetId, false);
+  }
+
+  /**
+   * Like {@link #transferLeadership(int)}.
+   *
+   * @param isTargetConfirmed whether the target has just agreed. This replica then steps down at
+   *     once and sends a {@link RaftMessage.AdvanceVote}, so a failed transfer needs an election.
+   */
+  public boolean transferLeadership(int targetId, boolean isTargetConfirmed) {
     Leader leader = roles.getLeader();
-    return leader != null && leader.startTransfer(targetId);
+    return leader != null && leader.startTransfer(targetId, isTargetConfirmed);
+  }
+
+  /**
+   * Returns whether this replica leads the term after that of {@code position}, and the first entry
+   * of its present {@link RaftHost#onLeaderReady} period follows {@code position} directly.
+   */
+  public boolean isDirectSuccessor(LogPosition position) {
+    Leader leader = roles.getLeader();
+    return leader != null
+        && context.getTerm() == position.term() + 1
+        && leader.getInheritedPosition().equals(position);
+  }
+
+  /** Returns whether {@link #transferLeadership} would start a transfer now. */
+  public boolean canTransferLeadership(int targetId) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.canStartTransfer(targetId);
   }
 
   /** Offers committed entries again, in a deferred task, after the host has declined one. */

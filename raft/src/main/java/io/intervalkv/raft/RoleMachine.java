@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>pre-candidate to candidate to leader, each with a quorum;
  *   <li>follower to candidate, on {@link TimeoutNow};
  *   <li>any role to follower, on a higher term or on contact with the leader;
- *   <li>leader to follower, without a quorum or after its own removal.
+ *   <li>leader to follower, without a quorum, after its own removal or in a transfer.
  * </ul>
  */
 final class RoleMachine {
@@ -85,6 +85,10 @@ final class RoleMachine {
   void flushMessages() {
     if (leader != null) {
       leader.flushReplication();
+      Admission successor = leader.findConfirmedSuccessor();
+      if (successor != null) {
+        voteInAdvance(successor);
+      }
     } else if (follower != null) {
       follower.flushAcknowledgement();
     }
@@ -105,6 +109,12 @@ final class RoleMachine {
       case VoteResponse response -> {
         if (election != null) {
           election.recordResponse(senderId, response);
+          concludeElection();
+        }
+      }
+      case RaftMessage.AdvanceVote vote -> {
+        if (election != null) {
+          election.recordAdvanceVote(senderId, vote);
           concludeElection();
         }
       }
@@ -149,6 +159,19 @@ final class RoleMachine {
     }
     leader = null;
     election = null;
+  }
+
+  private void voteInAdvance(Admission successor) {
+    enterTerm(context.getTerm() + 1, successor.memberId());
+    // If the successor fails now, it is replaced as quickly as a leader.
+    electionTimer.recordLeaderContact(successor.memberId());
+    context.sendAfterDurable(
+        successor.memberId(),
+        new RaftMessage.AdvanceVote(
+            context.getTerm(),
+            context.admission.getCredential(),
+            successor.token(),
+            context.log.getLastPosition()));
   }
 
   private static boolean isProspectiveTerm(RaftMessage message) {
@@ -217,7 +240,9 @@ final class RoleMachine {
     hasRefusedCandidate |= !isLogCurrent;
     boolean isVoteAvailable =
         request.isPreVote()
-            ? request.term() > context.getTerm() && leader == null && !electionTimer.isLeaderAlive()
+            ? request.term() > context.getTerm()
+                && leader == null
+                && !electionTimer.isOtherLeaderAlive(candidateId)
             : follower == null && !context.termState.hasVoted();
     if (request.lastTerm() < context.termState.getVoteFloorTerm()
         || !isLogCurrent

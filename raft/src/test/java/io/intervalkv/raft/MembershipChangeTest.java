@@ -70,7 +70,7 @@ class MembershipChangeTest {
   @Test
   void refusesChangeBeforeEntryOfOwnTermIsCommitted() {
     SimulatedMember successor = cluster.listOtherMembers(leader).getFirst();
-    cluster.dropFilter = envelope -> !envelope.message().isControl();
+    cluster.dropFilter = envelope -> envelope.message() instanceof RaftMessage.AppendRequest;
     leader.replica.transferLeadership(successor.id);
     cluster.waitUntil(() -> successor.replica.getRole() == RaftRole.LEADER);
     assertThat(successor.replica.changeMembership(WITH_LEARNER)).isEqualTo(RaftReplica.REFUSED);

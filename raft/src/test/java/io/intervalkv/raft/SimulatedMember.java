@@ -91,6 +91,11 @@ final class SimulatedMember implements RaftHost {
           disk.hardState.term() == vote.term() && disk.hardState.votedFor() == memberId,
           "sent non-durable vote in term",
           vote.term());
+    } else if (message instanceof RaftMessage.AdvanceVote vote) {
+      requireTrue(
+          disk.hardState.term() == vote.term() && disk.hardState.votedFor() == memberId,
+          "sent non-durable advance vote in term",
+          vote.term());
     }
     cluster.sendMessage(new SimulatedCluster.Envelope(id, memberId, message));
   }

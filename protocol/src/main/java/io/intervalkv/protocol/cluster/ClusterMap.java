@@ -196,4 +196,13 @@ public final class ClusterMap implements Encodable {
       throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
     }
   }
+
+  /** Returns whether, by their addresses, no two replicas of {@code shard} share a machine. */
+  public boolean hasSeparateMachines(ShardInfo shard) {
+    return shard.replicas().stream()
+            .map(endpoint -> getHost(endpoint).address().getMachineName())
+            .distinct()
+            .count()
+        == shard.replicas().size();
+  }
 }

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /** A host name or IP address, and a TCP port. */
 public record NodeAddress(String host, int port) implements Encodable {
@@ -48,5 +49,11 @@ public record NodeAddress(String host, int port) implements Encodable {
   @Override
   public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+
+  /** Returns the host in a form that is equal for all loopback addresses. It resolves no name. */
+  String getMachineName() {
+    String name = host.toLowerCase(Locale.ROOT);
+    return name.startsWith("127.") || name.equals("::1") ? "localhost" : name;
   }
 }

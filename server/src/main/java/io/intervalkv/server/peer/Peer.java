@@ -45,7 +45,6 @@ public final class Peer {
   private long lastReplicationPingSentNanos;
   private long nextKeepaliveNanos;
   private long peakDelayNanos;
-  private long nextTransferNanos;
   private boolean isReachable;
   private String lastRefusal = "";
 
@@ -177,15 +176,6 @@ public final class Peer {
   /** Returns the peer's {@link LoopHealth#getPeakDelayNanos}. */
   public long getPeakDelayNanos() {
     return peakDelayNanos;
-  }
-
-  /** Returns true at most once per election timeout, which spaces out planned transfers. */
-  public boolean tryReserveTransfer(long nowNanos) {
-    if (nowNanos < nextTransferNanos) {
-      return false;
-    }
-    nextTransferNanos = nowNanos + detector.getElectionTimeoutNanos();
-    return true;
   }
 
   boolean isReplicationThrottled() {

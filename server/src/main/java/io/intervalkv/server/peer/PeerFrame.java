@@ -1,5 +1,6 @@
 package io.intervalkv.server.peer;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -7,6 +8,7 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.storage.state.SnapshotChunk;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.util.List;
@@ -119,6 +121,47 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /**
+   * Announces a transfer of leadership to its target, in each tick until the transfer starts.
+   *
+   * @param minAppliedIndex the target must have applied this index to answer {@link TransferAck}
+   * @param keys those that requests have used since the previous notice
+   */
+  record TransferNotice(int shardId, long minAppliedIndex, List<Key> keys) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(6);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(minAppliedIndex);
+      writer.writeList(keys);
+    }
+  }
+
+  /** Reports that the sender could lead now. */
+  record TransferAck(int shardId, boolean isCacheWarm) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(7);
+      writer.writeVarLong(shardId);
+      writer.writeBoolean(isCacheWarm);
+    }
+  }
+
+  /**
+   * Carries the memory of a leader that has stopped serving, with its log ending at {@code
+   * lastPosition}. It is valid only for the direct successor of that position.
+   */
+  record Handover(int shardId, LogPosition lastPosition, LeaderState state) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(8);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(lastPosition.index());
+      writer.writeVarLong(lastPosition.term());
+      state.encode(writer);
+    }
+  }
+
   /** A frame of the check for old disks. It travels on the control connection. */
   sealed interface DiskFrame extends PeerFrame {}
 
@@ -206,6 +249,15 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarLong(),
                   reader.readEnum(SnapshotAck.Status.values()),
                   reader.readVarInt());
+          case 6 ->
+              new TransferNotice(
+                  reader.readVarInt(), reader.readVarLong(), reader.readList(Key::decode));
+          case 7 -> new TransferAck(reader.readVarInt(), reader.readBoolean());
+          case 8 ->
+              new Handover(
+                  reader.readVarInt(),
+                  new LogPosition(reader.readVarLong(), reader.readVarLong()),
+                  LeaderState.decode(reader));
           case 16 -> new DiskPosition(DurablePosition.decode(reader));
           case 17 -> new DiskQuery(reader.readLong());
           case 18 ->

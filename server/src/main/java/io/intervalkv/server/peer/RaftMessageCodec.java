@@ -5,6 +5,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftMessage.AppendRejection;
@@ -81,6 +82,13 @@ final class RaftMessageCodec {
         writer.writeBoolean(response.isGranted());
       }
       case TimeoutNow _ -> writeHeader(7, message, writer);
+      case RaftMessage.AdvanceVote vote -> {
+        writeHeader(8, message, writer);
+        encodeCredential(vote.credential(), writer);
+        writer.writeLong(vote.candidateToken());
+        writer.writeVarLong(vote.lastPosition().index());
+        writer.writeVarLong(vote.lastPosition().term());
+      }
     }
   }
 
@@ -129,6 +137,12 @@ final class RaftMessageCodec {
               reader.readBoolean(),
               reader.readBoolean());
       case 7 -> new TimeoutNow(term);
+      case 8 ->
+          new RaftMessage.AdvanceVote(
+              term,
+              decodeCredential(reader),
+              reader.readLong(),
+              new LogPosition(reader.readVarLong(), reader.readVarLong()));
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
   }

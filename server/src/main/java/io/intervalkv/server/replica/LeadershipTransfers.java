@@ -19,6 +19,7 @@ final class LeadershipTransfers {
   private final RaftReplica raft;
   private final MemberPeers peers;
   private final RequestGate gate;
+  private final TransferSource transfers;
   private final LoopHealth health;
   private final Duration leaderReturnDelay;
   private final SlowLeaderTransfer slowLeaderTransfer;
@@ -29,14 +30,16 @@ final class LeadershipTransfers {
       RaftReplica raft,
       MemberPeers peers,
       RequestGate gate,
+      TransferSource transfers,
       Duration leaderReturnDelay) {
+    this.transfers = transfers;
     this.environment = environment;
     this.raft = raft;
     this.peers = peers;
     this.gate = gate;
     this.health = environment.getPeerMonitor().getHealth();
     this.leaderReturnDelay = leaderReturnDelay;
-    this.slowLeaderTransfer = new SlowLeaderTransfer(raft, peers, health);
+    this.slowLeaderTransfer = new SlowLeaderTransfer(raft, peers, transfers, health);
   }
 
   /** Keeps the observations and the backoff unless {@code map} changes the preferred members. */
@@ -60,6 +63,7 @@ final class LeadershipTransfers {
   /** Called on each tick. See {@link SlowLeaderTransfer}. */
   void transferFromSlowLeader(int shardId, int successionOffset, long nowNanos) {
     if (raft.getRole() != RaftRole.LEADER) {
+      transfers.cancelPreparation();
       return;
     }
     int successorId = slowLeaderTransfer.startTransferIfSlow(successionOffset, nowNanos);
@@ -69,17 +73,23 @@ final class LeadershipTransfers {
           "Shard {} moves its leadership to {}, because this node is slow or stopping",
           shardId,
           peers.getPeer(successorId));
-      gate.stopService(successorId);
     }
   }
 
   /** Called on each tick. See {@link PreferredLeaderTransfer}. */
   void transferToPreferredLeader(long nowNanos) {
+    if (health.isDraining()) {
+      return;
+    }
     for (PreferredLeaderTransfer transfer : preferredLeaderTransfers) {
-      if (gate.isServing() && transfer.startTransferIfDue(nowNanos)) {
-        environment.countEvent("leadership_transfers");
-        gate.stopService(transfer.getPreferredId());
+      if (gate.isServing() && transfer.isTransferDue(nowNanos)) {
+        if (transfers.advancePlannedTransfer(transfer.getPreferredId(), true, nowNanos)) {
+          transfer.recordTransfer(nowNanos);
+          environment.countEvent("leadership_transfers");
+        }
+        return;
       }
     }
+    transfers.cancelPreparation();
   }
 }

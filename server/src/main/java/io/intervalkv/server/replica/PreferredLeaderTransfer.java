@@ -70,8 +70,8 @@ final class PreferredLeaderTransfer {
     checkedCommitIndex = raft.getCommitIndex();
   }
 
-  /** Called on each tick of a serving leader. Returns whether it has started a transfer. */
-  boolean startTransferIfDue(long nowNanos) {
+  /** Called on each tick of a serving leader. */
+  boolean isTransferDue(long nowNanos) {
     if (preferredId == raft.getMemberId()) {
       return false;
     }
@@ -83,7 +83,7 @@ final class PreferredLeaderTransfer {
       return false;
     }
     if (nowNanos < nextCheckNanos) {
-      return false;
+      return healthyNanos >= minHealthyNanos << backoffExponent;
     }
     // The ticks of an idle loop can be later than a check is due.
     long elapsedNanos = CHECK_INTERVAL_NANOS + (healthyNanos == 0 ? 0 : nowNanos - nextCheckNanos);
@@ -94,16 +94,13 @@ final class PreferredLeaderTransfer {
     if (nowNanos - lastTransferNanos > BACKOFF_RESET_NANOS) {
       backoffExponent = 0;
     }
-    if (!isHealthy
-        || healthyNanos < minHealthyNanos << backoffExponent
-        || !preferred.tryReserveTransfer(nowNanos)
-        || !raft.transferLeadership(preferredId)) {
-      return false;
-    }
+    return healthyNanos >= minHealthyNanos << backoffExponent;
+  }
+
+  void recordTransfer(long nowNanos) {
     // If this replica leads again soon, the preferred leader could not keep the leadership.
     lastTransferNanos = nowNanos;
     backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
-    return true;
   }
 
   private boolean isPreferredAndCaughtUp(FollowerStatus status) {

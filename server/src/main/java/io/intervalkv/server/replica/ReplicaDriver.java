@@ -69,6 +69,8 @@ public final class ReplicaDriver implements RequestTarget {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final ReplicaMover mover;
+  private final TransferSource transferSource;
+  private final TransferTarget transferTarget;
   private final LeadershipTransfers leadershipTransfers;
   private final ChecksumService checksums;
 
@@ -116,14 +118,21 @@ public final class ReplicaDriver implements RequestTarget {
     elections = new ElectionPolicy(raft, peers, settings.failureDetection());
     environment.getRestartCheck().addReplica(shardId, raft);
     tickTimer = environment.getPeerMonitor().getTickTimer();
-    gate = new RequestGate(environment, raft, peers);
+    transferTarget = new TransferTarget(raft);
+    gate = new RequestGate(environment, raft, peers, transferTarget);
+    transferSource = new TransferSource(shardId, raft, peers, gate);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
     leadershipTransfers =
         new LeadershipTransfers(
-            environment, raft, peers, gate, settings.failureDetection().leaderReturnDelay());
-    mover = new ReplicaMover(environment, raft, peers);
+            environment,
+            raft,
+            peers,
+            gate,
+            transferSource,
+            settings.failureDetection().leaderReturnDelay());
+    mover = new ReplicaMover(environment, raft, peers, transferSource);
     checksums = new ChecksumService(raft, state);
     isDamaged = recovered.isDamaged();
     state.setDamageListener(new StateListener());
@@ -135,6 +144,7 @@ public final class ReplicaDriver implements RequestTarget {
     ClusterMap map = environment.getClusterMap();
     shard = map.getShard(shard.shardId());
     elections.applyMap(map, shard);
+    transferTarget.applyMap(map, shard);
     leadershipTransfers.applyMap(map, shard);
   }
 
@@ -143,6 +153,7 @@ public final class ReplicaDriver implements RequestTarget {
     isClosed = true;
     raft.close();
     gate.close();
+    stateMachine.setStandby(false);
     snapshotReceiver.close();
     snapshotSender.cancelTransfers();
     environment.getRestartCheck().removeReplica(shard.shardId());
@@ -156,14 +167,13 @@ public final class ReplicaDriver implements RequestTarget {
     elections.tick(nowNanos);
     raft.tick(nowNanos);
     recordProgress(nowNanos);
+    transferTarget.tick(nowNanos);
+    updateStandby();
     startServiceIfReady();
     leadershipTransfers.transferFromSlowLeader(
         shard.shardId(), elections.getSuccessionOffset(), nowNanos);
     if (gate.isServing()) {
-      int successorId = mover.advanceMove(shard, nowNanos);
-      if (successorId != Endpoints.NONE) {
-        gate.stopService(successorId);
-      }
+      mover.advanceMove(shard, nowNanos);
     }
     leadershipTransfers.transferToPreferredLeader(nowNanos);
     gate.expireHeldRequests(nowNanos);
@@ -172,6 +182,10 @@ public final class ReplicaDriver implements RequestTarget {
     if (!isSteady()) {
       tickTimer.recordActivity();
     }
+  }
+
+  private void updateStandby() {
+    stateMachine.setStandby(transferTarget.isStandby());
   }
 
   private void recordProgress(long nowNanos) {
@@ -185,6 +199,7 @@ public final class ReplicaDriver implements RequestTarget {
     int leaderId = raft.getLeaderId();
     if (leaderId == Endpoints.NONE
         || shard.move() != null
+        || transferSource.isPreparing()
         || raft.getAppliedIndex() < raft.getCommitIndex()) {
       return false;
     }
@@ -205,9 +220,16 @@ public final class ReplicaDriver implements RequestTarget {
           when ReplicaMover.isVoteRequestObsolete(shard, raft.getMemberId(), raftFrame.message()) ->
           environment.countEvent("obsolete_vote_requests");
       case PeerFrame.RaftFrame raftFrame -> elections.deliverMessage(sender, raftFrame.message());
-      case PeerFrame.SnapshotOffer offer -> snapshotReceiver.handleOffer(sender, offer);
+      case PeerFrame.SnapshotOffer offer -> {
+        snapshotReceiver.handleOffer(sender, offer);
+        updateStandby();
+      }
       case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);
       case PeerFrame.SnapshotAck ack -> snapshotSender.handleAck(sender, ack);
+      case PeerFrame.TransferNotice notice ->
+          transferTarget.handleNotice(sender, notice, stateMachine, loop.getMonotonicNanos());
+      case PeerFrame.TransferAck ack -> transferSource.handleAck(sender, ack);
+      case PeerFrame.Handover handover -> transferTarget.handleHandover(handover);
     }
   }
 
@@ -227,6 +249,7 @@ public final class ReplicaDriver implements RequestTarget {
     } else if (request.getFrame().request() instanceof Request.GetChecksum) {
       checksums.handleRequest(request);
     } else {
+      transferSource.observeRequest(request.getFrame().request());
       gate.handleRequest(request);
     }
   }
@@ -236,9 +259,9 @@ public final class ReplicaDriver implements RequestTarget {
     gate.handleConnectionClosed(connectionId);
   }
 
-  /** Returns whether this replica leads without serving, as it does during a transfer. */
+  /** Returns whether this replica prepares a transfer, or leads without serving. */
   public boolean isChangingLeader() {
-    return raft.getRole() == RaftRole.LEADER && !gate.isServing();
+    return raft.getRole() == RaftRole.LEADER && (!gate.isServing() || transferSource.isPreparing());
   }
 
   public boolean isServing() {
@@ -321,6 +344,7 @@ public final class ReplicaDriver implements RequestTarget {
       raft.suspendStateMachine();
       isServicePending = false;
       gate.stopService(Endpoints.NONE);
+      updateStandby();
       tickTimer.recordActivity();
     }
 

@@ -46,6 +46,7 @@ final class ReplicaMover {
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
+  private final TransferSource transfers;
   private final MetadataReporter reporter;
 
   /** An entry that was appended after the target had left recovery mode, or 0. */
@@ -55,36 +56,35 @@ final class ReplicaMover {
   private long nextTransferNanos = Long.MIN_VALUE;
   private int transferCount;
 
-  ReplicaMover(ReplicaEnvironment environment, RaftReplica raft, MemberPeers peers) {
+  ReplicaMover(
+      ReplicaEnvironment environment,
+      RaftReplica raft,
+      MemberPeers peers,
+      TransferSource transfers) {
+    this.transfers = transfers;
     this.environment = environment;
     this.raft = raft;
     this.peers = peers;
     this.reporter = new MetadataReporter(environment);
   }
 
-  /**
-   * Called on each tick of a serving leader.
-   *
-   * @return the target of the leadership transfer that has started, or {@link Endpoints#NONE}
-   */
-  int advanceMove(ShardInfo shard, long nowNanos) {
+  /** Called on each tick of a serving leader. */
+  void advanceMove(ShardInfo shard, long nowNanos) {
     Membership membership = raft.getMembership();
     ReplicaMove move = shard.move();
     if (move != null && findReadyFollower(move.target()) == null) {
       markerIndex = 0;
     }
     if (!raft.isMembershipCommitted()) {
-      return Endpoints.NONE;
+      return;
     }
     if (membership.leavingId() == raft.getMemberId()) {
-      return transferLeadership(shard, nowNanos);
-    }
-    if (membership.isJoint()) {
+      transferLeadership(shard, nowNanos);
+    } else if (membership.isJoint()) {
       changeMembership(membership.finishReplacement(), "move_joint_exits");
     } else if (move != null && membership.generation() <= shard.generation()) {
       advanceLearner(shard, move, membership, nowNanos);
     }
-    return Endpoints.NONE;
   }
 
   /**
@@ -180,9 +180,9 @@ final class ReplicaMover {
   }
 
   /** Tries the future preferred leader first, and after a failed transfer the next voter. */
-  private int transferLeadership(ShardInfo shard, long nowNanos) {
+  private void transferLeadership(ShardInfo shard, long nowNanos) {
     if (nowNanos < nextTransferNanos) {
-      return Endpoints.NONE;
+      return;
     }
     List<Integer> successorIds =
         Stream.concat(shard.listPlannedReplicas().stream(), raft.getMembership().voters().stream())
@@ -195,16 +195,15 @@ final class ReplicaMover {
       Peer peer = peers.getPeer(successorId);
       if (peer.isResponsive()
           && !peer.getDetector().isLate()
-          && raft.transferLeadership(successorId)) {
+          && transfers.startImmediateTransfer(successorId)) {
         transferCount++;
         nextTransferNanos =
             nowNanos
                 + TRANSFER_INTERVAL_TIMEOUT_COUNT * peer.getDetector().getElectionTimeoutNanos();
         environment.countEvent("move_leader_transfers");
-        return successorId;
+        return;
       }
     }
-    return Endpoints.NONE;
   }
 
   private boolean avoidsLeadership(int memberId) {

@@ -6,11 +6,13 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
@@ -36,6 +38,7 @@ final class RequestGate {
   private final LoopContext context;
   private final RaftReplica raft;
   private final MemberPeers peers;
+  private final TransferTarget transferTarget;
   private final IntrusiveList<InboundRequest> unansweredRequests = new IntrusiveList<>();
   private final IntrusiveList<InboundRequest> heldRequests = new IntrusiveList<>();
   private @Nullable LeaderService service;
@@ -48,7 +51,9 @@ final class RequestGate {
   /** The target of the last leadership transfer, until its result is known. */
   private int successorId;
 
-  RequestGate(LoopContext context, RaftReplica raft, MemberPeers peers) {
+  RequestGate(
+      LoopContext context, RaftReplica raft, MemberPeers peers, TransferTarget transferTarget) {
+    this.transferTarget = transferTarget;
     this.context = context;
     this.raft = raft;
     this.peers = peers;
@@ -56,6 +61,10 @@ final class RequestGate {
 
   boolean isServing() {
     return service != null;
+  }
+
+  @Nullable LeaderService getService() {
+    return service;
   }
 
   long getMaxUndecidedMillis() {
@@ -80,6 +89,14 @@ final class RequestGate {
     } else if (isRelayRequired(request)) {
       context.countEvent("relayed_requests");
       forwardRequest(request, raft.getLeaderId());
+    } else if (transferTarget.isTransferExpected() && heldRequests.getSize() < MAX_HELD_COUNT) {
+      // A redirected request can overtake the transfer, but not by more than a round trip.
+      if (heldRequests.isEmpty()) {
+        EventLoop loop = context.getEventLoop();
+        loop.schedule(
+            context.getRoundTripNanos(), () -> expireHeldRequests(loop.getMonotonicNanos()));
+      }
+      holdRequest(request);
     } else {
       redirectRequest(request);
     }
@@ -93,13 +110,20 @@ final class RequestGate {
 
   void startService(StateMachine stateMachine) {
     long generation = serviceGeneration;
+    Proposer proposer =
+        payload -> {
+          long index =
+              generation == serviceGeneration ? raft.propose(payload) : RaftReplica.REFUSED;
+          return index == RaftReplica.REFUSED ? Proposer.REFUSED : index;
+        };
+    LeaderState inheritedState = transferTarget.takeInheritedState();
+    if (inheritedState != null) {
+      context.countEvent("leader_states_inherited");
+    }
     LeaderService startedService =
-        stateMachine.startLeading(
-            payload -> {
-              long index =
-                  generation == serviceGeneration ? raft.propose(payload) : RaftReplica.REFUSED;
-              return index == RaftReplica.REFUSED ? Proposer.REFUSED : index;
-            });
+        inheritedState == null
+            ? stateMachine.startLeading(proposer)
+            : stateMachine.startLeading(proposer, inheritedState);
     service = startedService;
     successorId = Endpoints.NONE;
     for (InboundRequest request; (request = heldRequests.pollFirst()) != null; ) {

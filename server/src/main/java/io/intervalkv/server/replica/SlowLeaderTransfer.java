@@ -18,13 +18,16 @@ final class SlowLeaderTransfer {
 
   private final RaftReplica raft;
   private final MemberPeers peers;
+  private final TransferSource transfers;
   private final LoopHealth health;
 
   private long nextTransferNanos;
   private long lastTickCommitIndex;
   private int recentTransferCount;
 
-  SlowLeaderTransfer(RaftReplica raft, MemberPeers peers, LoopHealth health) {
+  SlowLeaderTransfer(
+      RaftReplica raft, MemberPeers peers, TransferSource transfers, LoopHealth health) {
+    this.transfers = transfers;
     this.raft = raft;
     this.peers = peers;
     this.health = health;
@@ -55,13 +58,19 @@ final class SlowLeaderTransfer {
           && peer.isResponsive()
           && !peer.getDetector().isLate()
           && health.isMuchSlower(peer.getPeakDelayNanos())
-          && raft.transferLeadership(memberId)) {
+          && raft.canTransferLeadership(memberId)) {
+        if (!(health.isDraining()
+            ? transfers.advancePlannedTransfer(memberId, false, nowNanos)
+            : transfers.startImmediateTransfer(memberId))) {
+          return Endpoints.NONE;
+        }
         nextTransferNanos =
             nowNanos
                 + (MIN_INTERVAL_NANOS << Math.min(recentTransferCount++, MAX_BACKOFF_EXPONENT));
         return memberId;
       }
     }
+    transfers.cancelPreparation();
     return Endpoints.NONE;
   }
 }

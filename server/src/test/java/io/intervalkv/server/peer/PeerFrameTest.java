@@ -3,8 +3,11 @@ package io.intervalkv.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.raft.Admission;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.Credential;
@@ -12,6 +15,8 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.statemachine.LeaderState;
+import io.intervalkv.server.statemachine.ReadVersions;
 import io.intervalkv.storage.state.SnapshotChunk;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.util.ArrayList;
@@ -38,6 +43,7 @@ class PeerFrameTest {
             new RaftMessage.HeartbeatResponse(5, recovering, 300, true, false),
             new RaftMessage.VoteRequest(6, -7, 2, 302, 5, true),
             new RaftMessage.VoteResponse(6, admitted, -7, false, true),
+            new RaftMessage.AdvanceVote(6, admitted, -7, new LogPosition(302, 5)),
             new RaftMessage.TimeoutNow(5))) {
       frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), message));
     }
@@ -67,6 +73,20 @@ class PeerFrameTest {
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
     frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
     frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));
+    Key key = Key.of("key");
+    IntentClaim claim = new IntentClaim(-3, 4, true, IntentClaim.ReadMode.NEVER, false, 5, 6);
+    frames.add(new PeerFrame.TransferNotice(7, 300, List.of(key)));
+    frames.add(new PeerFrame.TransferAck(7, true));
+    frames.add(
+        new PeerFrame.Handover(
+            7,
+            new LogPosition(302, 5),
+            new LeaderState(
+                new ReadVersions(new long[] {9, 8, 8, 1L << 50}, new long[] {0, 3, 0}, 2),
+                11,
+                List.of(new LeaderState.VoteTimeouts(new AttemptId(1, 2, 3), 12, 13)),
+                List.of(new LeaderState.Intents(claim, List.of(key), List.of())),
+                List.of(new LeaderState.Queue(key, 14, 15, List.of(claim))))));
     return frames;
   }
 

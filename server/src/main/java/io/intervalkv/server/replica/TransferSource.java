@@ -1,0 +1,140 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.statemachine.LeaderService;
+import io.intervalkv.server.statemachine.LeaderState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transfers one replica's leadership. A planned transfer is prepared first: the target loads the
+ * keys that are in use, and confirms that it could lead. {@link TransferTarget} is the other side.
+ */
+final class TransferSource {
+  /** Covers the time from the reads of a typical transaction to its commit. */
+  private static final long PREPARATION_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final int MAX_NOTICE_KEY_BYTES = 64 << 10;
+
+  private final int shardId;
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final RequestGate gate;
+  private final Set<Key> recentKeys = new LinkedHashSet<>();
+  private long recentKeyBytes;
+  private int targetId = Endpoints.NONE;
+  private long preparationEndNanos;
+  private long lastCommitIndex;
+
+  /** The target's latest answer since the previous tick. */
+  private PeerFrame.@Nullable TransferAck ack;
+
+  TransferSource(int shardId, RaftReplica raft, MemberPeers peers, RequestGate gate) {
+    this.shardId = shardId;
+    this.raft = raft;
+    this.peers = peers;
+    this.gate = gate;
+  }
+
+  /**
+   * Prepares a transfer to {@code memberId}. Call it in each tick, until it returns true or {@link
+   * #cancelPreparation} is called.
+   *
+   * @return whether the transfer has started
+   */
+  boolean advancePlannedTransfer(int memberId, boolean isWarmCacheRequired, long nowNanos) {
+    if (memberId != targetId) {
+      cancelPreparation();
+      targetId = memberId;
+      preparationEndNanos = nowNanos + PREPARATION_NANOS;
+      lastCommitIndex = raft.getCommitIndex();
+    }
+    if (nowNanos >= preparationEndNanos
+        && ack != null
+        && (ack.isCacheWarm() || !isWarmCacheRequired)
+        && startTransfer(memberId, true)) {
+      return true;
+    }
+    Peer target = peers.getPeer(memberId);
+    if (target.canSendBulkData()) {
+      target.sendFrame(
+          new PeerFrame.TransferNotice(shardId, lastCommitIndex, List.copyOf(recentKeys)));
+    }
+    lastCommitIndex = raft.getCommitIndex();
+    clearNotice();
+    return false;
+  }
+
+  /** Returns whether the transfer has started. It needs no write to this replica's disk. */
+  boolean startImmediateTransfer(int memberId) {
+    return startTransfer(memberId, false);
+  }
+
+  boolean isPreparing() {
+    return targetId != Endpoints.NONE;
+  }
+
+  void cancelPreparation() {
+    targetId = Endpoints.NONE;
+    clearNotice();
+  }
+
+  void handleAck(Peer sender, PeerFrame.TransferAck newAck) {
+    if (sender.getEndpoint() == targetId) {
+      ack = newAck;
+    }
+  }
+
+  void observeRequest(Request request) {
+    if (!isPreparing()) {
+      return;
+    }
+    switch (request) {
+      case Request.Read read -> read.keys().forEach(this::addKey);
+      case Request.Prepare prepare -> prepare.accesses().forEach(access -> addKey(access.key()));
+      default -> {}
+    }
+  }
+
+  private void addKey(Key key) {
+    if (recentKeyBytes < MAX_NOTICE_KEY_BYTES && recentKeys.add(key)) {
+      recentKeyBytes += key.getSizeBytes();
+    }
+  }
+
+  private void clearNotice() {
+    recentKeys.clear();
+    recentKeyBytes = 0;
+    ack = null;
+  }
+
+  private boolean startTransfer(int memberId, boolean isTargetConfirmed) {
+    LeaderService service = gate.getService();
+    if (service != null && raft.canTransferLeadership(memberId)) {
+      service.flushCommands();
+    }
+    if (!raft.transferLeadership(memberId, isTargetConfirmed)) {
+      return false;
+    }
+    if (service != null) {
+      // A read that is served after the export would have no promise on the successor.
+      gate.stopService(memberId);
+      LeaderState state = service.exportState();
+      if (state != null) {
+        peers
+            .getPeer(memberId)
+            .sendFrame(new PeerFrame.Handover(shardId, raft.getLastPosition(), state));
+      }
+    }
+    cancelPreparation();
+    return true;
+  }
+}
