@@ -8,6 +8,8 @@ final class HeadCursor {
   /** A seek costs about as much as this many steps. */
   private static final int MAX_STEP_COUNT = 8;
 
+  private static final int STEP_RETRY_PERIOD = 16;
+
   private final EngineCursor cursor;
   private final byte[] startKey;
   private final byte[] endKey;
@@ -16,6 +18,9 @@ final class HeadCursor {
   private byte[] rowKey = {};
   private byte[] entry = {};
   private boolean hasOlderEntry;
+
+  /** The consecutive keys, up to the current one, whose older entries needed a seek. */
+  private int seekCount;
 
   /** The row key at {@link #cursor}, which belongs to the next key; null at the end. */
   private byte @Nullable [] nextRowKey;
@@ -39,14 +44,18 @@ final class HeadCursor {
     if (!hasNextKey()) {
       return false;
     }
+    // Adjacent keys tend to have similar counts of entries, so steps would be wasted after a seek.
+    int maxStepCount = seekCount % STEP_RETRY_PERIOD == 0 ? MAX_STEP_COUNT : 1;
     int stepCount = 0;
     for (byte[] currentKey;
         (currentKey = nextRowKey) != null
             && (stepCount == 0 || RowFormat.hasSameUserKey(currentKey, rowKey));
         stepCount++) {
-      if (stepCount == MAX_STEP_COUNT) {
+      if (stepCount == maxStepCount) {
         seekPastKey();
-        break;
+        seekCount++;
+        hasOlderEntry = true;
+        return true;
       }
       // The newest entry of a key has its lowest row key.
       if (isReverse || stepCount == 0) {
@@ -55,6 +64,7 @@ final class HeadCursor {
       }
       readPosition(isReverse ? cursor.previous() : cursor.next());
     }
+    seekCount = 0;
     hasOlderEntry = stepCount > 1;
     return true;
   }
