@@ -64,6 +64,8 @@ public final class RocksDbEngine implements StorageEngine {
   private static final Pattern DAMAGE_MESSAGE =
       Pattern.compile("No such file or directory$|While pread.*Input/output error$");
 
+  private record Backlog(long sizeBytes, long excessTableCount) {}
+
   private final Path directory;
   private final RocksDbResources resources;
   private final DBOptions databaseOptions;
@@ -81,6 +83,7 @@ public final class RocksDbEngine implements StorageEngine {
           Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
   private final FileScrubber scrubber;
   private final BitFlipCorrector corrector = new BitFlipCorrector();
+  private volatile boolean areCompactionsStopped;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources) {
@@ -157,7 +160,7 @@ public final class RocksDbEngine implements StorageEngine {
         RocksDbWriter writer = new RocksDbWriter(this, writeBatch)) {
       batch.accept(writer);
       if (writeBatch.count() > 0) {
-        updateCompactionRate();
+        delayWrite(writeBatch.getDataSize(), updateCompactionRate());
         database.write(writeOptions, writeBatch);
       }
       if (writer.hasLargeDeletions()) {
@@ -184,13 +187,26 @@ public final class RocksDbEngine implements StorageEngine {
     try {
       updateCompactionRate();
       database.setOptions(
-          getColumnFamily(KeySpace.ROWS), RocksDbResources.createRowCompactionOptions(isUrgent));
+          getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
     }
   }
 
-  private synchronized void updateCompactionRate() throws RocksDBException {
+  private void delayWrite(long batchBytes, Backlog backlog) {
+    if (!areCompactionsStopped) {
+      double memtableFraction = (double) batchBytes / resources.getMemtableBytes();
+      try {
+        TimeUnit.NANOSECONDS.sleep(
+            WriteDelay.computeDelayNanos(
+                memtableFraction, backlog.excessTableCount, backlog.sizeBytes));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private synchronized Backlog updateCompactionRate() throws RocksDBException {
     long backlogBytes = 0;
     long excessTableCount = 0;
     for (int index = 0; index < columnFamilies.size(); index++) {
@@ -201,6 +217,7 @@ public final class RocksDbEngine implements StorageEngine {
       excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
     }
     throttle.updateRate(backlogBytes, excessTableCount, blobCollector.getGarbageBytes());
+    return new Backlog(backlogBytes, excessTableCount);
   }
 
   @Override
@@ -302,6 +319,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   /** Also lifts the write stalls that wait for compactions. */
   void stopCompactions() {
+    areCompactionsStopped = true;
     blobCollector.stopChecks();
     try {
       for (ColumnFamilyHandle family : columnFamilies) {

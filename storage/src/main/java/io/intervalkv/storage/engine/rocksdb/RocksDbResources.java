@@ -8,11 +8,12 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
-import org.rocksdb.LRUCache;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
@@ -42,23 +43,27 @@ public final class RocksDbResources implements AutoCloseable {
   /** Flushes and compactions have a cost per block. See journal/storage-layout.md. */
   private static final long BLOCK_BYTES = 16 << 10;
 
-  /** With the table counts below, this lets a compaction absorb many flushes at once. */
-  private static final long BASE_LEVEL_BYTES = 1L << 30;
+  /** The size of the base level, which each compaction of level 0 rewrites, in memtables. */
+  private static final int BASE_LEVEL_MEMTABLE_COUNT = 16;
 
   private static final int ROW_COMPACTION_TABLE_COUNT = 8;
 
   /** For the key spaces that are seldom read. */
   private static final int OTHER_COMPACTION_TABLE_COUNT = 16;
 
-  /** Slow lookups are better than a write stall, which would soon stop the loop's replicas. */
-  private static final int SLOWDOWN_TABLE_COUNT = 64;
+  /** A last resort: {@link WriteDelay} slows the writes long before. */
+  private static final int STOP_TABLE_COUNT = 512;
 
-  private static final int STOP_TABLE_COUNT = 96;
+  private static final long STOP_BACKLOG_BYTES = 512L << 30;
+
+  /** With more, RocksDB would delay writes. With these, they wait for one flush at most. */
+  private static final int MAX_MEMTABLE_COUNT = 3;
 
   private final Cache blockCache;
   private final WriteBufferManager writeBufferManager;
   private final Filter bloomFilter;
   private final long memtableBytes;
+  private final long baseLevelBytes;
   private final int maxOpenFileCount;
   private final AtomicInteger databaseCount = new AtomicInteger();
 
@@ -82,18 +87,21 @@ public final class RocksDbResources implements AutoCloseable {
     }
     this.maxOpenFileCount = maxOpenFileCount;
     NativeLibrary.loadLibrary();
+    // A lookup gets a filter of each table from the cache, so the read threads would queue for the
+    // locks of an LRU cache. A charge of 0 lets the table grow as needed.
     blockCache =
-        new LRUCache(
+        new HyperClockCache(
             memoryBudgetBytes,
+            /* estimatedEntryCharge= */ 0,
             CACHE_SHARD_BITS,
-            /* strictCapacityLimit= */ false,
-            /* highPriPoolRatio= */ 0.25);
+            /* strictCapacityLimit= */ false);
     // A stall could last indefinitely: the memory may be held by a database that has no writes,
     // and RocksDB flushes only the database that is being written.
     writeBufferManager =
         new WriteBufferManager(memoryBudgetBytes / 2, blockCache, /* allowStall= */ false);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_PREFIX);
     memtableBytes = Math.min(MAX_MEMTABLE_BYTES, memoryBudgetBytes / 8);
+    baseLevelBytes = BASE_LEVEL_MEMTABLE_COUNT * memtableBytes;
   }
 
   /**
@@ -106,6 +114,10 @@ public final class RocksDbResources implements AutoCloseable {
 
   void unregisterDatabase() {
     databaseCount.decrementAndGet();
+  }
+
+  long getMemtableBytes() {
+    return memtableBytes;
   }
 
   DBOptions createDatabaseOptions() {
@@ -130,9 +142,6 @@ public final class RocksDbResources implements AutoCloseable {
         .setBytesPerSync(WRITEBACK_BYTES)
         .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
-        // When flushes lag, the default of 16 MiB/s makes the writer sleep for seconds after one
-        // batch.
-        .setDelayedWriteRate(512L << 20)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(32L << 20)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
@@ -150,13 +159,19 @@ public final class RocksDbResources implements AutoCloseable {
     ColumnFamilyOptions options =
         new ColumnFamilyOptions()
             .setWriteBufferSize(memtableBytes)
-            .setMaxWriteBufferNumber(4)
-            .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+            .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+            .setMaxBytesForLevelBase(baseLevelBytes)
+            // The level-0 tables of different shards need not overlap. The default would compact
+            // the
+            // new tables of one shard again and again, while those of the others accumulate.
+            .setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst)
             .setLevel0FileNumCompactionTrigger(
                 keySpace == KeySpace.ROWS || keySpace == KeySpace.LARGE_ROWS
                     ? ROW_COMPACTION_TABLE_COUNT
                     : OTHER_COMPACTION_TABLE_COUNT)
-            .setLevel0SlowdownWritesTrigger(SLOWDOWN_TABLE_COUNT)
+            .setSoftPendingCompactionBytesLimit(STOP_BACKLOG_BYTES)
+            .setHardPendingCompactionBytesLimit(STOP_BACKLOG_BYTES)
+            .setLevel0SlowdownWritesTrigger(STOP_TABLE_COUNT)
             .setLevel0StopWritesTrigger(STOP_TABLE_COUNT)
             // Tables hold only small values, and compressing them was a sixth of a compaction's
             // cost.
@@ -177,11 +192,11 @@ public final class RocksDbResources implements AutoCloseable {
   }
 
   /** If {@code isUrgent}, writes wait for the compactions that remove superseded rows. */
-  static MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent) {
+  MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent) {
     return MutableColumnFamilyOptions.builder()
         .setLevel0FileNumCompactionTrigger(isUrgent ? 1 : ROW_COMPACTION_TABLE_COUNT)
         .setLevel0StopWritesTrigger(isUrgent ? 3 : STOP_TABLE_COUNT)
-        .setMaxBytesForLevelBase(isUrgent ? BASE_LEVEL_BYTES / 2 : BASE_LEVEL_BYTES)
+        .setMaxBytesForLevelBase(isUrgent ? baseLevelBytes / 2 : baseLevelBytes)
         .build();
   }
 
