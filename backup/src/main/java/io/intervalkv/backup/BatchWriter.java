@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes the batches of a restore or an import exactly once. The input consists of independent
@@ -44,14 +45,22 @@ final class BatchWriter {
         .toArray();
   }
 
-  /** Commits the effects of {@code rowWriter}, unless {@code batch} has committed before. */
-  void writeBatch(Batch batch, Consumer<Transaction> rowWriter) throws InterruptedException {
+  /**
+   * Commits the effects of {@code rowWriter}, unless {@code batch} has committed before.
+   *
+   * @param prefetchedKeys keys that {@code rowWriter} reads, and that share the position's request
+   */
+  void writeBatch(Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter)
+      throws InterruptedException {
     throttle.waitForBatch(batch.rows().size(), Row.sumSizeBytes(batch.rows()));
     Key positionKey = createPositionKey(batch.sequenceIndex());
     Retries.runTransaction(
         database,
         settings,
         transaction -> {
+          var _ =
+              transaction.getAllVersioned(
+                  Stream.concat(Stream.of(positionKey), prefetchedKeys.stream()).toList());
           long position = transaction.getCounter(positionKey).orElse(0);
           if (position == batch.start()) {
             rowWriter.accept(transaction);

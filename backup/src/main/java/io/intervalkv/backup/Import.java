@@ -14,7 +14,11 @@ public final class Import {
   private static final int MAX_REPORTED_LINE_COUNT = 100;
 
   private record CheckedFile(
-      Path file, String contentId, VerifiedChecksums checksums, TransferResult result) {}
+      Path file,
+      String contentId,
+      VerifiedChecksums checksums,
+      NamespaceCheck namespaces,
+      TransferResult result) {}
 
   private Import() {}
 
@@ -41,7 +45,9 @@ public final class Import {
                 settings.isResumeAllowed()
                     ? ImportJobs.requireStoredJob(view, newJob)
                     : ImportJobs.checkNewJob(view, newJob));
-    if (job.equals(newJob) && policy == ExistingRowPolicy.REFUSE) {
+    if (job.equals(newJob)
+        && policy == ExistingRowPolicy.REFUSE
+        && input.namespaces().mayHaveRows(database)) {
       checkExistingRows(database, input, settings);
     }
     BatchWriter writer = new BatchWriter(database, settings, job.runId());
@@ -141,6 +147,7 @@ public final class Import {
           file,
           contentId,
           checksums,
+          checker.namespaces,
           new TransferResult(checker.rowCount, reader.getVisitedByteCount(), null));
     }
   }
@@ -196,6 +203,7 @@ public final class Import {
   private static final class LineChecker implements JsonLinesReader.LineVisitor {
     private final Progress progress;
     private final Consumer<String> log;
+    final NamespaceCheck namespaces = new NamespaceCheck();
     long rowCount;
     long errorCount;
     String firstError = "";
@@ -208,6 +216,7 @@ public final class Import {
     @Override
     public void visitRow(long lineNumber, Row row) {
       rowCount++;
+      namespaces.addRow(row);
       progress.addWork(1, row.getSizeBytes());
     }
 

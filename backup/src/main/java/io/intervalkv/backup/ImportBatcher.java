@@ -19,7 +19,10 @@ final class ImportBatcher implements AutoCloseable {
   static final int SEQUENCE_COUNT = 1 << SEQUENCE_BITS;
 
   private static final int BATCH_ROW_COUNT = 1000;
-  private static final int BATCH_BYTES = 512 << 10;
+
+  /** With its last row, a batch mostly stays below the 512 KiB that a shard logs in one round. */
+  private static final int BATCH_BYTES = 448 << 10;
+
   private static final int QUEUED_BATCH_COUNT = 8;
 
   /** Called concurrently for different sequences. */
@@ -30,6 +33,10 @@ final class ImportBatcher implements AutoCloseable {
   private static final class Sequence {
     List<Row> rows = new ArrayList<>();
     int byteCount;
+
+    /** The size of the current batch, in {@link #SEQUENCE_COUNT}ths of the limits. */
+    int sizeShare;
+
     long submittedLineNumber;
     long lastLineNumber;
     Future<Boolean> pendingBatch = CompletableFuture.completedFuture(true);
@@ -51,6 +58,8 @@ final class ImportBatcher implements AutoCloseable {
       Sequence sequence = new Sequence();
       sequence.submittedLineNumber = position;
       sequences.add(sequence);
+      // Equal first batches would fill together, and reading and writing would then take turns.
+      sequence.sizeShare = sequences.size();
     }
     this.batchPermits = new Semaphore(parallelism + QUEUED_BATCH_COUNT);
     this.pool = new WorkerPool(parallelism);
@@ -68,7 +77,8 @@ final class ImportBatcher implements AutoCloseable {
       sequence.rows.add(row);
       sequence.byteCount += row.getSizeBytes();
       sequence.lastLineNumber = lineNumber;
-      if (sequence.rows.size() >= BATCH_ROW_COUNT || sequence.byteCount >= BATCH_BYTES) {
+      if (sequence.rows.size() >= BATCH_ROW_COUNT * sequence.sizeShare / SEQUENCE_COUNT
+          || sequence.byteCount >= BATCH_BYTES * sequence.sizeShare / SEQUENCE_COUNT) {
         submitBatch(sequenceIndex);
       }
     }
@@ -111,6 +121,7 @@ final class ImportBatcher implements AutoCloseable {
             });
     sequence.rows = new ArrayList<>();
     sequence.byteCount = 0;
+    sequence.sizeShare = SEQUENCE_COUNT;
     sequence.submittedLineNumber = end;
   }
 

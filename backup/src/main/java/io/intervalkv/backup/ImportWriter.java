@@ -44,12 +44,15 @@ final class ImportWriter {
   }
 
   void writeBatch(Batch batch) throws InterruptedException {
-    writer.writeBatch(batch, transaction -> writeRows(transaction, batch));
+    Key listKey = writer.createProgressKey("keys/" + batch.sequenceIndex());
+    writer.writeBatch(
+        batch,
+        List.of(job.getKey(), listKey),
+        transaction -> writeRows(transaction, batch, listKey));
   }
 
-  private void writeRows(Transaction transaction, Batch batch) {
+  private void writeRows(Transaction transaction, Batch batch, Key listKey) {
     ImportJobs.checkIncomplete(transaction, job);
-    Key listKey = writer.createProgressKey("keys/" + batch.sequenceIndex());
     VersionedValue previousList = transaction.getAllVersioned(List.of(listKey)).getFirst();
     if (previousList.typedValue() != null) {
       transaction.restoreRow(createArchiveKey(batch, previousList), previousList.typedValue());

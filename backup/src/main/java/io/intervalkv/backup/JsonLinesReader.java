@@ -2,6 +2,7 @@ package io.intervalkv.backup;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -108,11 +109,11 @@ final class JsonLinesReader {
     byte[] bytes = chunk.bytes();
     int length = chunk.length();
     List<Line> lines = new ArrayList<>();
+    // Has one character per byte, and a vectorized search.
+    String text = new String(bytes, 0, length, StandardCharsets.ISO_8859_1);
     for (int start = 0; start < length; ) {
-      int end = start;
-      while (end < length && bytes[end] != '\n') {
-        end++;
-      }
+      int newlineIndex = text.indexOf('\n', start);
+      int end = newlineIndex < 0 ? length : newlineIndex;
       try {
         lines.add(new Line(JsonLineDecoder.decodeLine(bytes, start, end - start), null));
       } catch (IllegalArgumentException exception) {

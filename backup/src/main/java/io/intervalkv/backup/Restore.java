@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -84,6 +85,7 @@ public final class Restore {
       throws InterruptedException {
     writer.writeBatch(
         new Batch(fileIndex, offset, block.endOffset(), block.rows()),
+        List.of(),
         transaction -> block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value())));
   }
 

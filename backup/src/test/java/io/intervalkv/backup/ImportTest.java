@@ -50,6 +50,18 @@ class ImportTest extends ClusterFixture {
   }
 
   @Test
+  void omitsTheComparisonOnlyIfAllNamespacesOfTheFileAreEmpty() {
+    NamespaceCheck check = new NamespaceCheck();
+    ROWS.forEach(check::addRow);
+    Key otherKey = LAST_KEY.withNamespace("other");
+    writeCounters(database, Map.of(otherKey, 1L));
+    assertThat(check.mayHaveRows(database)).isFalse();
+
+    check.addRow(new Row(otherKey, new Value.Counter(2)));
+    assertThat(check.mayHaveRows(database)).isTrue();
+  }
+
+  @Test
   void keepsRowsThatWereWrittenAfterItsStart() throws Exception {
     List<Row> rows =
         IntStream.range(0, 3000).mapToObj(index -> createRow(index % 2000, index)).toList();
