@@ -49,13 +49,14 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter
   private final String refusal;
 
   /** gRPC accepts a channel factory only together with threads. */
-  private final EventLoopGroup threads =
-      new MultiThreadIoEventLoopGroup(
-          Runtime.getRuntime().availableProcessors(),
-          new DefaultThreadFactory("gateway-io", /* daemon= */ true),
-          Sockets.createIoHandlerFactory());
+  private final EventLoopGroup threads;
 
-  ConnectionLimiter(int maxCount) {
+  ConnectionLimiter(int maxCount, int threadCount) {
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("gateway-io", /* daemon= */ true),
+            Sockets.createIoHandlerFactory());
     permits = new Semaphore(maxCount);
     refusal =
         "the gateway is at its limit of %d connections; close unused channels, or raise its limit on open files and its heap"

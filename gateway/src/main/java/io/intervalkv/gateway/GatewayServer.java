@@ -32,7 +32,7 @@ public final class GatewayServer implements AutoCloseable {
   private @Nullable Server server;
 
   private GatewayServer(GatewaySettings settings, int maxConnectionCount) {
-    this.connectionLimiter = new ConnectionLimiter(maxConnectionCount);
+    this.connectionLimiter = new ConnectionLimiter(maxConnectionCount, settings.loopCount());
     this.budget = new CallBudget(settings);
   }
 

@@ -12,7 +12,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
  * @param cluster nodes of the cluster, and the TLS directory of both sides of the gateway
  * @param isListenerPlaintext whether the listener ignores the TLS directory
  * @param isInsecure allows a plaintext listener on an address other than loopback
- * @param loopCount the count of event loops, each with one client session
+ * @param loopCount the count of event loops, each with one client session and one thread for gRPC
  * @param maxCallCount the most streams and outcome queries in progress
  * @param maxBufferedBytes the most bytes of requests and responses that all calls retain together
  */
@@ -41,9 +41,12 @@ public record GatewaySettings(
     }
   }
 
-  /** Returns one loop per 2 cores, and at most 8. */
+  /**
+   * Returns one loop per 8 cores, and at most 8. The calls of different loops share no packet and
+   * no wake-up; see journal/gateway.md.
+   */
   public static int getDefaultLoopCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 8);
   }
 
   /** Returns an eighth of the heap, because the client and the codecs copy each value. */

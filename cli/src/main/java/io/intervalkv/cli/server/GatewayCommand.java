@@ -29,7 +29,7 @@ public final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loop count. Default: one per 2 cores, and at most 8.")
+      description = "Event loop count. Default: one per 8 cores, and at most 8.")
   int loopCount = GatewaySettings.getDefaultLoopCount();
 
   @Option(
