@@ -51,6 +51,9 @@ public record BenchmarkSettings(
   /** Less than half of what saturates a session's thread. See journal/load-generator.md. */
   private static final int RATE_PER_CLIENT_PROCESS = 8000;
 
+  /** The one carrier thread of a process also writes the requests of blocking calls. */
+  private static final int RATE_PER_BLOCKING_PROCESS = 4000;
+
   public BenchmarkSettings {
 
     checkRange("--keys", keyCount, BookingGenerator.MAX_RESOURCE_COUNT, MAX_KEY_COUNT);
@@ -113,12 +116,15 @@ public record BenchmarkSettings(
 
   /** Uses two processes or more if there are enough cores, so that sessions contend. */
   public static int computeDefaultClientProcessCount(
-      int totalRate, MachineSettings machine, CpuList cpus) {
+      int totalRate, MachineSettings machine, CpuList cpus, boolean isBlocking) {
     int rate = machine.computeShare(totalRate);
     boolean areCpusShared = cpus.isInherited() && machine.machineCount() == 1;
-    int maxCount = Math.clamp(cpus.countCpus() / (areCpusShared ? 3 : 2), 1, 256);
+    int maxCount =
+        Math.clamp(areCpusShared ? cpus.countCpus() / 3 : cpus.countCpus() * 3 / 4, 1, 256);
     int count =
-        Math.max(machine.machineCount() == 1 ? 2 : 1, Math.ceilDiv(rate, RATE_PER_CLIENT_PROCESS));
+        Math.max(
+            machine.machineCount() == 1 ? 2 : 1,
+            Math.ceilDiv(rate, isBlocking ? RATE_PER_BLOCKING_PROCESS : RATE_PER_CLIENT_PROCESS));
     return Math.max(1, Math.min(count, Math.min(maxCount, rate)));
   }
 

@@ -57,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
             WARMUP_SECONDS,
             SECONDS,
             BenchmarkSettings.computeDefaultClientProcessCount(
-                rate, MachineSettings.SINGLE, CpuList.INHERITED),
+                rate, MachineSettings.SINGLE, CpuList.INHERITED, /* isBlocking= */ false),
             CpuList.INHERITED,
             SessionFlags.DEFAULT,
             Fault.KILL_LEADER,

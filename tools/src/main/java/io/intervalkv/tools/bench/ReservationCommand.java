@@ -228,7 +228,8 @@ final class ReservationCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             clientProcessCount,
             Math.min(
-                BenchmarkSettings.computeDefaultClientProcessCount(runRate, machine, cpus),
+                BenchmarkSettings.computeDefaultClientProcessCount(
+                    runRate, machine, cpus, sessions.isBlocking()),
                 sessions.computeMaxProcessCount(machine))),
         cpus,
         sessions,
