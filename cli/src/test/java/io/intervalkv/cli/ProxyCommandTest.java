@@ -15,6 +15,8 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class ProxyCommandTest {
@@ -45,7 +50,7 @@ class ProxyCommandTest {
 
   @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start(3, 6);
 
-  private final String address = LoopbackPorts.HOST + ":" + LoopbackPorts.findFreeRange(1);
+  private String address = LoopbackPorts.HOST + ":" + LoopbackPorts.findFreeRange(1);
   private final Queue<Increment> increments = new ConcurrentLinkedQueue<>();
   private final AtomicInteger failureCount = new AtomicInteger();
   private final List<AtomicInteger> commitCounts =
@@ -133,6 +138,34 @@ class ProxyCommandTest {
     }
     proxy.toHandle().destroy();
     assertThat(proxy.waitFor()).isZero();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void servesAUnixSocketAndReplacesOnlyAStaleOne(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("proxy.sock"), "data");
+    address = "unix:" + file;
+    Commands.runClient(CLUSTER.getConnectString(), "proxy", "--listen=" + address)
+        .assertError(ExitCode.FAILURE, "is not a socket");
+    assertThat(file).hasContent("data");
+    Files.delete(file);
+
+    startProxy();
+    Commands.runClient(CLUSTER.getConnectString(), "proxy", "--listen=" + address)
+        .assertError(ExitCode.FAILURE, "in use");
+    Commands.runClient(address, "put", "unix", "b").assertSuccess();
+    try (Database database = Database.connect(address)) {
+      killProxy();
+      startProxy();
+      TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(30));
+      Optional<byte[]> value =
+          database.runTransaction(options, transaction -> transaction.get(Key.of("unix")));
+      assertThat(value.orElseThrow()).containsExactly('b');
+    }
+
+    proxy.toHandle().destroy();
+    assertThat(proxy.waitFor()).isZero();
+    assertThat(file).doesNotExist();
   }
 
   @Test

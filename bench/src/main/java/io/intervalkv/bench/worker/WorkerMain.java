@@ -17,6 +17,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyProxy;
 import io.intervalkv.transport.netty.ProxySettings;
+import io.intervalkv.transport.netty.Sockets;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,15 +45,18 @@ public final class WorkerMain {
     System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "1");
     WorkerMain worker = new WorkerMain(Path.of(arguments[0]));
     if (worker.settings.role() == WorkerSettings.Role.PROXY) {
-      worker.runProxy();
+      worker.runProxy(WorkerProcess.getSocketFile(Path.of(arguments[0])));
     } else {
       worker.runSessions();
     }
   }
 
   /** The proxy serves until the process ends, because requests outlast the measured period. */
-  private void runProxy() throws IOException {
-    NodeAddress address = new NodeAddress(LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
+  private void runProxy(Path socketFile) throws IOException {
+    NodeAddress address =
+        Sockets.hasUnixSockets() && NodeAddress.isValidSocketPath(socketFile.toString())
+            ? new NodeAddress(socketFile.toString(), 0)
+            : new NodeAddress(LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
     ConnectString cluster = ConnectString.parse(settings.connectString());
     Path tlsDirectory = cluster.tlsDirectory();
     if (tlsDirectory != null) {

@@ -34,6 +34,7 @@ public final class WorkerProcess implements AutoCloseable {
     this.settings = settings;
     logFile = Files.createTempFile("intervalkv-bench-", ".log");
     logFile.toFile().deleteOnExit();
+    getSocketFile(logFile).toFile().deleteOnExit();
     logInput = Files.newInputStream(logFile);
     process =
         cpus.pinProcess(
@@ -47,6 +48,11 @@ public final class WorkerProcess implements AutoCloseable {
             .start();
     protocol = new WorkerProtocol(process.getInputStream(), process.getOutputStream());
     protocol.sendMessage(settings);
+  }
+
+  /** Returns the path on which the worker listens if it is a proxy. */
+  static Path getSocketFile(Path logFile) {
+    return Path.of(logFile + ".sock").toAbsolutePath();
   }
 
   public WorkerSettings.Role getRole() {
@@ -96,6 +102,7 @@ public final class WorkerProcess implements AutoCloseable {
     process.destroyForcibly().onExit().join();
     logInput.close();
     Files.deleteIfExists(logFile);
+    Files.deleteIfExists(getSocketFile(logFile));
   }
 
   @Override

@@ -22,7 +22,8 @@ public final class ProxyCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "Address to listen on. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Address to listen on, or unix:PATH for a Unix domain socket. Default: ${DEFAULT-VALUE}.")
   String listenAddress = "127.0.0.1:7200";
 
   @Mixin ListenerOptions listenerOptions;
@@ -30,12 +31,12 @@ public final class ProxyCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loop count. Default: one per 3 cores, and at most 8.")
+      description = "Event loop count. Default: one per 2 cores, and at most 8.")
   int loopCount = ProxySettings.getDefaultLoopCount();
 
   @Override
   public Integer call() throws IOException {
-    NodeAddress address = NodeAddress.parse(listenAddress);
+    NodeAddress address = NodeAddress.parseTcpOrUnix(listenAddress);
     NettyProxy proxy =
         NettyProxy.start(
             new ProxySettings(

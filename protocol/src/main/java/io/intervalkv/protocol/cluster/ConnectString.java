@@ -1,6 +1,7 @@
 package io.intervalkv.protocol.cluster;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -9,9 +10,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client reaches a cluster: {@code host:port,host:port}, optionally followed by {@code
- * ?cluster-id=ID&tls-directory=PATH}. Both parameters are optional, in any order, and have no
- * escapes.
+ * How a client reaches a cluster: {@code host:port,host:port} or a proxy's {@code unix:PATH},
+ * optionally followed by {@code ?cluster-id=ID&tls-directory=PATH}. Both parameters are optional,
+ * in any order, and have no escapes.
  *
  * @param clusterId the expected cluster, or 0 for the one on which the seeds agree
  * @param tlsDirectory null for plaintext connections
@@ -36,10 +37,9 @@ public record ConnectString(List<NodeAddress> seeds, long clusterId, @Nullable P
   public static ConnectString parse(String text) {
     int parameterIndex = text.indexOf('?');
     if (parameterIndex < 0) {
-      return new ConnectString(NodeAddress.parseList(text));
+      return new ConnectString(parseSeeds(text));
     }
-    ConnectString result =
-        new ConnectString(NodeAddress.parseList(text.substring(0, parameterIndex)));
+    ConnectString result = new ConnectString(parseSeeds(text.substring(0, parameterIndex)));
     for (String parameter : PARAMETER_SEPARATOR.split(text.substring(parameterIndex + 1), -1)) {
       String value = parameter.substring(parameter.indexOf('=') + 1);
       if (parameter.startsWith(CLUSTER_ID_PREFIX) && result.clusterId == 0) {
@@ -55,6 +55,10 @@ public record ConnectString(List<NodeAddress> seeds, long clusterId, @Nullable P
       }
     }
     return result;
+  }
+
+  private static List<NodeAddress> parseSeeds(String text) {
+    return Arrays.stream(text.split(",", -1)).map(NodeAddress::parseTcpOrUnix).toList();
   }
 
   private static long parseClusterId(String text) {

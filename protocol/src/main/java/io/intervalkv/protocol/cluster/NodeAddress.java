@@ -8,9 +8,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** A host name or IP address, and a TCP port. */
+/**
+ * A host name or IP address, and a TCP port. Only a proxy can instead have a Unix domain socket,
+ * whose absolute path is the {@code host}.
+ */
 public record NodeAddress(String host, int port) implements Encodable {
   private static final int MAX_PORT = 65_535;
+  private static final String UNIX_PREFIX = "unix:";
+
+  /** The most that both Linux and the JDK accept. */
+  private static final int MAX_PATH_BYTES = 106;
 
   /** Parses {@code host:port}. An IPv6 address is written in brackets. */
   public static NodeAddress parse(String text) {
@@ -25,6 +32,29 @@ public record NodeAddress(String host, int port) implements Encodable {
     }
     throw new IllegalArgumentException(
         "address \"" + text + "\" is not host:port with a port from 1 to " + MAX_PORT);
+  }
+
+  /** Like {@link #parse}, but also accepts {@code unix:PATH}. */
+  public static NodeAddress parseTcpOrUnix(String text) {
+    String trimmed = text.strip();
+    if (!trimmed.startsWith(UNIX_PREFIX) || trimmed.matches(UNIX_PREFIX + "\\d+")) {
+      return parse(text);
+    }
+    String path = trimmed.substring(UNIX_PREFIX.length());
+    if (!isValidSocketPath(path)) {
+      throw new IllegalArgumentException(
+          "address \"%s\" requires an absolute path of at most %d ASCII characters, without ',' and '?'"
+              .formatted(text, MAX_PATH_BYTES));
+    }
+    return new NodeAddress(path, 0);
+  }
+
+  public static boolean isValidSocketPath(String path) {
+    return path.matches("/[\\p{Print}&&[^,?]]+") && path.length() <= MAX_PATH_BYTES;
+  }
+
+  public boolean isUnixSocket() {
+    return host.startsWith("/");
   }
 
   /** Parses a comma-separated list of addresses. */
@@ -43,11 +73,17 @@ public record NodeAddress(String host, int port) implements Encodable {
     if (address.port > MAX_PORT) {
       throw new MalformedDataException("port " + address.port + " exceeds " + MAX_PORT);
     }
+    if (address.isUnixSocket()) {
+      throw new MalformedDataException("host is a path; expected a host name or an IP address");
+    }
     return address;
   }
 
   @Override
   public String toString() {
+    if (isUnixSocket()) {
+      return UNIX_PREFIX + host;
+    }
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 

@@ -4,10 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectStringTest {
+  @Test
+  void distinguishesAUnixSocketFromAHostNamedUnix() {
+    String text = "unix:/run/a:1,unix:7200?cluster-id=00000000000000c1";
+
+    assertThat(ConnectString.parse(text).seeds())
+        .containsExactly(new NodeAddress("/run/a:1", 0), new NodeAddress("unix", 7200));
+    assertThat(ConnectString.parse(text)).hasToString(text);
+  }
+
+  @Test
+  void refusesAnInvalidSocketPath() {
+    for (String path : new String[] {"", "/", "relative", "/a\0b", "/" + "a".repeat(106)}) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ConnectString.parse("unix:" + path))
+          .withMessageContaining("absolute path");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

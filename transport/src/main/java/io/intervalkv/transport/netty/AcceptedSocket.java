@@ -5,7 +5,7 @@ import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Handshake;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ final class AcceptedSocket extends MultiplexedSocket {
   }
 
   /** Takes over a channel that is registered with the loop and whose handshake was read. */
-  void acceptChannel(SocketChannel accepted, int version) {
+  void acceptChannel(DuplexChannel accepted, int version) {
     if (!loop.isClosing()) {
       accepted.writeAndFlush(WireFormat.encodeAcceptance(version, listener.proxiedClusterId()));
     }

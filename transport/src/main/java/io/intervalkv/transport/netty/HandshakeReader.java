@@ -10,7 +10,7 @@ import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
@@ -28,7 +28,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeReader.class);
   private static final SecureRandom SESSION_ID_SOURCE = new SecureRandom();
 
-  private final SocketChannel channel;
+  private final DuplexChannel channel;
   private final String peerName;
   private final ListenerContext listener;
   private final BiConsumer<String, String> refusalLog;
@@ -45,7 +45,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
    * @param refusalLog receives the other side's address and the reason
    */
   HandshakeReader(
-      SocketChannel channel, ListenerContext listener, BiConsumer<String, String> refusalLog) {
+      DuplexChannel channel, ListenerContext listener, BiConsumer<String, String> refusalLog) {
     this.channel = channel;
     this.peerName = String.valueOf(channel.remoteAddress());
     this.listener = listener;

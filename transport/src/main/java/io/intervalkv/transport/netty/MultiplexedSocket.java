@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -40,7 +41,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   /** Taken from the {@link BufferPool} during a read, and while a chunk is incomplete. */
   private @Nullable FrameDecoder decoder;
 
-  private @Nullable SocketChannel channel;
+  private @Nullable DuplexChannel channel;
   private volatile long lastInputNanos;
   private boolean isEstablished;
   private volatile boolean isClosed;
@@ -121,13 +122,16 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     return isClosed;
   }
 
-  final SocketChannel getChannel() {
+  final DuplexChannel getChannel() {
     return Objects.requireNonNull(channel);
   }
 
-  final void attachChannel(SocketChannel attached) {
+  final void attachChannel(DuplexChannel attached) {
     channel = attached;
-    attached.config().setTcpNoDelay(true).setKeepAlive(true).setAutoRead(true);
+    if (attached instanceof SocketChannel tcp) {
+      tcp.config().setTcpNoDelay(true).setKeepAlive(true);
+    }
+    attached.config().setAutoRead(true);
     attached.pipeline().addLast(this);
     attached.closeFuture().addListener(ignored -> loop.removeSocket(this));
   }

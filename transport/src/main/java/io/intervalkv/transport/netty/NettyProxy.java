@@ -57,8 +57,10 @@ public final class NettyProxy implements AutoCloseable {
       }
     }
     boolean isTlsRequired = tls != null && !settings.isListenerPlaintext();
-    ListenerPolicy.checkAddress(
-        "--listen", settings.listenAddress(), isTlsRequired, settings.isInsecure());
+    if (!settings.listenAddress().isUnixSocket()) {
+      ListenerPolicy.checkAddress(
+          "--listen", settings.listenAddress(), isTlsRequired, settings.isInsecure());
+    }
     NettyProxy proxy = new NettyProxy(settings.loopCount(), tls);
     try {
       proxy.startListener(settings, isTlsRequired, proxy.loadClusterMap(settings.cluster()));

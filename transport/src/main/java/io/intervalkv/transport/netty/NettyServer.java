@@ -11,9 +11,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -64,11 +66,17 @@ public final class NettyServer implements AutoCloseable {
 
   static NettyServer bindAddress(NodeAddress address, ListenerContext listener)
       throws BindException {
-    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
-    if (socketAddress.isUnresolved()) {
+    SocketAddress socketAddress =
+        address.isUnixSocket()
+            ? new DomainSocketAddress(address.host())
+            : new InetSocketAddress(address.host(), address.port());
+    if (socketAddress instanceof InetSocketAddress tcp && tcp.isUnresolved()) {
       throw new BindException("cannot listen on " + address + ": unknown host name");
     }
-    ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
+    if (address.isUnixSocket()) {
+      SocketFiles.checkUnused(address);
+    }
+    ChannelFactory<ServerChannel> channelFactory = () -> Sockets.createServerChannelFor(address);
     ChannelDistributor distributor = new ChannelDistributor(listener);
     ChannelFuture binding =
         new ServerBootstrap()
@@ -130,7 +138,7 @@ public final class NettyServer implements AutoCloseable {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      SocketChannel channel = (SocketChannel) message;
+      DuplexChannel channel = (DuplexChannel) message;
       Channel evicted = listener.budget().addHandshake(channel);
       if (evicted != null) {
         logRefusal(String.valueOf(evicted.remoteAddress()), ConnectionBudget.describeEviction());
@@ -148,10 +156,10 @@ public final class NettyServer implements AutoCloseable {
       handshaker.registerChannel(channel, createInitializer());
     }
 
-    ChannelInitializer<SocketChannel> createInitializer() {
+    ChannelInitializer<DuplexChannel> createInitializer() {
       return new ChannelInitializer<>() {
         @Override
-        protected void initChannel(SocketChannel channel) {
+        protected void initChannel(DuplexChannel channel) {
           channel
               .pipeline()
               .addLast(new HandshakeReader(channel, listener, ChannelDistributor.this::logRefusal));

@@ -9,9 +9,11 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.channel.ChannelException;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -100,11 +102,15 @@ final class OpenedSocket extends MultiplexedSocket {
             () ->
                 failWithReason(
                     "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
-    addressQueries.resolveAddress(
-        address, result -> loop.execute(() -> openChannel(result.orElse(null))));
+    if (address.isUnixSocket()) {
+      openChannel(new DomainSocketAddress(address.host()));
+    } else {
+      addressQueries.resolveAddress(
+          address, result -> loop.execute(() -> handleResolution(result.orElse(null))));
+    }
   }
 
-  private void openChannel(@Nullable InetAddress resolved) {
+  private void handleResolution(@Nullable InetAddress resolved) {
     if (isClosed()) {
       return;
     }
@@ -113,10 +119,13 @@ final class OpenedSocket extends MultiplexedSocket {
       return;
     }
     ipAddress = resolved;
-    InetSocketAddress target = new InetSocketAddress(resolved, address.port());
-    SocketChannel opened;
+    openChannel(new InetSocketAddress(resolved, address.port()));
+  }
+
+  private void openChannel(SocketAddress target) {
+    DuplexChannel opened;
     try {
-      opened = Sockets.createChannel();
+      opened = Sockets.createChannelFor(address);
     } catch (ChannelException exception) {
       failWithReason("cannot create a socket: " + Sockets.describeError(exception));
       return;
@@ -143,7 +152,7 @@ final class OpenedSocket extends MultiplexedSocket {
             });
   }
 
-  private void adoptSecuredChannel(SocketChannel secured, TlsIdentity peer) {
+  private void adoptSecuredChannel(DuplexChannel secured, TlsIdentity peer) {
     if (peer.role() != AccessRole.NODE && !handshake.isFromSession()) {
       failAuthentication(
           WireFormat.sanitizeReason(

@@ -3,7 +3,8 @@ package io.intervalkv.transport.netty;
 import io.intervalkv.protocol.codec.Encodable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
@@ -55,7 +56,7 @@ final class SocketOutput {
   private final NettyEventLoop owner;
   private final ReplyBarrier barrier = new ReplyBarrier();
   private final List<NettyConnection> blockedConnections = new ArrayList<>();
-  private @Nullable SocketChannel channel;
+  private @Nullable DuplexChannel channel;
   private @Nullable FileDescriptor descriptor;
   private @Nullable ByteBuf pending;
   private @Nullable ByteBuf spare;
@@ -75,11 +76,11 @@ final class SocketOutput {
   /**
    * Allows writes. Called on the owner, which must call {@link #close} before the channel closes.
    */
-  synchronized void openChannel(SocketChannel opened) {
+  synchronized void openChannel(DuplexChannel opened) {
     channel = opened;
     if (opened instanceof UnixChannel unix && opened.pipeline().get(TlsHandler.class) == null) {
       // Netty would otherwise close the descriptor at the end of the input, without a prior event.
-      opened.config().setAllowHalfClosure(true);
+      opened.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       descriptor = unix.fd();
     }
   }
@@ -239,7 +240,7 @@ final class SocketOutput {
 
   private void writeToPipeline() {
     ByteBuf bytes;
-    SocketChannel target;
+    DuplexChannel target;
     synchronized (this) {
       isPipelineWriteScheduled = false;
       bytes = pending;

@@ -1,13 +1,19 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -51,9 +57,30 @@ public final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
+  /** Throws a {@link ChannelException} if the platform does not support {@code address}. */
+  static DuplexChannel createChannelFor(NodeAddress address) {
+    checkSupported(address);
+    return address.isUnixSocket() ? new EpollDomainSocketChannel() : createChannel();
+  }
+
+  static ServerChannel createServerChannelFor(NodeAddress address) {
+    checkSupported(address);
+    return address.isUnixSocket() ? new EpollServerDomainSocketChannel() : createServerChannel();
+  }
+
+  public static boolean hasUnixSockets() {
+    return Epoll.isAvailable();
+  }
+
+  private static void checkSupported(NodeAddress address) {
+    if (address.isUnixSocket() && !hasUnixSockets()) {
+      throw new ChannelException("a Unix domain socket requires Netty's epoll transport on Linux");
+    }
+  }
+
   /** Stops reading {@code channel}, registers it with {@code loop}, and runs {@code task} there. */
   @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose registration fails.
-  static void moveChannel(SocketChannel channel, NettyEventLoop loop, Runnable task) {
+  static void moveChannel(DuplexChannel channel, NettyEventLoop loop, Runnable task) {
     channel.config().setAutoRead(false);
     if (loop.isLoopThread()) {
       loop.execute(task);

@@ -8,13 +8,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
@@ -48,8 +49,10 @@ final class TlsHandshaker {
   }
 
   /** Runs {@code handler} on this thread for the unregistered {@code channel}. */
-  void registerChannel(SocketChannel channel, ChannelHandler handler) {
-    channel.config().setTcpNoDelay(true);
+  void registerChannel(DuplexChannel channel, ChannelHandler handler) {
+    if (channel instanceof SocketChannel tcp) {
+      tcp.config().setTcpNoDelay(true);
+    }
     channel.pipeline().addLast(handler);
     ioLoop.register(channel);
   }
@@ -64,16 +67,16 @@ final class TlsHandshaker {
    * socket}, or runs {@code completion} with the channel registered there.
    */
   void connectChannel(
-      SocketChannel channel,
-      InetSocketAddress address,
+      DuplexChannel channel,
+      SocketAddress address,
       NettyEventLoop loop,
       OpenedSocket socket,
       Consumer<TlsIdentity> completion) {
     registerChannel(
         channel,
-        new ChannelInitializer<SocketChannel>() {
+        new ChannelInitializer<DuplexChannel>() {
           @Override
-          protected void initChannel(SocketChannel registered) {
+          protected void initChannel(DuplexChannel registered) {
             new OutboundHandshake(channel, loop, socket, completion).startConnecting(address);
           }
         });
@@ -112,14 +115,14 @@ final class TlsHandshaker {
   }
 
   private final class OutboundHandshake extends ChannelInboundHandlerAdapter {
-    private final SocketChannel channel;
+    private final DuplexChannel channel;
     private final NettyEventLoop loop;
     private final OpenedSocket socket;
     private final Consumer<TlsIdentity> completion;
     private final Future<?> timer;
 
     OutboundHandshake(
-        SocketChannel channel,
+        DuplexChannel channel,
         NettyEventLoop loop,
         OpenedSocket socket,
         Consumer<TlsIdentity> completion) {
@@ -132,7 +135,7 @@ final class TlsHandshaker {
               () -> channel.close(), WireFormat.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    void startConnecting(InetSocketAddress address) {
+    void startConnecting(SocketAddress address) {
       TlsCredentials credentials = directory.loadCredentials();
       try {
         credentials.getIdentity().checkValidity();
