@@ -166,4 +166,5 @@ sessions that were connected to it. `disk-identity.md` has the design. A new run
 | `cded414` | 1,100,001 to 1,130,000 | None |
 | `b4bba61` | 1,200,001 to 1,300,000 | 1296141: the simulated operator withheld a true confirmation |
 | `b515e2a` without `241592f` | 1,300,001 to 1,400,000 | 1300531: the placement does not converge. 1362603: **replicas differ** (`damaged-replicas.md`) |
-| `dfd8cb6` | 1,400,001 to 1,410,000 | 1405357, **open**: a client never commits. It contacts only the three initial nodes, which are all lost or removed, while every shard has a leader on the later nodes |
+| `dfd8cb6` | 1,400,001 to 1,410,000 | 1405357: a client never commits. It contacts only the three initial nodes, which are all lost or removed, while every shard has a leader on the later nodes (`map-refresh.md`) |
+| `a547e42` | 1,500,001 to 1,600,000 | 1556447: after a short forward jump of two clocks, one node had logged the later time and another learned it 1 s later. Until then, each attempt that read from both aborted at once, and so did its retries. Such a read now waits, like a snapshot read |

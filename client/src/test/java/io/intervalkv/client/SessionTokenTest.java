@@ -68,6 +68,21 @@ class SessionTokenTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void repeatsReadThatIsRefusedForTheVersionOfAnotherShard() {
+    Transaction transaction = database.beginTransaction();
+    var firstValue = transaction.getAsync(KEY_1);
+    answerRead(1, createRead(FUTURE_VERSION, FUTURE_VERSION));
+    loop.advanceMillis(100);
+    assertThat(getResult(firstValue)).isPresent();
+
+    var secondValue = transaction.getAsync(KEY_2);
+    takeCall(Request.Read.class, 2).sendReply(new Reply.Failure(ErrorCode.FUTURE_VERSION, "ahead"));
+    assertThat(answerRead(2, createRead(5, FUTURE_VERSION)).sessionVersion())
+        .isEqualTo(FUTURE_VERSION);
+    assertThat(getResult(secondValue)).isPresent();
+  }
+
+  @Test
   void keepsFutureTokenWhileAShardDoesNotAnswer() {
     passToken(FUTURE_VERSION);
     var value =

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Repeats a request until its deadline while the shard answers {@link ErrorCode#FUTURE_VERSION}.
  * That refusal is transient: after a clock step, the shards adopt the new time at different
- * moments. The router does not repeat it, because a read-write attempt aborts instead and retries
- * with a new id. Confined to the event loop.
+ * moments. The router does not repeat it, because a refused prepare must abort and release its
+ * other shards. Confined to the event loop.
  */
 final class ClockLagRetry implements ShardRequester.ReplyHandler {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

@@ -1,11 +1,14 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group of read requests that end together: after {@link #cancelRequests} their replies are
@@ -48,6 +51,16 @@ abstract class ReadScope {
     isCancelled = true;
   }
 
+  /**
+   * Returns whether the scope reads at a version that only a token attests, which may be invalid.
+   */
+  private boolean hasUnverifiedVersion() {
+    long version = getSessionVersion();
+    SessionToken token = options.sessionToken();
+    return version > session.getVersion()
+        && version <= Math.max(session.getTokenVersion(), token == null ? 0 : token.version());
+  }
+
   private void reportSize(Reply reply) {
     LongConsumer sizeListener = options.readSizeListener();
     if (sizeListener == null || isCancelled) {
@@ -65,6 +78,7 @@ abstract class ReadScope {
   abstract static class ShardRead implements ShardRequester.ReplyHandler {
     final ReadScope scope;
     final int shardId;
+    private @Nullable Request lastRequest;
     private long sendNanos;
 
     ShardRead(ReadScope scope, int shardId) {
@@ -86,6 +100,7 @@ abstract class ReadScope {
       if (scope.isCancelled) {
         return;
       }
+      lastRequest = request;
       scope.pendingRequestCount++;
       sendNanos = session.getLoop().getMonotonicNanos();
       if (session.isClosed() || sendNanos >= scope.deadlineNanos) {
@@ -104,6 +119,14 @@ abstract class ReadScope {
 
     @Override
     public final void handleReply(Reply reply) {
+      if (Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)
+          && lastRequest != null
+          && !scope.isCancelled
+          && !scope.hasUnverifiedVersion()) {
+        // A new attempt would find the same version, and be refused again.
+        ClockLagRetry.sendRequest(scope.session, shardId, lastRequest, scope.deadlineNanos, this);
+        return;
+      }
       finishRequest();
       scope.reportSize(reply);
       if (!scope.isCancelled && !acceptReply(reply)) {
