@@ -51,8 +51,10 @@ public record BenchmarkSettings(
   /** Less than half of what saturates a session's thread. See journal/load-generator.md. */
   private static final int RATE_PER_CLIENT_PROCESS = 8000;
 
-  /** The one carrier thread of a process also writes the requests of blocking calls. */
-  private static final int RATE_PER_BLOCKING_PROCESS = 4000;
+  /**
+   * Blocking calls use several threads of a process, and each process must compile the code again.
+   */
+  private static final int RATE_PER_BLOCKING_PROCESS = 15_000;
 
   public BenchmarkSettings {
 

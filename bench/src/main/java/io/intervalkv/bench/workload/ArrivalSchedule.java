@@ -26,8 +26,8 @@ public final class ArrivalSchedule {
 
   /**
    * @param rate arrivals per second
-   * @param warmupSeconds the rate rises during the first half of this period, while the JVMs still
-   *     interpret their code
+   * @param warmupSeconds the rate rises quadratically during the first half of this period, which
+   *     leaves CPU time for the compilers of the JVMs
    */
   public ArrivalSchedule(RandomGenerator random, int rate, int warmupSeconds, int seconds) {
     this(random, rate, warmupSeconds, seconds, Burst.NONE);
@@ -57,7 +57,7 @@ public final class ArrivalSchedule {
       remainingCount =
           isBurst
               ? burst.rate()
-              : (int) Math.min(rate, (secondIndex + 1L) * rate / (rampSeconds + 1));
+              : (int) Math.min(rate, rate * Math.pow((secondIndex + 1.0) / (rampSeconds + 1), 2));
     }
     // Samples the minimum of remainingCount uniform times in the rest of the second.
     secondFraction +=

@@ -143,7 +143,7 @@ class WorkloadTest {
       countsBySecond[(int) (nanos / 1_000_000_000)]++;
     }
     assertThat(times).isSorted();
-    assertThat(countsBySecond).containsExactly(100, 200, 300, 300, 300, 300);
+    assertThat(countsBySecond).containsExactly(33, 133, 300, 300, 300, 300);
   }
 
   private static BookingGenerator createGenerator(
