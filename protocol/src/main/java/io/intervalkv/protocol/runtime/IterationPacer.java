@@ -17,6 +17,9 @@ public final class IterationPacer {
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
 
+  /** Below this, the wake-up after a pause would cost more than the pause can save. */
+  private static final int MIN_PENDING_REQUESTS = 48;
+
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(8000);
 
   /** Input is handled between two writes too, so that the frames that it causes join the second. */
@@ -36,7 +39,10 @@ public final class IterationPacer {
    * Returns the time from an iteration with {@code writeCount} socket writes to the next writes.
    */
   static long computeIntervalNanos(int writeCount, int pendingRequestCount) {
-    int countedWrites = writeCount == 0 ? 0 : Math.max(MIN_COUNTED_WRITES, writeCount);
+    if (writeCount == 0 || pendingRequestCount < MIN_PENDING_REQUESTS) {
+      return 0;
+    }
+    int countedWrites = Math.max(MIN_COUNTED_WRITES, writeCount);
     return Math.min(
         MAX_INTERVAL_NANOS,
         Math.min(countedWrites * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
