@@ -131,6 +131,9 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     if (attached instanceof SocketChannel tcp) {
       tcp.config().setTcpNoDelay(true).setKeepAlive(true);
     }
+    if (attached.config().getRecvByteBufAllocator() instanceof ReadBufferAllocator allocator) {
+      allocator.setLoopBuffer(loop.bufferPool.getReadBuffer());
+    }
     attached.config().setAutoRead(true);
     attached.pipeline().addLast(this);
     attached.closeFuture().addListener(ignored -> loop.removeSocket(this));

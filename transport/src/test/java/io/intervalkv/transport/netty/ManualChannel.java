@@ -31,7 +31,9 @@ final class ManualChannel {
   /** Returns a view that ignores all socket options. */
   SocketChannel asSocketChannel() {
     SocketChannelConfig config =
-        createProxy(SocketChannelConfig.class, (proxy, method, arguments) -> proxy);
+        createProxy(
+            SocketChannelConfig.class,
+            (proxy, method, arguments) -> method.getName().startsWith("get") ? null : proxy);
     return createProxy(
         SocketChannel.class,
         (proxy, method, arguments) ->
