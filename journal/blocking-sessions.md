@@ -5,8 +5,8 @@
 A reservation cost the client 85 µs in a busy asynchronous session, and 700 µs with one blocking session per 75 transactions/s.
 `bench reservation --sessions N --blocking` reproduces the second case, with all checks.
 
-All figures below are single runs of 12 s on a 32-core machine with a load average of 60 to 140 from other work: 3 nodes with 2 loops, 12 shards,
-200,000 keys, `--skew 0`, and 20 or 40 sessions in one process. Only counts and shares are given, and even those vary with that load. **No change was timed.**
+The figures of the next two sections are single runs of 12 s on a 32-core machine with a load average of 60 to 140 from other work: 3 nodes with 2 loops, 12 shards,
+200,000 keys, `--skew 0`, and 20 or 40 sessions in one process. Only counts and shares are given, and even those vary with that load. None of those changes was timed.
 
 ## Where the time goes
 
@@ -21,7 +21,7 @@ All figures below are single runs of 12 s on a 32-core machine with a load avera
 A commit took 13 context switches. I had expected handoffs for `begin` and for buffered writes, and a timer per blocking call. There were none: a transaction
 passes to the loop once for its reads and once for its commit.
 
-## Changes
+## First changes
 
 | Change | Own gain |
 |---|---|
@@ -36,19 +36,46 @@ passes to the loop once for its reads and once for its commit.
 
 No method of the client or the router has over 2% of the remaining profile of such sessions.
 
-## Not done
+## Wake-ups are the cost
 
-- **The calling thread runs its operation under a lock of the loop, and writes the socket itself.** That removes at most two wake-ups, an estimated 10% of
-  the profile with or without the proxy. Every Netty callback would need the lock, arming the router's timer would still wake the loop, and callbacks of
-  other transactions could run on application threads. It is the largest remaining candidate.
+A profile with kernel stacks, on an 8-core virtual machine with 60 sessions behind the proxy, gave 640 µs per commit. A commit woke the session's loop 4.5 times.
+
+| Unit cost there | µs |
+|---|---|
+| A wait in `epoll` with its wake-up, two thirds of it in `finish_task_switch` | 21 to 37, less on busier cores |
+| A socket write that wakes a thread | About 20 |
+| A read of the proxy | 4 to 6 |
+| All Java code of a session, per commit | About 80, on cold caches |
+
+A commit needs two wake-ups of the loop, up to three of its caller, and five packets. That is about 150 µs before any Java code, so 78,000/s on 16 such cores is out of reach.
+
+Eight cores cannot hold a cluster and enough sessions. So these runs use scripted nodes on one core, which answer in unaligned rounds of 4 ms, and 160 sessions at 12,000/s
+with the proxy on the other seven. Each is one sample of 5 s. Equal runs differ by up to 15%, and by more across rows.
+
+| Change | Own gain, per commit |
+|---|---|
+| The caller runs its operation and writes the socket while the loop waits (`LockingIoHandler`), and the proxy writes once per phase (`PhaseTracker`). Timed together | Virtual threads: 2.2 instead of 3.7 wake-ups of the loop, and 314 instead of 345 µs. Platform threads, on saturated cores: 457 instead of 468 µs, and a p99 of 62 instead of 126 ms |
+| A Unix domain socket to the proxy | 365 and 393 instead of 433 and 405 µs. A write and a read on cold caches take 6.7 instead of 11.8 µs |
+| The pacer ignores fewer than 48 pending requests | Its pauses were 4.5% of the context switches. The time was within the noise |
+| One read buffer per loop | Sessions: 242, 240, 228, 352 and 314 instead of 242, 254, 240, 372 and 269 µs. The allocator had 1.3% of both profiles |
+
+No application code runs under the loop's lock: a session with an open asynchronous call queues its operations, and a result listener is always called on the loop.
+A timer of the caller would still wake the loop. So the loop limits its waits to the delay of the last such timer, until one of those waits expires.
+
+The Unix socket is explicit. A proxy could announce an abstract one, but sessions would then bypass firewall rules and port forwarders.
+
+## A cold start
+
+On 32 cores, 400 sessions in 12 processes committed under 3,000 of 30,000/s for 30 s. Each process compiles the same code, and its compiler competes with all
+runnable loops. One process with two or three carriers costs the same per commit as three with one (219 and 239 against 241 µs), so `bench` now starts one per
+15,000/s, and raises the rate quadratically. Neither effect was isolated. On 8 cores, 10,000/s still collapsed at the end of the ramp, with the former admission queues in the sessions.
+
+## Rejected
+
+- **A connection's first frame of an iteration skips its queue**, so that all frames use one cached buffer. It cost 426 against 433 and 405 µs.
+- **The generator wakes at most every 0.5 ms.** That saves 7 µs of the benchmark, and none of the client.
+- **The caller also waits in `epoll`.** Not built. It would save a platform thread two more wake-ups, but a virtual thread would block its carrier, and concurrent callers
+  would have to pass the loop to each other. It is the largest remaining candidate.
 - **Decisions wait for the session's next packet.** That packet is 13 ms away on average, and the keys stay held until then. The proxy merges decisions with
   the requests of other sessions instead.
 - **Sessions share a loop thread.** The benchmark would gain, but a process with one session would not.
-- **One timer per search round while a leader is silent**, instead of one per 5 ms. It moved the rounds, and one case of `FailoverTest` went from 158 to 265 ms,
-  over its limit of 250. The change was dropped.
-
-## Open: slow replies add load
-
-Once a reply is overdue, a session sweeps every 5 ms, and sends one request per shard and round to the other replicas. That is negligible for a busy session, but
-an almost idle one has only one request per shard, so the searches multiply its traffic. With 400 sessions and 6,000/s offered on the overloaded machine, 2,158/s
-committed, and sessions and proxy wrote 15 packets per commit instead of 6. The searches were not counted apart from retries.
