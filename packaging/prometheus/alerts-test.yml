@@ -202,8 +202,10 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'intervalkv_events_total{job="intervalkv", event="elections_won"}', values: 0+12x20}
+      - {series: 'intervalkv_events_total{job="intervalkv", event="leadership_transfers"}', values: 0x20}
       - {series: 'intervalkv_shards{job="intervalkv"}', values: 13x20}
-      - {series: 'intervalkv_events_total{job="intervalkv-ok", event="elections_won"}', values: 0+8x20}
+      - {series: 'intervalkv_events_total{job="intervalkv-ok", event="elections_won"}', values: 0+58x20}
+      - {series: 'intervalkv_events_total{job="intervalkv-ok", event="leadership_transfers"}', values: 0+50x20}
       - {series: 'intervalkv_shards{job="intervalkv-ok"}', values: 13x20}
     alert_rule_test:
       - {alertname: IntervalKvElectionsFrequent, eval_time: 5m}
@@ -212,7 +214,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
-              summary: "Shards changed their leaders over 10 times in 15 minutes on average."
+              summary: "Shards lost their leaders over 10 times in 15 minutes on average."
   - interval: 1m
     input_series:
       - {series: 'intervalkv_disk_free_bytes{job="intervalkv"}', values: 30x4 19x4}

@@ -131,10 +131,11 @@ groups:
         annotations:
           summary: "Nodes refuse requests: {{ $labels.event }}."
       - alert: IntervalKvElectionsFrequent
-        # A rolling restart causes 2 elections per shard.
+        # Each planned transfer also counts as an election.
         expr: |
-          sum by (job) (increase(intervalkv_events_total{event="elections_won"}[15m]))
+          (sum by (job) (increase(intervalkv_events_total{event="elections_won"}[15m]))
+            - sum by (job) (increase(intervalkv_events_total{event="leadership_transfers"}[15m])))
             / max by (job) (intervalkv_shards) > 10
         labels: {severity: warning}
         annotations:
-          summary: "Shards changed their leaders over 10 times in 15 minutes on average."
+          summary: "Shards lost their leaders over 10 times in 15 minutes on average."

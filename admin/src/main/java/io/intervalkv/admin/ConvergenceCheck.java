@@ -4,12 +4,12 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 
 /**
  * Decides from consecutive status samples whether a cluster has finished all repairs, replica moves
@@ -42,7 +42,8 @@ public final class ConvergenceCheck {
     }
     return Optional.of(countDisplacedLeaders(status))
         .filter(count -> count > 0)
-        .map(count -> "shards that their preferred leader does not lead: " + count);
+        .map(count -> "shards that their preferred leader does not lead: " + count)
+        .or(() -> findColdNode(status));
   }
 
   /** A node without replicas matters only if it is about to receive some. */
@@ -80,12 +81,32 @@ public final class ConvergenceCheck {
         .findFirst();
   }
 
+  private static Optional<String> findColdNode(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(
+            report ->
+                report.status() != null
+                    && report.status().counters().getOrDefault(CounterNames.COLD_REPLICAS, 0L) > 0)
+        .map(report -> "node %d is still warming up".formatted(report.node().nodeId()))
+        .findFirst();
+  }
+
+  /**
+   * On separate machines, leadership follows health, so any node of the preferred rank may lead.
+   */
   private static long countDisplacedLeaders(ClusterStatus status) {
     return status.getShardHealth().stream()
         .filter(
             shard -> {
-              int preferredId = status.map().getShard(shard.shardId()).replicas().getFirst();
-              return !shard.leaderNodeId().equals(OptionalInt.of(Endpoints.getNodeId(preferredId)));
+              ShardInfo info = status.map().getShard(shard.shardId());
+              NodeInfo preferred = status.map().getHost(info.replicas().getFirst());
+              return shard.leaderNodeId().stream()
+                  .mapToObj(status.map()::getNode)
+                  .noneMatch(
+                      leader ->
+                          status.map().hasSeparateMachines(info)
+                              ? leader.getLeaderRank() <= preferred.getLeaderRank()
+                              : leader.equals(preferred));
             })
         .count();
   }

@@ -9,7 +9,6 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
-import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -77,13 +76,6 @@ final class FailoverRun {
     return IntStream.rangeClosed(1, SHARD_COUNT)
         .filter(shardId -> cluster.findLeader(shardId).filter(node::equals).isPresent())
         .count();
-  }
-
-  List<Machine> listOtherMachines(SimulatedNode node) {
-    return cluster.getNodes().stream()
-        .filter(other -> !other.equals(node))
-        .map(SimulatedNode::getMachine)
-        .toList();
   }
 
   private void recordLatency(int shardId) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.network.SimulatedNetwork;
@@ -56,7 +58,7 @@ class FailoverTest {
     for (int seed = 1; seed <= 4; seed++) {
       FailoverRun run = new FailoverRun(seed, LATENCY, seed == 1 ? Duration.ZERO : WARM_UP);
       SimulatedNode node = run.cluster.findLeader(seed).orElseThrow();
-      injectFault(run, node, fault);
+      injectFault(run.cluster, node, fault);
       latenciesMillis.add(run.measureMaxLatencyMillis(Duration.ofSeconds(1)));
       assertThat(run.measureMaxLatencyMillis(Duration.ofMillis(800)))
           .as("latency after the failover, seed %d", seed)
@@ -111,7 +113,7 @@ class FailoverTest {
     pauseNode(node, Duration.ofMillis(500));
     run.advanceTime(Duration.ofSeconds(1));
     long electionCount = run.getElectionCount();
-    injectFault(run, node, fault);
+    injectFault(run.cluster, node, fault);
     assertThat(run.measureMaxLatencyMillis(FAULT_DURATION))
         .isLessThanOrEqualTo(MAX_UNDISTURBED_MILLIS);
     node.getMachine().setNetworkDelayNanos(0);
@@ -212,7 +214,7 @@ class FailoverTest {
   void keepsLeadersIfAllDisksAreSlow() {
     FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
     long electionCount = run.getElectionCount();
-    run.cluster.getNodes().forEach(node -> injectFault(run, node, Fault.SLOW_DISK));
+    run.cluster.getNodes().forEach(node -> injectFault(run.cluster, node, Fault.SLOW_DISK));
     run.advanceTime(Duration.ofSeconds(20));
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
   }
@@ -231,13 +233,18 @@ class FailoverTest {
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
   }
 
-  private static void injectFault(FailoverRun run, SimulatedNode node, Fault fault) {
+  static void injectFault(SimulatedCluster cluster, SimulatedNode node, Fault fault) {
     Machine machine = node.getMachine();
     List<Machine> self = List.of(machine);
-    List<Machine> peers = run.listOtherMachines(node);
-    List<Machine> clients = List.of(run.client.getMachine());
+    List<Machine> peers =
+        cluster.getNodes().stream()
+            .filter(other -> !other.equals(node))
+            .map(SimulatedNode::getMachine)
+            .toList();
+    List<Machine> clients =
+        cluster.getRunningClients().stream().map(SimulatedClient::getMachine).toList();
     List<Machine> others = Stream.concat(peers.stream(), clients.stream()).toList();
-    SimulatedNetwork network = run.cluster.getNetwork();
+    SimulatedNetwork network = cluster.getNetwork();
     switch (fault) {
       case KILL -> node.kill();
       case POWER_LOSS -> node.cutPower();
@@ -258,7 +265,7 @@ class FailoverTest {
       case SLOW_CPU -> {
         // Each stall is shorter than the election timeout.
         for (int stall = 0; stall < 40; stall++) {
-          run.cluster
+          cluster
               .getScheduler()
               .schedule(
                   TimeUnit.MILLISECONDS.toNanos(51L * stall),

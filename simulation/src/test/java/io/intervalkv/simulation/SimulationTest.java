@@ -81,6 +81,8 @@ class SimulationTest {
                 "node.emptied_log",
                 "node.power_loss_in_file_operation",
                 "fault.at_membership_change",
+                "fault.at_transfer",
+                "server.leader_states_inherited",
                 "node.lost",
                 "node.absent_majority_of_volumes",
                 "node.stopped_after_replacement",

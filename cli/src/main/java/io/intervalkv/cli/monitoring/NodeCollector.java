@@ -43,12 +43,15 @@ final class NodeCollector {
           CounterNames.DISK_FREE_BYTES,
           CounterNames.DISK_SIZE_BYTES,
           CounterNames.DISK_RESERVE_BYTES,
+          CounterNames.COLD_REPLICAS,
+          CounterNames.SCHEDULING_DELAY_MICROS,
           CounterNames.UNCHECKED_REPLICAS);
 
   /** Prometheus sees no increase in the first sample of a series, so these start at 0. */
   private static final List<String> INITIAL_COUNTERS =
       List.of(
           CounterNames.PINS_ENDED_FOR_DISK_SPACE,
+          CounterNames.LEADERSHIP_TRANSFERS,
           "keys_overloaded",
           "requests_backlogged",
           "requests_overloaded",

@@ -72,4 +72,9 @@ public record NodeInfo(
         reader.readEnum(NodeState.values()),
         reader.readBoolean());
   }
+
+  /** A node should lead a shard only if no other replica of it has a lower rank. */
+  public int getLeaderRank() {
+    return (isDown ? 4 : 0) + (avoidsLeadership ? 2 : 0) + (state == NodeState.ACTIVE ? 0 : 1);
+  }
 }

@@ -26,6 +26,15 @@ public final class CounterNames {
   /** Elections that a replica of this node won, including leadership transfers. */
   public static final String ELECTIONS_WON = "elections_won";
 
+  /** Planned transfers that the node has started. Each also counts as an election on its target. */
+  public static final String LEADERSHIP_TRANSFERS = "leadership_transfers";
+
+  /** A gauge: replicas that have just started, or still fill their row cache. */
+  public static final String COLD_REPLICAS = "cold_replicas";
+
+  /** A gauge: the recent mean delay with which a sleeping thread of the node wakes up. */
+  public static final String SCHEDULING_DELAY_MICROS = "scheduling_delay_micros";
+
   /** Entries of the slow-transaction log, also those that its rate limit suppressed. */
   public static final String SLOW_STEPS = "slow_steps";
 

@@ -17,6 +17,7 @@ import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.peer.ClusterClock;
 import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.LoopSampler;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
@@ -50,6 +51,7 @@ final class LoopRuntime
   private final LoopStorage storage;
   private final BlockingExecutor backgroundExecutor;
   private final PeerMonitor peerMonitor;
+  private final LoopSampler sampler;
   private final RestartCheck restartCheck;
   private final ShardRouter router;
   private final SnapshotScheduler snapshotScheduler;
@@ -91,10 +93,12 @@ final class LoopRuntime
             endpoint,
             new ClusterClock(loop, tuning.maxClockSkew()),
             new TickTimer(loop, tuning.failureDetection(), this::tick),
+            node.healthMonitor,
             this::routeFrame,
             peer -> getRestartCheck().createReport(peer, 0));
     this.proposalScheduler =
         ProposalScheduler.createPaced(loop, node.roundClock, this::getRoundTripNanos);
+    this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     this.snapshotScheduler =
@@ -142,9 +146,16 @@ final class LoopRuntime
     peerMonitor.tick(nowNanos);
 
     restartCheck.tick(nowNanos);
+    int leaderCount = 0;
+    int dataReplicaCount = 0;
     for (ReplicaDriver replica : replicas) {
       replica.tick(nowNanos);
+      if (replica.getShard().shardId() != ClusterMap.METADATA_SHARD_ID) {
+        dataReplicaCount++;
+        leaderCount += replica.isServing() ? 1 : 0;
+      }
     }
+    sampler.tick(leaderCount, dataReplicaCount, nowNanos);
 
     if (restartCheck.getUncheckedCount() > 0) {
       peerMonitor.getTickTimer().recordActivity();
@@ -210,6 +221,17 @@ final class LoopRuntime
         .pins()
         .addAll(
             PinStatus.mergePins(replicas.stream().flatMap(replica -> replica.listPins().stream())));
+    status
+        .counters()
+        .merge(
+            CounterNames.COLD_REPLICAS,
+            replicas.stream().filter(replica -> !replica.isWarm()).count(),
+            Long::sum);
+    status
+        .counters()
+        .put(
+            CounterNames.SCHEDULING_DELAY_MICROS,
+            (long) node.healthMonitor.getLocalHealth().schedulingMicros());
     diskSpaceMonitor.addCounters(status.counters());
     damageMonitor.addCounters(status.counters());
     counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));

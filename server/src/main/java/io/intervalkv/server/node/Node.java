@@ -16,6 +16,7 @@ import io.intervalkv.server.gossip.MapReceiver;
 import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.server.peer.HealthMonitor;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
@@ -47,6 +48,8 @@ public final class Node {
 
   final RoundClock roundClock = new RoundClock();
 
+  final HealthMonitor healthMonitor;
+
   /** Is 0 while a joining node has none. */
   private volatile int nodeId;
 
@@ -65,6 +68,8 @@ public final class Node {
     }
     this.config = config;
     this.environment = environment;
+    healthMonitor =
+        new HealthMonitor(config.tuning().failureDetection(), environment.getSchedulingProbe());
     NodeInfo localNode = config.describeNode(resources.size());
     nodeId = localNode.nodeId();
     NodeEnvironment.LoopResources first = resources.getFirst();

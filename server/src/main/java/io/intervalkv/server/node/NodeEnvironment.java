@@ -3,6 +3,7 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.peer.SchedulingProbe;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
@@ -46,4 +47,6 @@ public interface NodeEnvironment {
 
   /** Returns the totals of the process, by {@link CounterNames}. Called on any loop. */
   Map<String, Long> getProcessCounters();
+
+  SchedulingProbe getSchedulingProbe();
 }

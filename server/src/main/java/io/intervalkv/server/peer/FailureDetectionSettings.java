@@ -12,8 +12,7 @@ import java.time.Duration;
  *     preferred leader to campaign
  * @param delayHalfLife how fast a past delay loses its effect on the election timeout
  * @param connectionTimeout how long a peer may send nothing before its connections are replaced
- * @param leaderReturnDelay how long a preferred leader must be healthy and caught up before
- *     leadership is transferred to it
+ * @param leaderReturnDelay how long a peer must have had no failure before it gets a leadership
  */
 public record FailureDetectionSettings(
     Duration tickInterval,
@@ -23,7 +22,8 @@ public record FailureDetectionSettings(
     Duration delayHalfLife,
     Duration connectionTimeout,
     Duration leaderReturnDelay,
-    Thresholds thresholds) {
+    Thresholds thresholds,
+    Leadership leadership) {
   /** A round trip counts with this fraction, so that the distance between zones is not slow. */
   private static final int ROUND_TRIP_DIVISOR = 3;
 
@@ -81,6 +81,32 @@ public record FailureDetectionSettings(
           Duration.ofSeconds(4),
           Duration.ofSeconds(5));
 
+  /**
+   * How leadership follows the health of nodes.
+   *
+   * @param decisionInterval how often a node compares itself with its peers
+   * @param switchMargin by how much a node must be faster than one that leads all shards
+   * @param switchPercent the same, in addition, in percent of its own delay
+   * @param maxBusyPercent the highest load of a loop whose node leads all its shards. With 0,
+   *     shards stay with their preferred leaders.
+   */
+  public record Leadership(
+      Duration decisionInterval, Duration switchMargin, int switchPercent, int maxBusyPercent) {
+    public static final Leadership DEFAULT =
+        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25, 85);
+
+    public Leadership {
+      if (switchMargin.isNegative()
+          || switchPercent < 0
+          || maxBusyPercent < 0
+          || maxBusyPercent >= 100) {
+        throw new IllegalArgumentException(
+            "expected switchMargin=%s >= 0, switchPercent=%d >= 0 and 0 <= maxBusyPercent=%d < 100"
+                .formatted(switchMargin, switchPercent, maxBusyPercent));
+      }
+    }
+  }
+
   public FailureDetectionSettings {
     if (!tickInterval.isPositive() || !delayHalfLife.isPositive()) {
       throw new IllegalArgumentException(
@@ -97,9 +123,13 @@ public record FailureDetectionSettings(
         "minElectionTimeout", minElectionTimeout, "connectionTimeout", connectionTimeout);
     Thresholds.requireOrder(
         "minElectionTimeout", minElectionTimeout, "backoffPeriod", thresholds.backoffPeriod);
+    Thresholds.requireOrder(
+        "2 * tickInterval", twoTicks, "decisionInterval", leadership.decisionInterval);
+    Thresholds.requireOrder(
+        "switchMargin", leadership.switchMargin, "slowDelay", thresholds.slowDelay);
   }
 
-  /** Uses {@link Thresholds#DEFAULT}. */
+  /** Uses {@link Thresholds#DEFAULT} and {@link Leadership#DEFAULT}. */
   public FailureDetectionSettings(
       Duration tickInterval,
       Duration minElectionTimeout,
@@ -116,7 +146,21 @@ public record FailureDetectionSettings(
         delayHalfLife,
         connectionTimeout,
         leaderReturnDelay,
-        Thresholds.DEFAULT);
+        Thresholds.DEFAULT,
+        Leadership.DEFAULT);
+  }
+
+  public FailureDetectionSettings withLeadership(Leadership newLeadership) {
+    return new FailureDetectionSettings(
+        tickInterval,
+        minElectionTimeout,
+        maxElectionTimeout,
+        startupElectionTimeout,
+        delayHalfLife,
+        connectionTimeout,
+        leaderReturnDelay,
+        thresholds,
+        newLeadership);
   }
 
   /** Bounds the time for which a leader is ignored, in case the other followers do not agree. */

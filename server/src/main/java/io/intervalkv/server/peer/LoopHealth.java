@@ -20,6 +20,10 @@ public final class LoopHealth {
 
   private static final long DRAINING_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final double MEAN_TIME_CONSTANT_NANOS = 320e6;
+
+  /** With this, two consecutive stalls of 50 ms make a loop slow, and one does not. */
+  private static final double STALL_TIME_CONSTANT_NANOS = 120e6;
+
   private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
 
   private final FailureDetectionSettings settings;
@@ -51,7 +55,8 @@ public final class LoopHealth {
    * @param stallNanos the part of {@code latenessNanos} in which the thread did not run
    */
   void recordTick(long elapsedNanos, long latenessNanos, long stallNanos, long bestRoundTripNanos) {
-    double weight = computeWeight(Math.min(elapsedNanos, tickNanos + latenessNanos));
+    double weight =
+        computeWeight(Math.min(elapsedNanos, tickNanos + latenessNanos), MEAN_TIME_CONSTANT_NANOS);
     // A stall of the loop also delays the completion of disk tasks.
     long storageNanos = Math.clamp(storageDelayNanos - latenessNanos, 0, MAX_SAMPLE_NANOS);
     meanStorageNanos += weight * (storageNanos - meanStorageNanos);
@@ -59,7 +64,9 @@ public final class LoopHealth {
     meanLatenessNanos +=
         weight * (Math.min(latenessNanos / 2, MAX_SAMPLE_NANOS) - meanLatenessNanos);
     meanStallNanos +=
-        computeWeight(Math.min(elapsedNanos, tickNanos + Math.min(latenessNanos, MAX_STALL_NANOS)))
+        computeWeight(
+                Math.min(elapsedNanos, tickNanos + Math.min(latenessNanos, MAX_STALL_NANOS)),
+                STALL_TIME_CONSTANT_NANOS)
             * (Math.min(stallNanos, MAX_STALL_NANOS) / 2.0 - meanStallNanos);
     long linkNanos =
         Math.min(
@@ -74,12 +81,16 @@ public final class LoopHealth {
             (long) (peakDelayNanos * StrictMath.exp(-elapsedNanos / PEAK_TIME_CONSTANT_NANOS)));
   }
 
-  private static double computeWeight(long durationNanos) {
-    return -StrictMath.expm1(-durationNanos / MEAN_TIME_CONSTANT_NANOS);
+  private static double computeWeight(long durationNanos, double timeConstantNanos) {
+    return -StrictMath.expm1(-durationNanos / timeConstantNanos);
   }
 
   public boolean isDraining() {
     return isDraining;
+  }
+
+  public long getDelayNanos() {
+    return delayNanos;
   }
 
   public long getMeanStorageNanos() {

@@ -36,6 +36,8 @@ public final class Peer {
   private final HeartbeatBatch heartbeats;
   private final AdmissionInquiry inquiry;
   private final ReplicationProbe replicationProbe;
+  private final Probation probation;
+  private NodeHealth nodeHealth = NodeHealth.UNKNOWN;
   private long incarnation;
   private long refusedIncarnation;
   private long refusalCount;
@@ -55,6 +57,7 @@ public final class Peer {
     this.endpoint = endpoint;
     this.detector = new FailureDetector(settings, monitor::getRunningNanos);
     this.replicationProbe = new ReplicationProbe(settings);
+    this.probation = new Probation(settings.leaderReturnDelay());
     this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
 
     this.control = createChannel(Handshake.Purpose.CONTROL);
@@ -178,6 +181,15 @@ public final class Peer {
     return peakDelayNanos;
   }
 
+  public NodeHealth getNodeHealth() {
+    return nodeHealth;
+  }
+
+  /** Returns the probation after this peer was last unreachable, stopping or much slower. */
+  public Probation getProbation() {
+    return probation;
+  }
+
   boolean isReplicationThrottled() {
     return replicationProbe.isThrottled(detector.getDelays().getSustainedRoundTripNanos());
   }
@@ -208,6 +220,11 @@ public final class Peer {
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos, double decay) {
     detector.tick(monitor.getCommonStallNanos(), decay);
+    if (!isResponsive()
+        || detector.isExcluded()
+        || !monitor.getHealth().isComparable(peakDelayNanos)) {
+      probation.recordFailure(nowNanos);
+    }
     boolean isKeepaliveDue = nowNanos >= nextKeepaliveNanos;
     boolean mayUseReplication =
         replication.hasActivity()
@@ -243,7 +260,8 @@ public final class Peer {
         loop.getWallClockMicros(),
         monitor.getHealth().getPeakDelayNanos(),
         monitor.getTickTimer().getActivityNumber(),
-        detector.isTimedOut() || monitor.isReplicationThrottled());
+        detector.isTimedOut() || monitor.isReplicationThrottled(),
+        monitor.getHealthMonitor().getLocalHealth());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
@@ -259,6 +277,7 @@ public final class Peer {
     lastPingSentNanos = ping.sentNanos();
     lastPingArrivalNanos = nowNanos;
     peakDelayNanos = ping.peakDelayNanos();
+    nodeHealth = ping.nodeHealth();
     monitor.getTickTimer().observeActivityNumber(ping.activityNumber());
     if (!isReachable) {
       monitor.getTickTimer().recordActivity();

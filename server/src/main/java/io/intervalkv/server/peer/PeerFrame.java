@@ -42,7 +42,8 @@ public sealed interface PeerFrame extends Encodable {
       long wallClockMicros,
       long peakDelayNanos,
       long activityNumber,
-      boolean isSenderImpaired)
+      boolean isSenderImpaired,
+      NodeHealth nodeHealth)
       implements PeerFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -55,6 +56,7 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(peakDelayNanos);
       writer.writeVarLong(activityNumber);
       writer.writeBoolean(isSenderImpaired);
+      nodeHealth.encode(writer);
     }
   }
 
@@ -223,7 +225,8 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readLong(),
                   reader.readVarLong(),
                   reader.readVarLong(),
-                  reader.readBoolean());
+                  reader.readBoolean(),
+                  NodeHealth.decode(reader));
           case 1 ->
               new RaftFrame(
                   reader.readVarInt(),

@@ -31,6 +31,7 @@ public final class PeerMonitor {
   private final long incarnation;
   private final Map<Integer, Peer> peersByEndpoint = new HashMap<>();
   private final LoopHealth health;
+  private final HealthMonitor healthMonitor;
   private final StallEstimator localStalls = new StallEstimator();
   private final TickTimer tickTimer;
   private final long tickNanos;
@@ -44,6 +45,7 @@ public final class PeerMonitor {
   private long runningNanosAtTick;
   private long commonStallNanos;
   private long roundTripNanos;
+  private long bestRoundTripNanos = Long.MAX_VALUE;
   private boolean isReplicationThrottled;
 
   /**
@@ -57,6 +59,7 @@ public final class PeerMonitor {
       int localEndpoint,
       ClusterClock clock,
       TickTimer tickTimer,
+      HealthMonitor healthMonitor,
       BiConsumer<Peer, PeerFrame> frameHandler,
       Function<Peer, PeerFrame> reportFactory) {
     this.loop = loop;
@@ -67,6 +70,7 @@ public final class PeerMonitor {
     this.frameHandler = frameHandler;
     this.reportFactory = reportFactory;
     this.health = new LoopHealth(settings);
+    this.healthMonitor = healthMonitor;
     this.clock = clock;
     this.tickTimer = tickTimer;
     this.tickNanos = settings.tickInterval().toNanos();
@@ -121,6 +125,15 @@ public final class PeerMonitor {
 
   public LoopHealth getHealth() {
     return health;
+  }
+
+  public HealthMonitor getHealthMonitor() {
+    return healthMonitor;
+  }
+
+  /** Returns the lowest sustained round trip to a responsive peer, or {@link Long#MAX_VALUE}. */
+  long getBestRoundTripNanos() {
+    return bestRoundTripNanos;
   }
 
   public ClusterClock getClock() {
@@ -193,7 +206,7 @@ public final class PeerMonitor {
     long[] stallsNanos = new long[activePeers.size() + 1];
     int count = 0;
     stallsNanos[count++] = localStalls.getRecurringStallNanos();
-    long bestRoundTripNanos = Long.MAX_VALUE;
+    bestRoundTripNanos = Long.MAX_VALUE;
     for (Peer peer : activePeers) {
       stallsNanos[count++] = peer.getDetector().getRecurringStallNanos();
       long sustainedNanos = peer.getDetector().getDelays().getSustainedRoundTripNanos();

@@ -56,17 +56,11 @@ public final class PlacementPlanner {
               : shard.listPlannedReplicas().subList(0, 1));
     }
     LeaderBalancer.balanceLeaders(
-        replicaLists, nodeId -> rankLeader(Objects.requireNonNull(draft.findNode(nodeId))));
+        replicaLists, nodeId -> Objects.requireNonNull(draft.findNode(nodeId)).getLeaderRank());
     for (int index = 0; index < shards.size(); index++) {
       if (shards.get(index).move() == null) {
         draft.putShard(shards.get(index).withPreferredLeader(replicaLists.get(index).getFirst()));
       }
     }
-  }
-
-  private static int rankLeader(NodeInfo node) {
-    return (node.isDown() ? 4 : 0)
-        + (node.avoidsLeadership() ? 2 : 0)
-        + (node.state() == NodeState.ACTIVE ? 0 : 1);
   }
 }

@@ -15,9 +15,15 @@ final class ElectionBackoff {
   private int lastLeaderId = Endpoints.NONE;
   private long lastChangeNanos;
   private int recentChangeCount;
+  private boolean hasSeenPreVote;
 
   ElectionBackoff(Duration period) {
     periodNanos = period.toNanos();
+  }
+
+  /** Only changes after a pre-vote count. A transfer has none. */
+  void recordPreVote() {
+    hasSeenPreVote = true;
   }
 
   void tick(int leaderId, long nowNanos) {
@@ -25,7 +31,8 @@ final class ElectionBackoff {
       recentChangeCount = 0;
     }
     if (leaderId != Endpoints.NONE && leaderId != lastLeaderId) {
-      recentChangeCount += lastLeaderId == Endpoints.NONE ? 0 : 1;
+      recentChangeCount += lastLeaderId != Endpoints.NONE && hasSeenPreVote ? 1 : 0;
+      hasSeenPreVote = false;
       lastLeaderId = leaderId;
       lastChangeNanos = nowNanos;
     }

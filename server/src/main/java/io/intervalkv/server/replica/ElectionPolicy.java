@@ -70,6 +70,10 @@ final class ElectionPolicy {
    * pre-vote or make the candidate's log outdated.
    */
   void deliverMessage(Peer sender, RaftMessage message) {
+    if ((message instanceof RaftMessage.VoteRequest request && request.isPreVote())
+        || (message instanceof RaftMessage.VoteResponse response && response.isPreVote())) {
+      backoff.recordPreVote();
+    }
     boolean isExcluded = isExcluded(sender.getDetector()) && message.term() == raft.getTerm();
     if (isExcluded && message instanceof RaftMessage.AppendRequest) {
       lastAppend = new WithheldAppend(sender, message);

@@ -71,7 +71,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final ReplicaMover mover;
   private final TransferSource transferSource;
   private final TransferTarget transferTarget;
-  private final LeadershipTransfers leadershipTransfers;
+  private final LeadershipPolicy leadership;
   private final ChecksumService checksums;
 
   private final LagDetector lagDetector = new LagDetector();
@@ -118,20 +118,14 @@ public final class ReplicaDriver implements RequestTarget {
     elections = new ElectionPolicy(raft, peers, settings.failureDetection());
     environment.getRestartCheck().addReplica(shardId, raft);
     tickTimer = environment.getPeerMonitor().getTickTimer();
-    transferTarget = new TransferTarget(raft);
+    transferTarget = new TransferTarget(raft, settings.failureDetection().leaderReturnDelay());
     gate = new RequestGate(environment, raft, peers, transferTarget);
     transferSource = new TransferSource(shardId, raft, peers, gate);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
-    leadershipTransfers =
-        new LeadershipTransfers(
-            environment,
-            raft,
-            peers,
-            gate,
-            transferSource,
-            settings.failureDetection().leaderReturnDelay());
+    leadership =
+        new LeadershipPolicy(environment, raft, peers, transferSource, settings.failureDetection());
     mover = new ReplicaMover(environment, raft, peers, transferSource);
     checksums = new ChecksumService(raft, state);
     isDamaged = recovered.isDamaged();
@@ -145,7 +139,6 @@ public final class ReplicaDriver implements RequestTarget {
     shard = map.getShard(shard.shardId());
     elections.applyMap(map, shard);
     transferTarget.applyMap(map, shard);
-    leadershipTransfers.applyMap(map, shard);
   }
 
   /** Stops a replica whose data is about to be deleted. */
@@ -170,12 +163,10 @@ public final class ReplicaDriver implements RequestTarget {
     transferTarget.tick(nowNanos);
     updateStandby();
     startServiceIfReady();
-    leadershipTransfers.transferFromSlowLeader(
-        shard.shardId(), elections.getSuccessionOffset(), nowNanos);
+    leadership.tick(shard, elections.getSuccessionOffset(), nowNanos);
     if (gate.isServing()) {
       mover.advanceMove(shard, nowNanos);
     }
-    leadershipTransfers.transferToPreferredLeader(nowNanos);
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
     snapshotSender.expireCatchUps(nowNanos);
@@ -264,6 +255,11 @@ public final class ReplicaDriver implements RequestTarget {
     return raft.getRole() == RaftRole.LEADER && (!gate.isServing() || transferSource.isPreparing());
   }
 
+  /** Returns whether this replica has followed long enough to take over without a slowdown. */
+  public boolean isWarm() {
+    return transferTarget.hasWarmedUp(loop.getMonotonicNanos()) && stateMachine.isCacheWarm();
+  }
+
   public boolean isServing() {
     return gate.isServing();
   }
@@ -315,7 +311,6 @@ public final class ReplicaDriver implements RequestTarget {
   private void startServiceIfReady() {
     if (isServicePending && environment.getPeerMonitor().isClockVerified()) {
       isServicePending = false;
-      leadershipTransfers.restartObservation();
       mover.restartObservation();
       gate.startService(stateMachine);
     }

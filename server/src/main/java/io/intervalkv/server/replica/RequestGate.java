@@ -10,6 +10,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
+import io.intervalkv.server.peer.FailureDetector;
 import io.intervalkv.server.request.InboundRequest;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LeaderState;
@@ -19,6 +20,7 @@ import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestGate {
   private static final int MAX_HELD_COUNT = 4096;
-  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Reply BACKLOGGED =
       new Reply.Failure(
@@ -41,6 +43,7 @@ final class RequestGate {
   private final TransferTarget transferTarget;
   private final IntrusiveList<InboundRequest> unansweredRequests = new IntrusiveList<>();
   private final IntrusiveList<InboundRequest> heldRequests = new IntrusiveList<>();
+  private final IntrusiveList<InboundRequest> relayedRequests = new IntrusiveList<>();
   private @Nullable LeaderService service;
 
   /** Invalidates the proposers of stopped services. */
@@ -88,6 +91,7 @@ final class RequestGate {
       holdRequest(request);
     } else if (isRelayRequired(request)) {
       context.countEvent("relayed_requests");
+      relayedRequests.addLast(request);
       forwardRequest(request, raft.getLeaderId());
     } else if (transferTarget.isTransferExpected() && heldRequests.getSize() < MAX_HELD_COUNT) {
       // A redirected request can overtake the transfer, but not by more than a round trip.
@@ -169,6 +173,10 @@ final class RequestGate {
     if (raft.getLeaderId() != Endpoints.NONE || raft.getRole() != RaftRole.FOLLOWER) {
       successorId = Endpoints.NONE;
     }
+    // The relaying router would wait for the former leader until its own timeout.
+    for (int count = relayedRequests.getSize(); count > 0; count--) {
+      handleRequest(Objects.requireNonNull(relayedRequests.pollFirst()).detachResponder());
+    }
   }
 
   void expireHeldRequests(long nowNanos) {
@@ -182,9 +190,11 @@ final class RequestGate {
       return true;
     }
     int leaderId = raft.getLeaderId();
-    return leaderId == Endpoints.NONE
-        ? successorId == Endpoints.NONE
-        : peers.getPeer(leaderId).getDetector().isLate();
+    if (leaderId == Endpoints.NONE) {
+      return successorId == Endpoints.NONE;
+    }
+    FailureDetector detector = peers.getPeer(leaderId).getDetector();
+    return detector.isLate() || detector.isLastRoundTripSlow();
   }
 
   private void holdRequest(InboundRequest request) {

@@ -7,6 +7,7 @@ import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.StateMachine;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,15 @@ final class TransferTarget {
   private static final long NOTICE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final RaftReplica raft;
+  private final long warmupNanos;
+  private long warmupEndNanos = Long.MAX_VALUE;
   private long noticeExpiryNanos = Long.MIN_VALUE;
   private boolean isTransferExpected;
   private boolean isPermanentStandby;
   private PeerFrame.@Nullable Handover handover;
 
-  TransferTarget(RaftReplica raft) {
+  TransferTarget(RaftReplica raft, Duration warmup) {
+    this.warmupNanos = warmup.toNanos();
     this.raft = raft;
   }
 
@@ -33,7 +37,14 @@ final class TransferTarget {
                 && !map.getHost(raft.getMemberId()).avoidsLeadership());
   }
 
+  boolean hasWarmedUp(long nowNanos) {
+    return nowNanos >= warmupEndNanos;
+  }
+
   void tick(long nowNanos) {
+    if (raft.isRecovering() || warmupEndNanos == Long.MAX_VALUE) {
+      warmupEndNanos = nowNanos + warmupNanos;
+    }
     isTransferExpected = nowNanos < noticeExpiryNanos;
     if (handover != null && raft.getTerm() > handover.lastPosition().term() + 1) {
       handover = null;

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.server.peer.SchedulingProbe;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
@@ -24,6 +25,8 @@ import java.net.BindException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets, threads, files and RocksDB databases of a node. */
@@ -43,6 +46,8 @@ final class LocalEnvironment implements NodeEnvironment {
   private final LoopGroup loopGroup = new LoopGroup();
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
   private final List<ThreadExecutor> executors = new ArrayList<>();
+  private final ScheduledThreadPoolExecutor probeThread =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
   private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
@@ -90,6 +95,18 @@ final class LocalEnvironment implements NodeEnvironment {
   @Override
   public List<LoopResources> getLoops() {
     return loops;
+  }
+
+  @Override
+  public SchedulingProbe getSchedulingProbe() {
+    return (sleepNanos, callback) -> {
+      long dueNanos = System.nanoTime() + sleepNanos;
+      var _ =
+          probeThread.schedule(
+              () -> callback.accept(System.nanoTime() - dueNanos),
+              sleepNanos,
+              TimeUnit.NANOSECONDS);
+    };
   }
 
   @Override
@@ -159,5 +176,6 @@ final class LocalEnvironment implements NodeEnvironment {
     // A stalled task may still use the native storage engine, which is closed next.
     nettyLoops.forEach(NettyEventLoop::awaitTermination);
     executors.forEach(ThreadExecutor::close);
+    probeThread.close();
   }
 }

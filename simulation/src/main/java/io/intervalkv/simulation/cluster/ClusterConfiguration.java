@@ -37,7 +37,10 @@ public record ClusterConfiguration(
     Duration diskLatency,
     long rowCacheBytes,
     NodeTuning tuning) {
-  /** For scripted tests: three nodes and three shards, with production timeouts and retention. */
+  /**
+   * For scripted tests: three nodes and three shards, with production timeouts and retention.
+   * Shards stay with their preferred leaders, as on nodes that share a machine.
+   */
   public static final ClusterConfiguration DEFAULT =
       new ClusterConfiguration(
           List.of(1, 1, 1),
@@ -46,7 +49,8 @@ public record ClusterConfiguration(
           Duration.ofMillis(1),
           Duration.ofMillis(1),
           1 << 20,
-          createTuning());
+          createTuning(
+              new FailureDetectionSettings.Leadership(Duration.ofSeconds(1), Duration.ZERO, 0, 0)));
 
   /** The largest values of the workload take three fragments. */
   private static final int VALUE_FRAGMENT_BYTES = 1500;
@@ -61,6 +65,20 @@ public record ClusterConfiguration(
         diskLatency,
         rowCacheBytes,
         tuning);
+  }
+
+  /**
+   * Returns this configuration with the tuning of {@link #DEFAULT}, but leaders that follow health.
+   */
+  public ClusterConfiguration withProductionLeadership() {
+    return new ClusterConfiguration(
+        loopCounts,
+        shardCount,
+        replicationFactor,
+        networkLatency,
+        diskLatency,
+        rowCacheBytes,
+        createTuning(FailureDetectionSettings.Leadership.DEFAULT));
   }
 
   public ClusterConfiguration withMembership(MembershipSettings settings) {
@@ -104,14 +122,14 @@ public record ClusterConfiguration(
     return random.nextInt(3) == 0 ? drawDuration(random, 2, 40) : NodeTuning.DEFAULT_MAX_CLOCK_SKEW;
   }
 
-  private static NodeTuning createTuning() {
+  private static NodeTuning createTuning(FailureDetectionSettings.Leadership leadership) {
     NodeTuning defaults = NodeTuning.DEFAULT;
     // Each segment is preallocated in memory, so the production size would dominate the run time.
     return new NodeTuning(
         defaults.raft(),
         new LogSettings(64 << 10, 256 << 10),
         defaults.stateStore(),
-        defaults.failureDetection(),
+        defaults.failureDetection().withLeadership(leadership),
         defaults.shard(),
         defaults.snapshot(),
         defaults.requestLimits(),
@@ -138,13 +156,14 @@ public record ClusterConfiguration(
             Math.max(batchBytes, drawLogUniform(random, 2 << 10, 1 << 20)),
             /* minDeletedRangeKeyCount= */ 1),
         new FailureDetectionSettings(
-            tickInterval,
-            tickInterval.multipliedBy(random.nextInt(3, 10)),
-            drawDuration(random, 500, 3000),
-            drawDuration(random, 100, 500),
-            drawDuration(random, 200, 5000),
-            drawDuration(random, 1000, 4000),
-            drawDuration(random, 100, 5000)),
+                tickInterval,
+                tickInterval.multipliedBy(random.nextInt(3, 10)),
+                drawDuration(random, 500, 3000),
+                drawDuration(random, 100, 500),
+                drawDuration(random, 200, 5000),
+                drawDuration(random, 1000, 4000),
+                drawDuration(random, 100, 5000))
+            .withLeadership(drawLeadership(random)),
         drawShardSettings(random),
         new SnapshotSettings(
             random.nextInt(1, 3),
@@ -155,6 +174,17 @@ public record ClusterConfiguration(
             drawDuration(random, 3000, 10_000)),
         drawRequestLimits(random),
         drawLogUniform(random, 512, 256 << 10));
+  }
+
+  /** Half of the runs have no hysteresis, so that noise moves their leaders all the time. */
+  private static FailureDetectionSettings.Leadership drawLeadership(RandomGenerator random) {
+    FailureDetectionSettings.Leadership defaults = FailureDetectionSettings.Leadership.DEFAULT;
+    boolean hasHysteresis = random.nextBoolean();
+    return new FailureDetectionSettings.Leadership(
+        drawDuration(random, 100, 1000),
+        hasHysteresis ? defaults.switchMargin() : Duration.ZERO,
+        hasHysteresis ? defaults.switchPercent() : 0,
+        random.nextInt(4) == 0 ? 0 : defaults.maxBusyPercent());
   }
 
   /** Half of the rebuild delays are so short that ordinary faults move replicas. */

@@ -13,6 +13,7 @@ import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.server.peer.SchedulingProbe;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Machine;
@@ -479,6 +480,11 @@ public final class SimulatedNode {
     @Override
     public List<LoopResources> getLoops() {
       return loops;
+    }
+
+    @Override
+    public SchedulingProbe getSchedulingProbe() {
+      return process.getLoops().getFirst().createSchedulingProbe();
     }
 
     @Override

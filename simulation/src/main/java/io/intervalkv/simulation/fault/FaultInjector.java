@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * deep states.
  */
 public final class FaultInjector {
-  private static final double MEMBERSHIP_ENTRY_FAULT_PROBABILITY = 0.15;
+  private static final double STEP_FAULT_PROBABILITY = 0.15;
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -47,7 +47,7 @@ public final class FaultInjector {
   private final PartialDamage partialDamage;
   private final IdentityFaults identityFaults;
   private final @Nullable MembershipFaults membershipFaults;
-  private long nextMembershipEntryFaultNanos;
+  private long nextStepFaultNanos;
   private boolean isStopped;
 
   public FaultInjector(SimulatedCluster cluster) {
@@ -79,7 +79,7 @@ public final class FaultInjector {
             () -> "faults %s every %s, and %s".formatted(kinds, meanInterval, backgroundFaults));
     network.setFrameFaults(backgroundFaults);
     scheduleFault();
-    network.addObserver(this::injectFaultAtMembershipChange);
+    network.addObserver(this::injectFaultAtStep);
     if (membershipFaults != null) {
       membershipFaults.scheduleFault();
     }
@@ -107,19 +107,30 @@ public final class FaultInjector {
         });
   }
 
-  /** The steps of a move are too short for faults at random times to hit them often. */
-  private void injectFaultAtMembershipChange(Frame frame) {
+  /** Returns the name of the step of a move or a transfer that {@code frame} starts, or null. */
+  private static @Nullable String findStepName(Frame frame) {
+    if (frame.message() instanceof PeerFrame.Handover) {
+      return "transfer";
+    }
+    return frame.message() instanceof PeerFrame.RaftFrame raftFrame
+            && raftFrame.message() instanceof RaftMessage.AppendRequest request
+            && request.entries().stream()
+                .anyMatch(
+                    entry ->
+                        entry.type() == LogEntry.Type.MEMBERSHIP
+                            && entry.index() > request.commitIndex())
+        ? "membership_change"
+        : null;
+  }
+
+  /** These steps are too short for faults at random times to hit them often. */
+  private void injectFaultAtStep(Frame frame) {
+    String stepName = findStepName(frame);
     if (!isStopped
-        && scheduler.getNowNanos() >= nextMembershipEntryFaultNanos
-        && frame.message() instanceof PeerFrame.RaftFrame raftFrame
-        && raftFrame.message() instanceof RaftMessage.AppendRequest request
-        && request.entries().stream()
-            .anyMatch(
-                entry ->
-                    entry.type() == LogEntry.Type.MEMBERSHIP
-                        && entry.index() > request.commitIndex())
-        && drawChance(random, MEMBERSHIP_ENTRY_FAULT_PROBABILITY)) {
-      nextMembershipEntryFaultNanos = scheduler.getNowNanos() + meanInterval.toNanos();
+        && scheduler.getNowNanos() >= nextStepFaultNanos
+        && stepName != null
+        && drawChance(random, STEP_FAULT_PROBABILITY)) {
+      nextStepFaultNanos = scheduler.getNowNanos() + meanInterval.toNanos();
       Machine machine = random.nextBoolean() ? frame.source() : frame.target();
       // A duplicate machine has the name of its node.
       SimulatedNode node =
@@ -131,7 +142,7 @@ public final class FaultInjector {
           random.nextLong(3 * cluster.getConfiguration().networkLatency().toNanos()),
           () -> {
             if (!isStopped) {
-              scheduler.getTrace().recordEvent("fault.at_membership_change", machine);
+              scheduler.getTrace().recordEvent("fault.at_" + stepName, machine);
               injectFault(node);
             }
           });

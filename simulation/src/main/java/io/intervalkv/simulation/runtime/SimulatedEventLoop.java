@@ -1,6 +1,7 @@
 package io.intervalkv.simulation.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.peer.SchedulingProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
   private boolean isWakeupScheduled;
   private long pausedUntilNanos;
+  private long stalledUntilNanos;
   private long busyUntilNanos;
   private long frameCostNanos;
   private long cpuNanos;
@@ -97,7 +99,20 @@ public final class SimulatedEventLoop implements EventLoop {
 
   /** Runs nothing for {@code duration}, while the clocks continue. */
   public void pause(Duration duration) {
-    pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getNowNanos() + duration.toNanos());
+    stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + duration.toNanos());
+    pausedUntilNanos = Math.max(pausedUntilNanos, stalledUntilNanos);
+  }
+
+  /** Returns a probe that the pauses of this loop delay, but not its frame cost. */
+  public SchedulingProbe createSchedulingProbe() {
+    return (sleepNanos, callback) ->
+        scheduler.schedule(
+            sleepNanos,
+            () -> {
+              long delayNanos = Math.max(0, stalledUntilNanos - scheduler.getNowNanos());
+              scheduler.schedule(
+                  delayNanos, () -> process.runTask(() -> callback.accept(delayNanos)));
+            });
   }
 
   /** Limits the capacity of the loop: each received frame keeps it busy for {@code cost}. */

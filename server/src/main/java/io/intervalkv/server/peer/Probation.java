@@ -1,0 +1,41 @@
+package io.intervalkv.server.peer;
+
+import java.time.Duration;
+
+/**
+ * The time that must pass after a failure before another attempt. It doubles, up to a limit, each
+ * time that an attempt is soon followed by a failure.
+ */
+public final class Probation {
+  private static final int MAX_FACTOR = 32;
+
+  private final long minNanos;
+  private long durationNanos;
+  private long endNanos = Long.MIN_VALUE;
+  private long resetNanos = Long.MIN_VALUE;
+  private boolean hasAttempt;
+
+  public Probation(Duration minDuration) {
+    minNanos = minDuration.toNanos();
+    durationNanos = minNanos;
+  }
+
+  public void recordAttempt(long nowNanos) {
+    hasAttempt = true;
+    resetNanos = nowNanos + MAX_FACTOR * minNanos;
+  }
+
+  public void recordFailure(long nowNanos) {
+    if (nowNanos >= resetNanos) {
+      durationNanos = minNanos;
+    } else if (hasAttempt) {
+      durationNanos = Math.min(2 * durationNanos, MAX_FACTOR * minNanos);
+    }
+    hasAttempt = false;
+    endNanos = nowNanos + durationNanos;
+  }
+
+  public boolean hasEnded(long nowNanos) {
+    return nowNanos >= endNanos;
+  }
+}

@@ -1,0 +1,64 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.NodeHealth;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+
+/**
+ * Selects the leader of a shard. Each shard takes the healthiest of its nodes, and a node counts as
+ * healthier the more shards it leads. That gathers the shards of a group on one node without any
+ * agreement, and keeps them there until another one is clearly better.
+ */
+final class LeaderSelection {
+  private LeaderSelection() {}
+
+  /**
+   * Returns one of {@code candidateIds}.
+   *
+   * @param candidateIds the present leader, and then the replicas that could take over
+   */
+  static int selectLeader(
+      ClusterMap map,
+      ShardInfo shard,
+      List<Integer> candidateIds,
+      boolean isSendingSnapshot,
+      IntFunction<NodeHealth> healthByEndpoint,
+      FailureDetectionSettings.Leadership settings) {
+    int leaderId = candidateIds.getFirst();
+    int preferredId = shard.replicas().getFirst();
+    Comparator<Integer> rankOrder = Comparator.comparingInt(id -> map.getHost(id).getLeaderRank());
+    int bestId =
+        Collections.min(
+            candidateIds,
+            rankOrder
+                .thenComparingLong(id -> computeCostMicros(healthByEndpoint.apply(id), settings))
+                .thenComparing(Comparator.naturalOrder()));
+
+    boolean isConcentrated =
+        shard.shardId() != ClusterMap.METADATA_SHARD_ID
+            && map.hasSeparateMachines(shard)
+            && !healthByEndpoint.apply(bestId).isSaturated();
+    if (!isConcentrated && candidateIds.contains(preferredId)) {
+      return preferredId;
+    }
+    // A new leader would start the copy of a replica again.
+    boolean isCopying = isSendingSnapshot || shard.move() != null;
+    return (isConcentrated && !isCopying) || rankOrder.compare(bestId, leaderId) < 0
+        ? bestId
+        : leaderId;
+  }
+
+  private static long computeCostMicros(
+      NodeHealth health, FailureDetectionSettings.Leadership settings) {
+    long marginMicros =
+        TimeUnit.MICROSECONDS.convert(settings.switchMargin())
+            + health.getDelayMicros() * settings.switchPercent() / 100;
+    return health.getDelayMicros() + marginMicros * (100 - health.leaderPercent()) / 100;
+  }
+}

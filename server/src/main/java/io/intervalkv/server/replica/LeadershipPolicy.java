@@ -1,0 +1,179 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.raft.FollowerStatus;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.HealthMonitor;
+import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.Probation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when one replica passes its leadership on: once per decision interval by {@link
+ * LeaderSelection}, and in any tick if its loop is failing or its node is stopping.
+ */
+final class LeadershipPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
+
+  private final ReplicaEnvironment environment;
+  private final RaftReplica raft;
+  private final MemberPeers peers;
+  private final TransferSource transfers;
+  private final FailureDetectionSettings.Leadership settings;
+  private final LoopHealth loopHealth;
+  private final HealthMonitor healthMonitor;
+
+  /** Bounds the time for which failing transfers block the shard. */
+  private final Probation urgentRetry;
+
+  private HealthMonitor.View view;
+  private int selectedId = Endpoints.NONE;
+  private long lastTickCommitIndex;
+  private int urgentTransferCount;
+
+  LeadershipPolicy(
+      ReplicaEnvironment environment,
+      RaftReplica raft,
+      MemberPeers peers,
+      TransferSource transfers,
+      FailureDetectionSettings settings) {
+    this.environment = environment;
+    this.raft = raft;
+    this.peers = peers;
+    this.transfers = transfers;
+    this.settings = settings.leadership();
+    this.loopHealth = environment.getPeerMonitor().getHealth();
+    this.healthMonitor = environment.getPeerMonitor().getHealthMonitor();
+    this.urgentRetry = new Probation(settings.minElectionTimeout());
+    this.view = healthMonitor.getView();
+  }
+
+  /**
+   * @param successionOffset see {@link ElectionPolicy#getSuccessionOffset}
+   */
+  void tick(ShardInfo shard, int successionOffset, long nowNanos) {
+    HealthMonitor.View previousView = view;
+    view = healthMonitor.getView();
+    long minMatchIndex = lastTickCommitIndex;
+    lastTickCommitIndex = raft.getCommitIndex();
+
+    int urgentId =
+        raft.getRole() == RaftRole.LEADER
+                && loopHealth.isMuchSlower(0)
+                && urgentRetry.hasEnded(nowNanos)
+            ? findUrgentSuccessor(successionOffset, minMatchIndex)
+            : Endpoints.NONE;
+    if (urgentId != Endpoints.NONE) {
+      transferUrgently(shard, urgentId, nowNanos);
+      return;
+    }
+
+    // The target of a move would yield to the source, which is about to leave.
+    if (!raft.isAcceptingProposals() || !shard.replicas().contains(raft.getMemberId())) {
+      selectedId = Endpoints.NONE;
+    } else if (view.number() != previousView.number()) {
+      selectedId = selectSuccessor(shard, nowNanos);
+    }
+    if (selectedId == Endpoints.NONE || !isEligible(selectedId, nowNanos)) {
+      transfers.cancelPreparation();
+    } else if (transfers.advancePlannedTransfer(
+        selectedId, /* isWarmCacheRequired= */ true, nowNanos)) {
+      peers.getPeer(selectedId).getProbation().recordAttempt(nowNanos);
+      environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
+      logTransfer(shard, selectedId, "as planned");
+    }
+  }
+
+  private int selectSuccessor(ShardInfo shard, long nowNanos) {
+    List<Integer> candidateIds = new ArrayList<>(List.of(raft.getMemberId()));
+    boolean isSendingSnapshot = false;
+    for (FollowerStatus follower : raft.getFollowerStatuses()) {
+      int memberId = follower.memberId();
+      isSendingSnapshot |= follower.isSnapshotPending() && follower.isResponsive();
+      if (shard.replicas().contains(memberId)
+          && follower.isResponsive()
+          && !follower.isRecovering()
+          && !follower.isSnapshotPending()
+          && isEligible(memberId, nowNanos)
+          && view.healthByNodeId().containsKey(Endpoints.getNodeId(memberId))) {
+        candidateIds.add(memberId);
+      }
+    }
+    int leaderId =
+        LeaderSelection.selectLeader(
+            environment.getClusterMap(),
+            shard,
+            candidateIds,
+            isSendingSnapshot,
+            endpoint ->
+                Objects.requireNonNull(view.healthByNodeId().get(Endpoints.getNodeId(endpoint))),
+            settings);
+    return leaderId == raft.getMemberId() ? Endpoints.NONE : leaderId;
+  }
+
+  private boolean isEligible(int memberId, long nowNanos) {
+    Peer peer = peers.getPeer(memberId);
+    return peer.isResponsive() && peer.getProbation().hasEnded(nowNanos);
+  }
+
+  /** The shard is blocked until the successor has caught up, so that one must not lag. */
+  private int findUrgentSuccessor(int successionOffset, long minMatchIndex) {
+    List<FollowerStatus> followers = new ArrayList<>(raft.getFollowerStatuses());
+    Collections.rotate(followers, -successionOffset - urgentTransferCount);
+    return followers.stream()
+        .filter(follower -> follower.matchIndex() >= minMatchIndex)
+        .map(follower -> peers.getPeer(follower.memberId()))
+        .filter(
+            peer ->
+                peer.isResponsive()
+                    && !peer.getDetector().isLate()
+                    && loopHealth.isMuchSlower(peer.getPeakDelayNanos()))
+        .map(Peer::getEndpoint)
+        .filter(raft::canTransferLeadership)
+        .min(Comparator.comparingInt(id -> environment.getClusterMap().getHost(id).getLeaderRank()))
+        .orElse(Endpoints.NONE);
+  }
+
+  private void transferUrgently(ShardInfo shard, int successorId, long nowNanos) {
+    boolean isStopping = loopHealth.isDraining();
+    if (isStopping
+        ? transfers.advancePlannedTransfer(successorId, /* isWarmCacheRequired= */ false, nowNanos)
+        : transfers.startImmediateTransfer(successorId)) {
+      urgentTransferCount++;
+      urgentRetry.recordFailure(nowNanos);
+      urgentRetry.recordAttempt(nowNanos);
+      environment.countEvent(
+          isStopping ? CounterNames.LEADERSHIP_TRANSFERS : "slow_leader_transfers");
+      logTransfer(
+          shard,
+          successorId,
+          isStopping
+              ? "because this node is stopping"
+              : "because this loop delays requests by %d ms"
+                  .formatted(TimeUnit.NANOSECONDS.toMillis(loopHealth.getDelayNanos())));
+    }
+  }
+
+  private void logTransfer(ShardInfo shard, int successorId, String reason) {
+    Peer successor = peers.getPeer(successorId);
+    LOGGER.info(
+        "Shard {} moves its leadership to {} {}. Here: {}. There: {}",
+        shard.shardId(),
+        successor,
+        reason,
+        healthMonitor.getLocalHealth(),
+        successor.getNodeHealth());
+  }
+}

@@ -1,0 +1,227 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Where the leaders of nodes on separate machines go, with default settings. Times are simulated.
+ */
+class LeadershipPolicyTest {
+  private static final int SHARD_COUNT = 12;
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+  private static final ClusterConfiguration CONFIGURATION =
+      ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT).withProductionLeadership();
+
+  private SimulatedCluster cluster;
+  private ReservationLoad load;
+  private Set<SimulatedNode> stealingNodes = Set.of();
+
+  enum Impairment {
+    CPU_STEAL,
+    SLOW_SYNC,
+    SLOW_LINK
+  }
+
+  /** None of these is severe enough for a failover. Each node has three loops. */
+  @ParameterizedTest
+  @EnumSource
+  void movesAllLeadersToHealthiestNodeTogether(Impairment impairment) {
+    startLoad(
+        new ClusterConfiguration(
+            List.of(3, 3, 3),
+            SHARD_COUNT,
+            3,
+            CONFIGURATION.networkLatency(),
+            CONFIGURATION.diskLatency(),
+            CONFIGURATION.rowCacheBytes(),
+            CONFIGURATION.tuning()),
+        200);
+    SimulatedNode leader = findOnlyLeader();
+    SimulatedNode healthy =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    List<SimulatedNode> impaired =
+        cluster.getNodes().stream().filter(node -> !node.equals(healthy)).toList();
+    LongSummaryStatistics transferNanos = observeTransfers();
+    long electionCount = countUnplannedElections();
+
+    switch (impairment) {
+      case CPU_STEAL -> stealingNodes = Set.copyOf(impaired);
+      case SLOW_SYNC -> impaired.forEach(node -> node.getMachine().setDiskLatencyNanos(10_000_000));
+      case SLOW_LINK -> leader.getMachine().setNetworkDelayNanos(2_000_000);
+    }
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(5));
+
+    assertThat(findOnlyLeader())
+        .isNotIn(impairment == Impairment.SLOW_LINK ? List.of(leader) : impaired);
+    assertThat(transferNanos.getCount()).isEqualTo(SHARD_COUNT);
+    assertThat(Duration.ofNanos(transferNanos.getMax() - transferNanos.getMin()))
+        .isLessThan(Duration.ofMillis(50));
+    assertThat(results.failedCount).isZero();
+    assertThat(countUnplannedElections()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void lowersTailLatencyWhileStealMovesBetweenNodes() {
+    long spreadMillis =
+        measureTailUnderMovingSteal(ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT));
+    long concentratedMillis = measureTailUnderMovingSteal(CONFIGURATION);
+
+    System.out.println(
+        "p90 in ms with preferred leaders: " + spreadMillis + ", by health: " + concentratedMillis);
+    assertThat(concentratedMillis).isLessThan(spreadMillis * 3 / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void keepsLeaderAmongEqualNodes(int latencyMillis) {
+    startLoad(CONFIGURATION.withLatency(Duration.ofMillis(latencyMillis)), 100);
+    SimulatedNode leader = findOnlyLeader();
+    LongSummaryStatistics transferNanos = observeTransfers();
+
+    load.measurePeriod(Duration.ofSeconds(20));
+
+    assertThat(transferNanos.getCount()).isZero();
+    assertThat(findOnlyLeader()).isEqualTo(leader);
+  }
+
+  @Test
+  void selectsOneLeaderInEachGroup() {
+    startLoad(CONFIGURATION.withSize(9, SHARD_COUNT), 100);
+
+    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
+  }
+
+  @Test
+  void spreadsLeadersWhileOneNodeWouldSaturate() {
+    startLoad(CONFIGURATION, 100);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getLoops().getFirst().setFrameCost(Duration.ofNanos(100_000)));
+    load.measurePeriod(Duration.ofSeconds(3));
+    assertThat(countShardsByLeader()).hasSize(1);
+
+    load.setRate(900);
+    load.measurePeriod(Duration.ofSeconds(4));
+    LongSummaryStatistics transferNanos = observeTransfers();
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(12));
+    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
+    assertThat(transferNanos.getCount()).isZero();
+    assertThat(results.failedCount).isZero();
+
+    load.setRate(100);
+    load.measurePeriod(Duration.ofSeconds(15));
+    assertThat(countShardsByLeader()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KILL, 60",
+    "PAUSE, 150",
+    "ISOLATION, 150",
+    "NO_INBOUND, 150",
+    "SLOW_DISK, 150",
+    "LINK_DELAY_100_MS, 250",
+    "SLOW_CPU, 250"
+  })
+  void failsOverAllShardsWithoutSecondWave(FailoverTest.Fault fault, long maxLatencyMillis) {
+    startLoad(CONFIGURATION, 50);
+    load.measurePeriod(SETTLING_TIME);
+    load.setRate(1000);
+    load.measurePeriod(Duration.ofMillis(500));
+    SimulatedNode leader = findOnlyLeader();
+    long electionCount = countUnplannedElections();
+
+    FailoverTest.injectFault(cluster, leader, fault);
+    ReservationLoad.Results failover = load.measurePeriod(Duration.ofMillis(400));
+    ReservationLoad.Results afterward = load.measurePeriod(Duration.ofSeconds(4));
+
+    System.out.println(
+        fault
+            + ": slowest transaction "
+            + failover.computeLatencyMillis(1)
+            + " ms, then "
+            + afterward.computeLatencyMillis(1));
+    assertThat(failover.computeLatencyMillis(1)).isLessThanOrEqualTo(maxLatencyMillis);
+    assertThat(afterward.computeLatencyMillis(1)).isLessThanOrEqualTo(50);
+    assertThat(failover.failedCount + afterward.failedCount).isZero();
+    assertThat(countUnplannedElections() - electionCount).isLessThanOrEqualTo(SHARD_COUNT + 1);
+    assertThat(findOnlyLeader()).isNotEqualTo(leader);
+  }
+
+  private long measureTailUnderMovingSteal(ClusterConfiguration configuration) {
+    startLoad(configuration, 100);
+    for (int index = 0; index < 3; index++) {
+      SimulatedNode node = cluster.getNodes().get(index);
+      cluster
+          .getScheduler()
+          .schedule(TimeUnit.SECONDS.toNanos(15L * index), () -> stealingNodes = Set.of(node));
+    }
+    return load.measurePeriod(Duration.ofSeconds(45)).computeLatencyMillis(0.9);
+  }
+
+  private void startLoad(ClusterConfiguration configuration, int rate) {
+    cluster = SimulatedCluster.startCluster(1, configuration);
+    load = new ReservationLoad(cluster, rate);
+    cluster.getNodes().forEach(node -> scheduleSteal(node, cluster.getScheduler().createRandom()));
+    load.measurePeriod(SETTLING_TIME);
+  }
+
+  /** Takes 20% of the time of a node in {@link #stealingNodes}, in stalls of up to 20 ms. */
+  private void scheduleSteal(SimulatedNode node, RandomGenerator random) {
+    if (stealingNodes.contains(node)) {
+      Duration stall = Duration.ofNanos(random.nextLong(20_000_000));
+      node.getLoops().forEach(loop -> loop.pause(stall));
+    }
+    cluster
+        .getScheduler()
+        .schedule(random.nextLong(100_000_000), () -> scheduleSteal(node, random));
+  }
+
+  private LongSummaryStatistics observeTransfers() {
+    LongSummaryStatistics transferNanos = new LongSummaryStatistics();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.message() instanceof PeerFrame.Handover) {
+                transferNanos.accept(cluster.getScheduler().getNowNanos());
+              }
+            });
+    return transferNanos;
+  }
+
+  private long countUnplannedElections() {
+    return cluster.getServerEventCount(CounterNames.ELECTIONS_WON)
+        - cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS);
+  }
+
+  private Map<SimulatedNode, Long> countShardsByLeader() {
+    return IntStream.rangeClosed(1, SHARD_COUNT)
+        .mapToObj(shardId -> cluster.findLeader(shardId).orElseThrow())
+        .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+  }
+
+  private SimulatedNode findOnlyLeader() {
+    assertThat(countShardsByLeader().values()).hasSize(1);
+    return cluster.findLeader(1).orElseThrow();
+  }
+}
