@@ -80,6 +80,19 @@ the changes below:
   and nothing was changed for a gap of 15%.
 - A backup of 87 s with `--pin-seconds 10` completed, past the 40 s for which an unpinned version stays readable.
 
+### Why writing takes longer than a backup
+
+Profiles on an 8-core virtual machine, which ran the command and three new nodes without a warm-up, and was 65 to 85% busy.
+
+- An import parsed its file three times, and read every key twice. Since `2238f4f8` it omits the comparison if its namespaces are empty. Its 64 sequences also
+  filled together, so reading and writing took turns, and a batch read three bookkeeping rows one after the other. Together, not isolated: 38.6 to 29.7 s for
+  2 million rows of 200 bytes, and 8.3 to 7.8 s for 100,000 rows of 1,000 bytes.
+- A restore did not get faster: 19.6 s for those 2 million rows, against 4.5 s for their backup. The JIT compilers take 45 to 60% of the nodes' CPU time in such a run.
+  The rest is flat, and is the work of three replicas where a backup reads one. The largest part, a fifth, is the lookup of each absent key. With 33 KB values, the
+  rate rose from 33 to 64 MiB/s as the code was compiled.
+- The parallel collector with huge pages took an import from 23.4 to 21.3 s, and left a restore as it was. It needs a larger heap, and was not adopted.
+- Not built: a restore that ingests sorted files on each replica, past the log and the validation. Nothing less would approach the time of a backup.
+
 ### Under load
 
 `bench reservation --keys 1000000` ran for 100 s. Meanwhile a backup, an export, an import of 200,000 rows and a second backup

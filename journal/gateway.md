@@ -67,6 +67,26 @@ The worst gap is the multi-get. The guess that it waits for window updates was w
 was reverted. A likelier cause is that the gateway receives all values before it sends one. Not tried: a response in several
 messages, and running gRPC on the sessions' loops, which would save two thread hand-offs per request.
 
+## Throughput
+
+128 callers that read and update 6 keys, on an 8-core virtual machine that also ran the three nodes. The Java client made 8,600 to 10,000
+transactions/s at 55 µs. One run each, with the gateway's CPU time per transaction:
+
+| Loops, gRPC threads | Paced writes | One connection | Four connections |
+|---|---|---|---|
+| 4, 8 (the former default) | no | 6,333/s, 256 µs | 6,245/s, 300 µs |
+| 4, 8 | yes | 6,618/s, 257 µs | 6,166/s, 315 µs |
+| 1, 8 | no | 7,492/s, 164 µs | 7,306/s, 210 µs |
+| 1, 8 | yes | 7,362/s, 164 µs | 7,063/s, 222 µs |
+| 1, 1 | yes | 7,055/s, 170 µs | 7,251/s, 160 µs |
+
+The first guess was that the gateway lacks the Java client's pacing. It gained nothing, and was dropped. The cost was in spreading few calls over many
+threads, so the default is now one loop and one gRPC thread per 8 cores. The rest of the profile is flat, with a third in gRPC's thread. gRPC does not run on the
+session loops, because there an exception of one of its tasks would stop the process, and a TLS handshake would delay all calls.
+
+A get of 4 MiB takes 1.3 to 2.4 times as long as in Java once its code is compiled, because the value is received whole before it is sent. The first one takes 90 to 170 ms,
+and the first 48 have a mean of 26 to 44 ms. Nothing was changed for it.
+
 ## Build time
 
 First start with downloaded dependencies, on 8 cores of the same busy machine, two runs each:
