@@ -27,6 +27,10 @@ final class AttemptIdArray {
     fields[offset + HOME_FIELD] = homePosition;
   }
 
+  void prefetchIds(ArrayPrefetcher prefetcher, int idCount) {
+    prefetcher.loadLongs(fields, FIELD_COUNT * idCount);
+  }
+
   long getCreationMicros(int index) {
     return fields[FIELD_COUNT * index + CREATION_FIELD];
   }

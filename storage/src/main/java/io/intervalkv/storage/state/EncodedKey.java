@@ -39,10 +39,6 @@ final class EncodedKey {
     return reader.getPosition() - length;
   }
 
-  void releaseArray() {
-    array = NO_BYTES;
-  }
-
   byte[] getArray() {
     return array;
   }

@@ -39,8 +39,8 @@ final class MutationBuffer {
     outcomes.releaseSlabs();
   }
 
-  void addRow(RowSlice row) {
-    rows.addRow(row);
+  void addRow(RowSlice row, int hash) {
+    rows.addRow(row, hash);
     sizeBytes +=
         RowBuffer.ROW_OVERHEAD_BYTES + row.key.getSizeBytes() + Math.max(row.valueLength, 0);
   }

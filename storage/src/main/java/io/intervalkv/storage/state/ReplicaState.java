@@ -110,7 +110,7 @@ public final class ReplicaState implements ShardState {
   @Override
   public void putRow(Key key, long version, byte @Nullable [] value, long previousVersion) {
     requirePhase(Phase.READY);
-    entryMutations.addRow(keys, key.encodeToBytes(), 0, version, previousVersion).setValue(value);
+    entryMutations.addRow(keys, key, version, value, previousVersion);
   }
 
   @Override
@@ -122,9 +122,8 @@ public final class ReplicaState implements ShardState {
       long version,
       long previousVersion) {
     requirePhase(Phase.READY);
-    entryMutations
-        .addRow(keys, source, keyOffset, version, previousVersion)
-        .setValue(source, valueOffset, valueLength);
+    entryMutations.addRow(
+        keys, source, keyOffset, source, valueOffset, valueLength, version, previousVersion);
   }
 
   @Override
@@ -138,6 +137,11 @@ public final class ReplicaState implements ShardState {
   public @Nullable Encodable removeVote(long creationMicros, long nonce, int homePosition) {
     requirePhase(Phase.READY);
     return votes.changeVote(creationMicros, nonce, homePosition, null);
+  }
+
+  @Override
+  public void prefetchVotes(int entryBytes) {
+    votes.prefetchVotes(entryBytes);
   }
 
   @Override

@@ -35,8 +35,7 @@ final class RowBuffer {
   private static final int MAX_SEARCHED_ROW_COUNT = 1024;
 
   private static final int MAX_NAMESPACE_PREFIX_COUNT = 8;
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
+  private static final int PREFETCH_BYTES = 320;
   private static final int PREFETCH_ROW_COUNT = 32;
 
   private static final int VERSION_OFFSET = 0;
@@ -72,10 +71,7 @@ final class RowBuffer {
   /** The encodings of some of the {@link #namespaces}, which spare most rows the decoding. */
   private final List<byte[]> namespacePrefixes = new ArrayList<>();
 
-  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchSum;
-
+  private final ArrayPrefetcher slotPrefetcher = new ArrayPrefetcher();
   private long minVersion = Long.MAX_VALUE;
   private int endAddress;
 
@@ -93,10 +89,10 @@ final class RowBuffer {
     this.pool = pool;
   }
 
-  void addRow(RowSlice row) {
+  /** {@code hash} is the result of {@link #computeHash} for the key of {@code row}. */
+  void addRow(RowSlice row, int hash) {
     EncodedKey key = row.key;
     minVersion = Math.min(minVersion, row.version);
-    int hash = computeHash(key);
     int hashPosition = key.hasSortKey() ? key.computeHashPosition() : hash;
     recordNamespace(key);
     if (hash != hashPosition) {
@@ -125,8 +121,12 @@ final class RowBuffer {
    * Without a sort key, the hash is the hash position, whose slot also marks the partition as
    * present.
    */
-  private static int computeHash(EncodedKey key) {
-    return key.hasSortKey() ? key.computeKeyHash() : key.computeHashPosition();
+  static int computeHash(EncodedKey key, int hashPosition) {
+    return key.hasSortKey() ? key.computeKeyHash() : hashPosition;
+  }
+
+  void prefetchSlot(int hash) {
+    slotPrefetcher.loadElement(slots, computeFirstSlot(hash));
   }
 
   private void recordNamespace(EncodedKey key) {
@@ -179,11 +179,15 @@ final class RowBuffer {
   /** Returns the slot of {@code hash}, or the empty one where it belongs. */
   private int findSlot(int hash) {
     int mask = slots.length - 1;
-    int slot = (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
+    int slot = computeFirstSlot(hash);
     while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
       slot = (slot + 1) & mask;
     }
     return slot;
+  }
+
+  private int computeFirstSlot(int hash) {
+    return (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(slots.length - 1);
   }
 
   private int claimSlot(int hash) {
@@ -216,7 +220,8 @@ final class RowBuffer {
   int findRow(RowQuery query) {
     queryWriter.clear();
     query.key().encode(queryWriter);
-    int address = getAddress(findSlot(computeHash(queryKey.wrapBytes(queryWriter.getBuffer(), 0))));
+    queryKey.wrapBytes(queryWriter.getBuffer(), 0);
+    int address = getAddress(findSlot(computeHash(queryKey, query.key().getHashPosition())));
     for (int searchedCount = 0; address != NO_ROW; searchedCount++) {
       if (searchedCount == MAX_SEARCHED_ROW_COUNT) {
         return TOO_MANY_ROWS;
@@ -255,6 +260,7 @@ final class RowBuffer {
   void visitKeys(KeyVisitor visitor) {
     Arrays.sort(sortEntries, 0, rowCount);
     int[] addresses = new int[rowCount];
+    ArrayPrefetcher prefetcher = new ArrayPrefetcher();
     int prefetchedCount = 0;
     for (int start = 0, end = 0; start < rowCount; start = end) {
       long hashBits = sortEntries[start] >>> Integer.SIZE;
@@ -262,7 +268,7 @@ final class RowBuffer {
         end++;
       }
       if (end > prefetchedCount) {
-        prefetchedCount = prefetchRows(Math.max(start, prefetchedCount));
+        prefetchedCount = prefetchRows(prefetcher, Math.max(start, prefetchedCount));
       }
       for (int index = start; index < end; index++) {
         addresses[index] = (int) sortEntries[start + end - 1 - index];
@@ -304,16 +310,13 @@ final class RowBuffer {
    * Loads the first cache lines of some rows from {@code sortEntries[startIndex]} on, so that their
    * cache misses overlap. Returns the index after the last of them.
    */
-  private int prefetchRows(int startIndex) {
+  private int prefetchRows(ArrayPrefetcher prefetcher, int startIndex) {
     int endIndex = Math.min(rowCount, startIndex + PREFETCH_ROW_COUNT);
-    int sum = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      byte[] slab = getSlab((int) sortEntries[index]);
-      for (int offset = 0; offset < PREFETCH_BYTES; offset += CACHE_LINE_BYTES) {
-        sum += slab[getOffset((int) sortEntries[index] + offset)];
-      }
+      int address = (int) sortEntries[index];
+      int offset = getOffset(address);
+      prefetcher.loadBytes(getSlab(address), offset, Math.min(offset + PREFETCH_BYTES, SLAB_BYTES));
     }
-    prefetchSum += sum;
     return endIndex;
   }
 

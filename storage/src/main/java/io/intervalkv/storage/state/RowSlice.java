@@ -1,7 +1,5 @@
 package io.intervalkv.storage.state;
 
-import org.jspecify.annotations.Nullable;
-
 /** A reusable reference to one version of a row, whose key and value are parts of other arrays. */
 final class RowSlice {
   private static final byte[] NO_BYTES = {};
@@ -19,15 +17,5 @@ final class RowSlice {
     valueArray = array;
     valueOffset = offset;
     valueLength = length;
-  }
-
-  /** {@code value} is null for a tombstone. */
-  void setValue(byte @Nullable [] value) {
-    setValue(value == null ? NO_BYTES : value, 0, value == null ? StoredRow.ABSENT : value.length);
-  }
-
-  void releaseArrays() {
-    key.releaseArray();
-    valueArray = NO_BYTES;
   }
 }

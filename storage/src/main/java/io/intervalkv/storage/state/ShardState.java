@@ -76,6 +76,11 @@ public interface ShardState {
 
   @Nullable Encodable removeVote(long creationMicros, long nonce, int homePosition);
 
+  /**
+   * Loads the vote table into the CPU's cache, if an entry of {@code entryBytes} gains from that.
+   */
+  void prefetchVotes(int entryBytes);
+
   /** Returns the votes in a deterministic order. Those of the memory image are opaque bytes. */
   Collection<Encodable> getVotes();
 

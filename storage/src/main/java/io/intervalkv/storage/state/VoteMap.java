@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VoteMap {
   private static final int MIN_SLOT_COUNT = 16;
+  private static final int MAX_SLOTS_PER_VOTE = 24;
 
   private AttemptIdArray ids;
 
@@ -32,6 +33,22 @@ final class VoteMap {
     size = 0;
     entries.forEach(
         (id, vote) -> putVote(id.creationMicros(), id.nonce(), id.homePosition(), vote));
+  }
+
+  int getSlotCount() {
+    return votes.length;
+  }
+
+  /** Reduces the capacity after a burst, so that the table stays cheap to prefetch. */
+  void shrinkIfSparse() {
+    if (votes.length > MAX_SLOTS_PER_VOTE * Math.max(size, MIN_SLOT_COUNT)) {
+      replaceEntries(copyEntries());
+    }
+  }
+
+  void prefetchSlots(ArrayPrefetcher prefetcher) {
+    ids.prefetchIds(prefetcher, votes.length);
+    prefetcher.loadReferences(votes);
   }
 
   /** Returns the replaced vote. */

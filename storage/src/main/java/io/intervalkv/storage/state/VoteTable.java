@@ -19,12 +19,19 @@ final class VoteTable {
     static final Changes NONE = new Changes(Map.of(), List.of());
   }
 
+  /**
+   * An entry changes a vote per 140 bytes, and one miss costs as much as a prefetch of 70 slots.
+   */
+  private static final int MIN_ENTRY_BYTES_PER_PREFETCHED_SLOT = 2;
+
+  private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
   private final VoteMap votes = new VoteMap();
 
   // The changes of the entry that is being applied, which a batch must not contain.
   private final AttemptIdArray undoIds = new AttemptIdArray(16);
   private final List<@Nullable Encodable> undoVotes = new ArrayList<>();
 
+  private int lastChangeCount;
   private Map<AttemptId, Encodable> sealedVotes = new HashMap<>();
 
   /** Adds the votes that the engine holds. */
@@ -54,7 +61,16 @@ final class VoteTable {
     return votes.copyEntries().values();
   }
 
+  void prefetchVotes(int entryBytes) {
+    if (votes.getSlotCount() <= entryBytes / MIN_ENTRY_BYTES_PER_PREFETCHED_SLOT) {
+      undoIds.prefetchIds(prefetcher, lastChangeCount);
+      votes.prefetchSlots(prefetcher);
+    }
+  }
+
   void finishEntry() {
+    votes.shrinkIfSparse();
+    lastChangeCount = undoVotes.size();
     undoVotes.clear();
   }
 
@@ -62,8 +78,6 @@ final class VoteTable {
   @SuppressWarnings("ReferenceEquality") // An equal vote would only be written again.
   Changes sealChanges() {
     Map<AttemptId, Encodable> appliedVotes = votes.copyEntries();
-    // Shrinks the table after a burst.
-    votes.replaceEntries(appliedVotes);
     for (int index = undoVotes.size() - 1; index >= 0; index--) {
       Encodable previousVote = undoVotes.get(index);
       appliedVotes.compute(undoIds.getId(index), (_, _) -> previousVote);

@@ -13,6 +13,7 @@ import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.Reject;
 import io.intervalkv.server.shard.replicated.ShardCommand.SetBounds;
 import io.intervalkv.server.shard.replicated.ShardCommand.StoredFragments;
+import io.intervalkv.storage.state.ArrayPrefetcher;
 import io.intervalkv.storage.state.OutcomeClass;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
@@ -26,6 +27,18 @@ import org.jspecify.annotations.Nullable;
  * disk: the leader has done both before it logged the command.
  */
 public final class ShardStateMachine {
+  private static final int MAX_PENDING_FINISH_COUNT = 64;
+
+  /** The rest of a larger entry would evict its start from the CPU's cache. */
+  private static final int MAX_PREFETCHED_ENTRY_BYTES = 256 << 10;
+
+  private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
+
+  // The decisions of the current entry that have only removed their vote so far. Their remaining
+  // steps run together, so that the cache misses on their writes overlap.
+  private final List<StoredVote> finishedVotes = new ArrayList<>();
+  private final int[] finishOffsets = new int[MAX_PENDING_FINISH_COUNT];
+
   private final LongConsumer loggedTimeListener;
   private final ShardInfo shard;
   private final ShardState store;
@@ -82,15 +95,21 @@ public final class ShardStateMachine {
   }
 
   public void applyCommand(long index, byte[] payload) {
+    prefetcher.loadBytes(payload, 0, Math.min(payload.length, MAX_PREFETCHED_ENTRY_BYTES));
+    store.prefetchVotes(payload.length);
     BinaryReader reader = new BinaryReader(payload);
     while (reader.hasRemaining()) {
       // Nearly all commands have one of these two types.
       switch (payload[reader.getPosition()]) {
         case ShardCommand.ACCEPT_TAG -> applyAccept(payload, reader);
-        case ShardCommand.FINISH_TAG -> applyFinish(reader);
-        default -> applyDecodedCommand(ShardCommand.decode(reader));
+        case ShardCommand.FINISH_TAG -> startFinish(payload, reader);
+        default -> {
+          completeFinishes(payload);
+          applyDecodedCommand(ShardCommand.decode(reader));
+        }
       }
     }
+    completeFinishes(payload);
     counters.finishEntry();
     store.putHeader(
         new ShardHeader(
@@ -185,15 +204,38 @@ public final class ShardStateMachine {
         reject.isFromResolver());
   }
 
-  private void applyFinish(BinaryReader reader) {
+  private void startFinish(byte[] entry, BinaryReader reader) {
     reader.skipBytes(1);
-    Finish finish = Finish.decodeFields(reader);
-    AttemptId id = finish.id();
-    long version = finish.version();
+    finishOffsets[finishedVotes.size()] = reader.getPosition();
+    AttemptId id = Finish.decodeFields(reader).id();
     if (!(store.removeVote(id.creationMicros(), id.nonce(), id.homePosition())
         instanceof StoredVote vote)) {
       throw createViolation("no undecided vote for id=" + id);
     }
+    finishedVotes.add(vote);
+    if (finishedVotes.size() == MAX_PENDING_FINISH_COUNT) {
+      completeFinishes(entry);
+    }
+  }
+
+  private void completeFinishes(byte[] entry) {
+    for (int index = 0; index < finishedVotes.size(); index++) {
+      if (finishedVotes.get(index) instanceof StoredVote.Slice slice) {
+        slice.prefetchWrites(prefetcher);
+      }
+    }
+    BinaryReader reader = new BinaryReader(entry);
+    for (int index = 0; index < finishedVotes.size(); index++) {
+      reader.selectRange(finishOffsets[index], entry.length - finishOffsets[index]);
+      completeFinish(reader, finishedVotes.get(index));
+    }
+    finishedVotes.clear();
+  }
+
+  private void completeFinish(BinaryReader reader, StoredVote vote) {
+    Finish finish = Finish.decodeFields(reader);
+    AttemptId id = finish.id();
+    long version = finish.version();
     undecidedCount--;
     if (version != ShardState.ABORTED) {
       if (version < vote.lower() || version > vote.upper() || version <= bounds.gcVersion()) {
@@ -203,7 +245,9 @@ public final class ShardStateMachine {
       }
       List<PendingAdd> adds = vote.installWrites(store, version, rowListener);
       if (!adds.isEmpty()) {
-        counters.commitAdds(new ShardCommand.CommittedAdds(id, version, adds));
+        // The copy keeps id from escaping, so that the compiler can eliminate its allocation.
+        AttemptId storedId = new AttemptId(id.creationMicros(), id.nonce(), id.homePosition());
+        counters.commitAdds(new ShardCommand.CommittedAdds(storedId, version, adds));
       }
       maxVersion = Math.max(maxVersion, version);
     }

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
+import io.intervalkv.storage.state.ArrayPrefetcher;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ sealed interface StoredVote extends Encodable {
       byte[] entry, int startOffset, int writesOffset, int endOffset, long lower, long upper)
       implements StoredVote {
     private static final int EMPTY_LIST_BYTES = 1;
+    private static final int MAX_PREFETCHED_BYTES = 1024;
 
     /**
      * Consumes the fields that follow the id of the command at {@code startOffset} of {@code
@@ -78,6 +80,17 @@ sealed interface StoredVote extends Encodable {
       return endOffset - startOffset < entry.length;
     }
 
+    private boolean isReadOnly() {
+      return endOffset - writesOffset == 2 * EMPTY_LIST_BYTES;
+    }
+
+    void prefetchWrites(ArrayPrefetcher prefetcher) {
+      if (!isReadOnly()) {
+        prefetcher.loadBytes(
+            entry, writesOffset, Math.min(endOffset, writesOffset + MAX_PREFETCHED_BYTES));
+      }
+    }
+
     Slice copyBytes() {
       byte[] copy = Arrays.copyOfRange(entry, startOffset, endOffset);
       return new Slice(copy, 0, writesOffset - startOffset, copy.length, lower, upper);
@@ -96,7 +109,7 @@ sealed interface StoredVote extends Encodable {
     @Override
     public List<PendingAdd> installWrites(
         ShardState store, long version, @Nullable RowListener listener) {
-      if (endOffset - writesOffset == 2 * EMPTY_LIST_BYTES) {
+      if (isReadOnly()) {
         return List.of();
       }
       BinaryReader reader = createReader(writesOffset);
