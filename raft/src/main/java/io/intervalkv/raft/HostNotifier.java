@@ -21,6 +21,10 @@ final class HostNotifier {
   }
 
   void notifyHost() {
+    notifyHost(/* mayApply= */ true);
+  }
+
+  void notifyHost(boolean mayApply) {
     if (isRunning) {
       return;
     }
@@ -28,12 +32,15 @@ final class HostNotifier {
     try {
       boolean hasProgressed = true;
       while (hasProgressed && !context.isClosed) {
-        hasProgressed = reportNextChange() || applyNextEntry();
+        hasProgressed = reportNextChange() || (mayApply && applyNextEntry());
       }
     } finally {
       isRunning = false;
     }
-    context.log.evictEntries(context.settings.maxRetainedBytes());
+    Leader leader = roles.getLeader();
+    context.log.evictEntries(
+        leader == null ? Long.MAX_VALUE : leader.findLowestMatchIndex(),
+        context.settings.maxRetainedBytes());
   }
 
   private boolean reportNextChange() {

@@ -239,6 +239,14 @@ final class Leader {
     }
   }
 
+  long findLowestMatchIndex() {
+    long index = Long.MAX_VALUE;
+    for (int i = 0; i < followers.size(); i++) {
+      index = Math.min(index, followers.get(i).stream.getMatchIndex());
+    }
+    return index;
+  }
+
   List<FollowerStatus> getFollowerStatuses() {
     return followers.stream().map(FollowerProgress::getStatus).toList();
   }

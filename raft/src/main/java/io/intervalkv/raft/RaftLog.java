@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * and durable indexes. The applied index may exceed the durable index.
  */
 final class RaftLog {
+  /**
+   * Entries that no follower needs are kept only for a change of the leader. Each young collection
+   * copies them, so they get this fraction of the limit.
+   */
+  private static final int MIN_RETENTION_DIVISOR = 8;
+
   private record MembershipChange(long index, Membership membership) {}
 
   /** The last index that an outstanding sync makes durable. A truncation lowers it. */
@@ -159,9 +165,18 @@ final class RaftLog {
     }
   }
 
-  /** Evicts only durable entries, so that the store can serve whatever is not in memory. */
-  void evictEntries(int retainedBytes) {
-    entries.evictEntries(Math.min(appliedIndex, durableIndex), retainedBytes);
+  /**
+   * Evicts only durable entries, so that the store can serve whatever is not in memory.
+   *
+   * @param replicatedIndex no follower of this replica needs the entries up to here
+   */
+  void evictEntries(long replicatedIndex, int maxRetainedBytes) {
+    long evictableIndex = Math.min(appliedIndex, durableIndex);
+    long neededBytes =
+        entries.countBytes(Math.min(replicatedIndex, evictableIndex), evictableIndex);
+    entries.evictEntries(
+        evictableIndex,
+        Math.clamp(neededBytes, maxRetainedBytes / MIN_RETENTION_DIVISOR, maxRetainedBytes));
   }
 
   /** Continues after {@code snapshot}, which is durable and not before the applied index. */

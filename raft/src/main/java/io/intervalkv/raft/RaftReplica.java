@@ -84,7 +84,8 @@ public final class RaftReplica {
   public void handleMessage(int senderId, RaftMessage message) {
     if (isActive()) {
       roles.handleMessage(senderId, message);
-      notifier.notifyHost();
+      // The flush applies entries while the store syncs those of this message.
+      notifier.notifyHost(/* mayApply= */ !isFlushScheduled);
     }
   }
 

@@ -6,9 +6,12 @@ import io.intervalkv.raft.RaftMessage.AppendRejection;
 import io.intervalkv.raft.RaftMessage.AppendRequest;
 import io.intervalkv.raft.RaftMessage.AppendResponse;
 import io.intervalkv.raft.RaftMessage.Heartbeat;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicationTest {
   private final SimulatedCluster cluster = new SimulatedCluster(3);
@@ -36,6 +39,35 @@ class ReplicationTest {
     cluster.waitUntilApplied(follower, cluster.proposeCommands(leader, 4, 4));
     cluster.runFor(200);
     assertThat(cluster.sentEnvelopes).filteredOn(sent -> !sent.message().isControl()).hasSize(4);
+  }
+
+  @Test
+  void requestsSyncOfNewEntriesBeforeApplyingCommittedOnes() {
+    cluster.dropFilter = envelope -> envelope.message() instanceof Heartbeat;
+    cluster.waitUntilApplied(leader, cluster.proposeCommands(leader, 1, 4));
+    cluster.waitUntil(() -> follower.store.getPendingCount() == 0);
+    List<Integer> pendingCounts = new ArrayList<>();
+    follower.applyListener = _ -> pendingCounts.add(follower.store.getPendingCount());
+    cluster.waitUntilApplied(follower, cluster.proposeCommands(leader, 1, 4) - 1);
+    // The write of the second entry, and the callback of its sync.
+    assertThat(pendingCounts).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80, 10", "75, 10", "50, 30", "0, 80"})
+  void retainsMoreEntriesOnlyForLaggingFollower(long replicatedCount, long expectedCount) {
+    StartupState startup = leader.disk.readStartupState();
+    RaftLog log = new RaftLog(leader.store, startup, () -> {});
+    long startIndex = log.getLastIndex();
+    cluster.isolateMember(leader.id);
+    for (long index = startIndex + 1; index <= startIndex + 80; index++) {
+      log.appendEntry(new LogEntry(index, term, LogEntry.Type.COMMAND, new byte[36]));
+    }
+    log.requestSync();
+    leader.store.completeOperations(Integer.MAX_VALUE);
+    log.advanceAppliedIndex(log.getLastIndex());
+    log.evictEntries(startIndex + replicatedCount, 8000);
+    assertThat(log.getLastIndex() - log.getEntries().getBaseIndex()).isEqualTo(expectedCount);
   }
 
   @Test
