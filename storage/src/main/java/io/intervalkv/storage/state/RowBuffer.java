@@ -10,9 +10,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,9 @@ final class RowBuffer {
 
   private static final int MAX_SEARCHED_ROW_COUNT = 1024;
 
-  private static final int MAX_NAMESPACE_PREFIX_COUNT = 8;
+  private static final int MAX_RECENT_NAMESPACE_COUNT = 8;
+  private static final int NAMESPACE_BITS = 3;
+  private static final int ADDRESS_BITS = Integer.SIZE - 1;
   private static final int PREFETCH_BYTES = 320;
   private static final int PREFETCH_ROW_COUNT = 32;
 
@@ -62,14 +64,20 @@ final class RowBuffer {
     void visitKey(int[] addresses, int startIndex, int endIndex);
   }
 
+  /**
+   * @param prefix the start of the namespace's encoded keys
+   * @param sortBits the highest bits of its {@link #sortEntries}, which other namespaces may share
+   */
+  private record Namespace(byte[] prefix, long sortBits) {}
+
   private final SlabPool pool;
   private final List<byte[]> slabs = new ArrayList<>();
-  private final Set<String> namespaces = new HashSet<>();
+  private final Map<String, Namespace> namespaces = new HashMap<>();
   private final BinaryWriter queryWriter = new BinaryWriter();
   private final EncodedKey queryKey = new EncodedKey();
 
-  /** The encodings of some of the {@link #namespaces}, which spare most rows the decoding. */
-  private final List<byte[]> namespacePrefixes = new ArrayList<>();
+  /** Some of the {@link #namespaces}, which spare most rows the decoding. */
+  private final List<Namespace> recentNamespaces = new ArrayList<>();
 
   private final ArrayPrefetcher slotPrefetcher = new ArrayPrefetcher();
   private long minVersion = Long.MAX_VALUE;
@@ -80,7 +88,7 @@ final class RowBuffer {
 
   private int usedSlotCount;
 
-  /** For each row, its hash position with the sign bit inverted, above its address. */
+  /** For each row, its namespace's number, the high bits of its hash position, and its address. */
   private long[] sortEntries = new long[MIN_SLOT_COUNT];
 
   private int rowCount;
@@ -94,7 +102,7 @@ final class RowBuffer {
     EncodedKey key = row.key;
     minVersion = Math.min(minVersion, row.version);
     int hashPosition = key.hasSortKey() ? key.computeHashPosition() : hash;
-    recordNamespace(key);
+    Namespace namespace = recordNamespace(key);
     if (hash != hashPosition) {
       claimSlot(hashPosition);
     }
@@ -114,7 +122,10 @@ final class RowBuffer {
     if (rowCount == sortEntries.length) {
       sortEntries = Arrays.copyOf(sortEntries, 2 * rowCount);
     }
-    sortEntries[rowCount++] = ((long) (hashPosition ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
+    sortEntries[rowCount++] =
+        namespace.sortBits()
+            | ((long) (hashPosition >>> (NAMESPACE_BITS - 1)) << ADDRESS_BITS)
+            | address;
   }
 
   /**
@@ -129,20 +140,28 @@ final class RowBuffer {
     slotPrefetcher.loadElement(slots, computeFirstSlot(hash));
   }
 
-  private void recordNamespace(EncodedKey key) {
+  private Namespace recordNamespace(EncodedKey key) {
     int start = key.getStartOffset();
     int end = key.getNamespaceEndOffset();
-    for (int index = 0; index < namespacePrefixes.size(); index++) {
-      byte[] prefix = namespacePrefixes.get(index);
+    for (int index = 0; index < recentNamespaces.size(); index++) {
+      byte[] prefix = recentNamespaces.get(index).prefix();
       if (Arrays.equals(prefix, 0, prefix.length, key.getArray(), start, end)) {
-        return;
+        return recentNamespaces.get(index);
       }
     }
-    if (namespacePrefixes.size() == MAX_NAMESPACE_PREFIX_COUNT) {
-      namespacePrefixes.removeFirst();
+    if (recentNamespaces.size() == MAX_RECENT_NAMESPACE_COUNT) {
+      recentNamespaces.removeFirst();
     }
-    namespacePrefixes.add(Arrays.copyOfRange(key.getArray(), start, end));
-    namespaces.add(key.toKey().getNamespace());
+    long sortBits = (long) namespaces.size() << (Long.SIZE - NAMESPACE_BITS);
+    recentNamespaces.add(
+        namespaces.computeIfAbsent(
+            key.toKey().getNamespace(),
+            _ -> new Namespace(Arrays.copyOfRange(key.getArray(), start, end), sortBits)));
+    return recentNamespaces.getLast();
+  }
+
+  private int getSortedAddress(int index) {
+    return (int) sortEntries[index] & Integer.MAX_VALUE;
   }
 
   private int allocateRecord(int contiguousBytes) {
@@ -246,7 +265,7 @@ final class RowBuffer {
 
   /** Returns false only if no row of {@code namespace} is at or below {@code maxVersion}. */
   boolean mayContainNamespace(String namespace, long maxVersion) {
-    return mayContainVersion(maxVersion) && namespaces.contains(namespace);
+    return mayContainVersion(maxVersion) && namespaces.containsKey(namespace);
   }
 
   boolean mayContainVersion(long maxVersion) {
@@ -254,8 +273,8 @@ final class RowBuffer {
   }
 
   /**
-   * Passes each key's rows to {@code visitor}, ordered by hash position. Within a namespace, that
-   * is nearly the engine's order. Runs on the writer thread.
+   * Passes each key's rows to {@code visitor}, grouped by namespace and then nearly in the engine's
+   * order, so that each insert continues from the previous one. Runs on the writer thread.
    */
   void visitKeys(KeyVisitor visitor) {
     Arrays.sort(sortEntries, 0, rowCount);
@@ -263,15 +282,15 @@ final class RowBuffer {
     ArrayPrefetcher prefetcher = new ArrayPrefetcher();
     int prefetchedCount = 0;
     for (int start = 0, end = 0; start < rowCount; start = end) {
-      long hashBits = sortEntries[start] >>> Integer.SIZE;
-      while (end < rowCount && sortEntries[end] >>> Integer.SIZE == hashBits) {
+      long hashBits = sortEntries[start] >>> ADDRESS_BITS;
+      while (end < rowCount && sortEntries[end] >>> ADDRESS_BITS == hashBits) {
         end++;
       }
       if (end > prefetchedCount) {
         prefetchedCount = prefetchRows(prefetcher, Math.max(start, prefetchedCount));
       }
       for (int index = start; index < end; index++) {
-        addresses[index] = (int) sortEntries[start + end - 1 - index];
+        addresses[index] = getSortedAddress(start + end - 1 - index);
       }
       if (hasOneKey(addresses, start, end)) {
         visitor.visitKey(addresses, start, end);
@@ -313,7 +332,7 @@ final class RowBuffer {
   private int prefetchRows(ArrayPrefetcher prefetcher, int startIndex) {
     int endIndex = Math.min(rowCount, startIndex + PREFETCH_ROW_COUNT);
     for (int index = startIndex; index < endIndex; index++) {
-      int address = (int) sortEntries[index];
+      int address = getSortedAddress(index);
       int offset = getOffset(address);
       prefetcher.loadBytes(getSlab(address), offset, Math.min(offset + PREFETCH_BYTES, SLAB_BYTES));
     }
@@ -392,7 +411,7 @@ final class RowBuffer {
       sortEntries = new long[MIN_SLOT_COUNT];
     }
     namespaces.clear();
-    namespacePrefixes.clear();
+    recentNamespaces.clear();
     minVersion = Long.MAX_VALUE;
     endAddress = 0;
     usedSlotCount = 0;
