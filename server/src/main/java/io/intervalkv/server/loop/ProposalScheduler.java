@@ -1,10 +1,13 @@
 package io.intervalkv.server.loop;
 
+import static io.intervalkv.server.loop.RoundClock.MAX_INTERVAL_NANOS;
+
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,7 +25,6 @@ public final class ProposalScheduler {
 
   private static final double RATE_WINDOW_SECONDS = 0.02;
 
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(4000);
   private static final long LAZY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
@@ -30,6 +32,7 @@ public final class ProposalScheduler {
   private final DoubleToLongFunction intervalNanos;
   private final long lazyDelayNanos;
   private final Deque<Runnable> pendingProposals = new ArrayDeque<>();
+  private LongConsumer alignedRoundListener = _ -> {};
   private long lastRoundNumber;
   private int requestCount;
   private double requestsPerSecond;
@@ -73,6 +76,11 @@ public final class ProposalScheduler {
     return Math.min(MAX_INTERVAL_NANOS, baseNanos + (long) (load * load * MAX_INTERVAL_NANOS));
   }
 
+  /** {@code listener} receives the monotonic start time of each aligned round, a round ahead. */
+  public void setAlignedRoundListener(LongConsumer listener) {
+    alignedRoundListener = listener;
+  }
+
   /** Runs {@code proposal} in the next round, which starts within the lazy delay. */
   public void addProposal(Runnable proposal) {
     pendingProposals.add(proposal);
@@ -114,8 +122,13 @@ public final class ProposalScheduler {
         (requestsPerSecond * RATE_WINDOW_SECONDS + requestCount)
             / (RATE_WINDOW_SECONDS + (nowNanos - lastRoundNanos) / 1e9);
     lastRoundNanos = nowNanos;
-    lastRoundNumber = clock.joinRound(nowNanos, intervalNanos.applyAsLong(requestsPerSecond));
+    lastRoundNumber =
+        clock.joinRound(
+            nowNanos, eventLoop.getWallClockMicros(), intervalNanos.applyAsLong(requestsPerSecond));
     eventLoop.deferRequests(clock.getNextStartNanos());
+    if (clock.isNextRoundAligned()) {
+      alignedRoundListener.accept(clock.getNextStartNanos());
+    }
     requestCount = 0;
     while (!pendingProposals.isEmpty()) {
       pendingProposals.removeFirst().run();

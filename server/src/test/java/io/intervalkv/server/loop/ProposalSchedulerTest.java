@@ -60,6 +60,28 @@ class ProposalSchedulerTest {
         .isCloseTo(expectedMicros, withinPercentage(2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "100, 0, true", "100, 1234, true", "100, 3999, true"})
+  void alignsOnlyLongestRoundsWithWallClock(
+      int requestsPerMilli, long wallClockMicros, boolean isAligned) {
+    List<Long> announcedMicros = new ArrayList<>();
+    scheduler.setAlignedRoundListener(nanos -> announcedMicros.add((nanos - startNanos) / 1000));
+    loop.setWallClockMicros(wallClockMicros);
+    for (int index = 0; index < 100 * requestsPerMilli; index++) {
+      addProposal();
+      scheduler.requestRound();
+      loop.advanceTime(Duration.ofMillis(1).dividedBy(requestsPerMilli));
+    }
+    if (isAligned) {
+      assertThat(announcedMicros)
+          .hasSizeGreaterThan(20)
+          .allMatch(micros -> (wallClockMicros + micros) % 4000 == 0);
+      assertThat(proposalMicros).containsAll(announcedMicros.subList(0, 20));
+    } else {
+      assertThat(announcedMicros).isEmpty();
+    }
+  }
+
   @Test
   void keepsShortIntervalAfterTheRequestsOfOneTransaction() {
     addProposal();

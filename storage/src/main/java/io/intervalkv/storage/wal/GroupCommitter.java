@@ -24,6 +24,7 @@ final class GroupCommitter {
   private final TaskGuard guard;
   private final LogState state;
   private final SegmentChain segments;
+  private final SyncPacer pacer;
   private final Runnable flushTask = this::flushBatch;
 
   private BinaryWriter pendingBatch = new BinaryWriter(INITIAL_BUFFER_BYTES);
@@ -49,6 +50,7 @@ final class GroupCommitter {
     this.guard = guard;
     this.state = state;
     this.segments = segments;
+    pacer = new SyncPacer(loop, this::scheduleFlush);
     durablePosition = new DurablePosition(state.incarnation, lastSequence);
     BatchFormat.startBatch(pendingBatch);
   }
@@ -90,6 +92,10 @@ final class GroupCommitter {
     }
   }
 
+  SyncPacer getPacer() {
+    return pacer;
+  }
+
   DurablePosition getDurablePosition() {
     return durablePosition;
   }
@@ -129,7 +135,7 @@ final class GroupCommitter {
 
   private void flushBatch() {
     isFlushScheduled = false;
-    if (guard.isClosed()) {
+    if (guard.isClosed() || (hasPendingRecords() && pacer.deferBatch())) {
       return;
     }
     List<Runnable> callbacks = pendingCallbacks;

@@ -218,6 +218,14 @@ public final class WriteAheadLog implements AutoCloseable {
     committer.runAfterDurable(callback);
   }
 
+  /**
+   * Declares that the leaders of all groups propose at the monotonic time {@code startNanos}. Their
+   * entries then wait for each other, for at most 1 ms, to share one sync.
+   */
+  public void expectRound(long startNanos) {
+    committer.getPacer().expectRound(startNanos);
+  }
+
   /** Returns the position of the last durable batch. It advances before that batch's callbacks. */
   public DurablePosition getDurablePosition() {
     return committer.getDurablePosition();

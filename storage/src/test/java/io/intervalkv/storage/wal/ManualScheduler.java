@@ -37,6 +37,7 @@ final class ManualScheduler implements EventLoop {
   final ManualExecutor syncExecutor = new ManualExecutor();
   final ManualExecutor backgroundExecutor = new ManualExecutor();
   long nowNanos = 1;
+  private final List<Map.Entry<Long, Runnable>> timers = new ArrayList<>();
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
 
   WriteAheadLog openLog(
@@ -48,6 +49,7 @@ final class ManualScheduler implements EventLoop {
 
   WriteAheadLog openLog(StorageDirectory directory, LogSettings settings, RecoveryHost host) {
     loopTasks.clear();
+    timers.clear();
     syncExecutor.tasks.clear();
     backgroundExecutor.tasks.clear();
     // The constant seed is the worst case for the salts.
@@ -109,6 +111,14 @@ final class ManualScheduler implements EventLoop {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    throw new UnsupportedOperationException("the log needs no timers");
+    Map.Entry<Long, Runnable> timer = Map.entry(nowNanos + delayNanos, task);
+    timers.add(timer);
+    return () -> timers.remove(timer);
+  }
+
+  /** Moves the timers that expire within {@code nanos} to the loop's tasks. */
+  void advanceTime(long nanos) {
+    nowNanos += nanos;
+    timers.removeIf(timer -> timer.getKey() <= nowNanos && loopTasks.add(timer.getValue()));
   }
 }

@@ -73,6 +73,53 @@ class WriteAheadLogTest {
     assertThat(log.getInFlightSyncNanos()).isZero();
   }
 
+  @Test
+  void sharesOneSyncAmongTheEntriesOfAnExpectedRound() {
+    assertThat(appendToGroups(1, 2, 3)).containsExactly(1L, 2L, 3L);
+    log.expectRound(scheduler.nowNanos);
+    assertThat(appendToGroups(3, 1, 1, 2)).containsExactly(0L, 0L, 0L, 1L);
+    assertThat(appendToGroups(1)).containsExactly(1L);
+    log.expectRound(scheduler.nowNanos + 4_000_000);
+    assertThat(appendToGroups(1, 2)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void waitsOnlyOnceForGroupThatStopsAppending() {
+    appendToGroups(1, 2, 3);
+    log.expectRound(scheduler.nowNanos);
+    assertThat(appendToGroups(1, 2)).containsExactly(0L, 0L);
+    List<String> events = new ArrayList<>();
+    log.runAfterDurable(() -> events.add("durable"));
+    scheduler.runUntilIdle();
+    assertThat(events).isEmpty();
+    scheduler.advanceTime(800_000);
+    scheduler.runUntilIdle();
+    assertThat(events).containsExactly("durable");
+    log.expectRound(scheduler.nowNanos);
+    assertThat(appendToGroups(1, 2)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void syncsAtOnceLongAfterAnExpectedRound() {
+    appendToGroups(1, 2, 3);
+    log.expectRound(scheduler.nowNanos);
+    scheduler.advanceTime(5_000_000);
+    assertThat(appendToGroups(1)).containsExactly(1L);
+  }
+
+  /** Appends entries 0.1 ms apart, and returns the count of this call's syncs after each. */
+  private List<Long> appendToGroups(int... groupIds) {
+    long startCount = log.getSyncCount();
+    List<Long> syncCounts = new ArrayList<>();
+    for (int groupId : groupIds) {
+      log.getLogStore(groupId).appendEntry(createEntry(1, 1, 10));
+      scheduler.runUntilIdle();
+      syncCounts.add(log.getSyncCount() - startCount);
+      scheduler.advanceTime(100_000);
+    }
+    return syncCounts;
+  }
+
   @ParameterizedTest
   @EnumSource(Fault.class)
   void neverRetriesOrReportsAFailedBatch(Fault fault) {
