@@ -92,6 +92,7 @@ final class EntryMutations {
   /**
    * Returns the index of {@code array} in {@link #sources}. Most rows share their predecessor's.
    */
+  @SuppressWarnings("ReferenceEquality") // An equal array would only be added again.
   private int addSource(byte[] array) {
     if (sources.isEmpty() || sources.getLast() != array) {
       sources.add(array);
