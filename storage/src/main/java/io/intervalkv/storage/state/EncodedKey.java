@@ -22,21 +22,27 @@ final class EncodedKey {
   EncodedKey wrapBytes(byte[] newArray, int offset) {
     array = newArray;
     startOffset = offset;
-    BinaryReader reader = new BinaryReader(array, offset, array.length - offset);
-    namespaceOffset = skipField(reader);
-    namespaceEndOffset = reader.getPosition();
-    partitionOffset = skipField(reader);
-    partitionEndOffset = reader.getPosition();
-    sortOffset = skipField(reader);
-    endOffset = reader.getPosition();
+    endOffset = offset;
+    namespaceOffset = skipField();
+    namespaceEndOffset = endOffset;
+    partitionOffset = skipField();
+    partitionEndOffset = endOffset;
+    sortOffset = skipField();
     return this;
   }
 
-  /** Returns the offset of the field's content. */
-  private static int skipField(BinaryReader reader) {
-    int length = reader.readVarInt();
-    reader.skipBytes(length);
-    return reader.getPosition() - length;
+  /** Moves {@link #endOffset} past the next field, and returns the offset of its content. */
+  private int skipField() {
+    int length = array[endOffset];
+    int contentOffset = endOffset + 1;
+    if (length < 0) {
+      // Only a length of several bytes is worth the allocation of a reader.
+      BinaryReader reader = new BinaryReader(array, endOffset, array.length - endOffset);
+      length = reader.readVarInt();
+      contentOffset = reader.getPosition();
+    }
+    endOffset = contentOffset + length;
+    return contentOffset;
   }
 
   byte[] getArray() {

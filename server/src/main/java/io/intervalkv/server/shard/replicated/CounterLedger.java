@@ -63,7 +63,9 @@ final class CounterLedger {
   /** Adds a record, which replaces the attempt's vote in the store. */
   void commitAdds(CommittedAdds record) {
     restoreAdds(record);
-    store.putVote(record.id(), record);
+    if (store.putVote(record.id(), record) != null) {
+      throw new InvariantViolationError("second vote for id=" + record.id());
+    }
   }
 
   void applySettle(Settle settle, @Nullable RowListener listener) {

@@ -161,11 +161,13 @@ public sealed interface ShardCommand extends Encodable {
   }
 
   /**
-   * Finishes an accepted attempt.
+   * Finishes an accepted attempt. {@code ShardStateMachine} also depends on its encoding.
    *
    * @param version the commit version, or {@link ShardState#ABORTED}
    */
   record Finish(AttemptId id, long version, boolean isFromResolver) implements ShardCommand {
+    static final int BYTES_AFTER_ID = Long.BYTES + 1;
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(FINISH_TAG);

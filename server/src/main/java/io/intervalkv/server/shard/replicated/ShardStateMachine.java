@@ -27,18 +27,13 @@ import org.jspecify.annotations.Nullable;
  * disk: the leader has done both before it logged the command.
  */
 public final class ShardStateMachine {
-  private static final int MAX_PENDING_FINISH_COUNT = 64;
 
   /** The rest of a larger entry would evict its start from the CPU's cache. */
   private static final int MAX_PREFETCHED_ENTRY_BYTES = 256 << 10;
 
   private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
 
-  // The decisions of the current entry that have only removed their vote so far. Their remaining
-  // steps run together, so that the cache misses on their writes overlap.
-  private final List<StoredVote> finishedVotes = new ArrayList<>();
-  private final int[] finishOffsets = new int[MAX_PENDING_FINISH_COUNT];
-
+  private final PendingFinishes finishes = new PendingFinishes(this::completeFinish);
   private final LongConsumer loggedTimeListener;
   private final ShardInfo shard;
   private final ShardState store;
@@ -99,17 +94,17 @@ public final class ShardStateMachine {
     store.prefetchVotes(payload.length);
     BinaryReader reader = new BinaryReader(payload);
     while (reader.hasRemaining()) {
-      // Nearly all commands have one of these two types.
+      // Nearly all commands have one of these two types. They are read without an object per id.
       switch (payload[reader.getPosition()]) {
         case ShardCommand.ACCEPT_TAG -> applyAccept(payload, reader);
         case ShardCommand.FINISH_TAG -> startFinish(payload, reader);
         default -> {
-          completeFinishes(payload);
+          finishes.completeFinishes(payload);
           applyDecodedCommand(ShardCommand.decode(reader));
         }
       }
     }
-    completeFinishes(payload);
+    finishes.completeFinishes(payload);
     counters.finishEntry();
     store.putHeader(
         new ShardHeader(
@@ -147,19 +142,20 @@ public final class ShardStateMachine {
   private void applyAccept(byte[] entry, BinaryReader reader) {
     int startOffset = reader.getPosition();
     reader.skipBytes(1);
-    AttemptId id = AttemptId.decode(reader);
+    long creationMicros = reader.readNonNegativeLong();
+    long nonce = reader.readLong();
+    int homePosition = reader.readInt();
     StoredVote vote = StoredVote.Slice.readAfterId(entry, startOffset, reader);
-    recordNewVote(
-        vote,
-        id.creationMicros(),
-        store.putVote(id.creationMicros(), id.nonce(), id.homePosition(), vote));
+    recordNewVote(vote, creationMicros, store.putVote(creationMicros, nonce, homePosition, vote));
   }
 
-  /** Takes no id, which lets the compiler eliminate the allocation of the caller's. */
   private void recordNewVote(
       StoredVote vote, long creationMicros, @Nullable Encodable replacedVote) {
     if (replacedVote != null) {
       throw createViolation("second vote for id=" + vote.getId());
+    }
+    if (vote.lower() > vote.upper()) {
+      throw createViolation("id=" + vote.getId() + " has an empty interval");
     }
     if (vote.lower() <= bounds.gcVersion() || creationMicros < bounds.prepareHorizonMicros()) {
       throw createViolation(
@@ -206,53 +202,38 @@ public final class ShardStateMachine {
 
   private void startFinish(byte[] entry, BinaryReader reader) {
     reader.skipBytes(1);
-    finishOffsets[finishedVotes.size()] = reader.getPosition();
-    AttemptId id = Finish.decodeFields(reader).id();
-    if (!(store.removeVote(id.creationMicros(), id.nonce(), id.homePosition())
-        instanceof StoredVote vote)) {
-      throw createViolation("no undecided vote for id=" + id);
+    int idOffset = reader.getPosition();
+    long creationMicros = reader.readNonNegativeLong();
+    long nonce = reader.readLong();
+    int homePosition = reader.readInt();
+    reader.skipBytes(Finish.BYTES_AFTER_ID);
+    if (!(store.removeVote(creationMicros, nonce, homePosition) instanceof StoredVote vote)) {
+      throw createViolation(
+          "no undecided vote for id=" + new AttemptId(creationMicros, nonce, homePosition));
     }
-    finishedVotes.add(vote);
-    if (finishedVotes.size() == MAX_PENDING_FINISH_COUNT) {
-      completeFinishes(entry);
-    }
-  }
-
-  private void completeFinishes(byte[] entry) {
-    for (int index = 0; index < finishedVotes.size(); index++) {
-      if (finishedVotes.get(index) instanceof StoredVote.Slice slice) {
-        slice.prefetchWrites(prefetcher);
-      }
-    }
-    BinaryReader reader = new BinaryReader(entry);
-    for (int index = 0; index < finishedVotes.size(); index++) {
-      reader.selectRange(finishOffsets[index], entry.length - finishOffsets[index]);
-      completeFinish(reader, finishedVotes.get(index));
-    }
-    finishedVotes.clear();
+    finishes.addFinish(entry, idOffset, vote);
   }
 
   private void completeFinish(BinaryReader reader, StoredVote vote) {
-    Finish finish = Finish.decodeFields(reader);
-    AttemptId id = finish.id();
-    long version = finish.version();
+    long creationMicros = reader.readNonNegativeLong();
+    long nonce = reader.readLong();
+    int homePosition = reader.readInt();
+    long version = reader.readLong();
+    boolean isFromResolver = reader.readBoolean();
     undecidedCount--;
     if (version != ShardState.ABORTED) {
       if (version < vote.lower() || version > vote.upper() || version <= bounds.gcVersion()) {
         throw createViolation(
             "version=%d of id=%s is outside %s or below %s"
-                .formatted(version, id, vote.toAccept().vote(), bounds));
+                .formatted(version, vote.getId(), vote.toAccept().vote(), bounds));
       }
       List<PendingAdd> adds = vote.installWrites(store, version, rowListener);
       if (!adds.isEmpty()) {
-        // The copy keeps id from escaping, so that the compiler can eliminate its allocation.
-        AttemptId storedId = new AttemptId(id.creationMicros(), id.nonce(), id.homePosition());
-        counters.commitAdds(new ShardCommand.CommittedAdds(storedId, version, adds));
+        counters.commitAdds(new ShardCommand.CommittedAdds(vote.getId(), version, adds));
       }
       maxVersion = Math.max(maxVersion, version);
     }
-    recordOutcome(
-        id.creationMicros(), id.nonce(), id.homePosition(), version, finish.isFromResolver());
+    recordOutcome(creationMicros, nonce, homePosition, version, isFromResolver);
   }
 
   private void recordOutcome(

@@ -56,7 +56,12 @@ sealed interface StoredVote extends Encodable {
       for (int count = reader.readVarInt(); count > 0; count--) {
         reader.readVarInt();
       }
-      Vote vote = Vote.decode(reader);
+      // The type, the interval and the preferred version of a Vote.
+      reader.skipBytes(1);
+      long lower = reader.readLong();
+      long encodedUpper = reader.readVarLong();
+      long upper = encodedUpper == 0 ? Vote.UNBOUNDED : encodedUpper;
+      reader.skipBytes(Long.BYTES);
       for (int count = reader.readVarInt(); count > 0; count--) {
         Key.skipEncoding(reader);
       }
@@ -71,8 +76,7 @@ sealed interface StoredVote extends Encodable {
         Key.skipEncoding(reader);
         CounterAdd.decode(reader);
       }
-      return new Slice(
-          entry, startOffset, writesOffset, reader.getPosition(), vote.lower(), vote.upper());
+      return new Slice(entry, startOffset, writesOffset, reader.getPosition(), lower, upper);
     }
 
     /** Returns whether this vote keeps the bytes of other commands in memory. */

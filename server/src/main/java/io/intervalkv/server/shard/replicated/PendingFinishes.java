@@ -1,0 +1,47 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.storage.state.ArrayPrefetcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The decisions of the current entry that have only removed their vote so far. Their remaining
+ * steps run together, so that the cache misses on their writes overlap.
+ */
+final class PendingFinishes {
+  private static final int MAX_COUNT = 64;
+
+  private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
+  private final List<StoredVote> votes = new ArrayList<>();
+  private final int[] idOffsets = new int[MAX_COUNT];
+  private final BiConsumer<BinaryReader, StoredVote> completion;
+
+  /** {@code completion} receives a reader at the id of each command, in log order. */
+  PendingFinishes(BiConsumer<BinaryReader, StoredVote> completion) {
+    this.completion = completion;
+  }
+
+  void addFinish(byte[] entry, int idOffset, StoredVote vote) {
+    idOffsets[votes.size()] = idOffset;
+    votes.add(vote);
+    if (votes.size() == MAX_COUNT) {
+      completeFinishes(entry);
+    }
+  }
+
+  void completeFinishes(byte[] entry) {
+    for (int index = 0; index < votes.size(); index++) {
+      if (votes.get(index) instanceof StoredVote.Slice slice) {
+        slice.prefetchWrites(prefetcher);
+      }
+    }
+    BinaryReader reader = new BinaryReader(entry);
+    for (int index = 0; index < votes.size(); index++) {
+      reader.selectRange(idOffsets[index], entry.length - idOffsets[index]);
+      completion.accept(reader, votes.get(index));
+    }
+    votes.clear();
+  }
+}
