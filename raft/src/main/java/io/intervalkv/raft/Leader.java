@@ -102,10 +102,11 @@ final class Leader {
     return transferTarget == null && target != null && isEligibleSuccessor(target);
   }
 
-  boolean startTransfer(int targetId, boolean isConfirmed) {
+  boolean startTransfer(int targetId, boolean isConfirmed, Runnable lastProposer) {
     if (!canStartTransfer(targetId)) {
       return false;
     }
+    lastProposer.run();
     transferTarget = findFollower(targetId);
     isTargetConfirmed = isConfirmed;
     isTimeoutNowSent = false;

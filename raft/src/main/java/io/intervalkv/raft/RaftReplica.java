@@ -125,7 +125,7 @@ public final class RaftReplica {
    *     target is a responsive voter that has nearly caught up
    */
   public boolean transferLeadership(int targetId) {
-    return transferLeadership(targetId, false);
+    return transferLeadership(targetId, false, () -> {});
   }
 
   /**
@@ -133,10 +133,12 @@ public final class RaftReplica {
    *
    * @param isTargetConfirmed whether the target has just agreed. This replica then steps down at
    *     once and sends a {@link RaftMessage.AdvanceVote}, so a failed transfer needs an election.
+   * @param lastProposer runs once the transfer is certain to start, and may still propose
    */
-  public boolean transferLeadership(int targetId, boolean isTargetConfirmed) {
+  public boolean transferLeadership(
+      int targetId, boolean isTargetConfirmed, Runnable lastProposer) {
     Leader leader = roles.getLeader();
-    return leader != null && leader.startTransfer(targetId, isTargetConfirmed);
+    return leader != null && leader.startTransfer(targetId, isTargetConfirmed, lastProposer);
   }
 
   /**

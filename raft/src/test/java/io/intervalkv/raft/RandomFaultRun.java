@@ -122,7 +122,9 @@ final class RandomFaultRun {
         member.isConnectionFull = true;
         cluster.scheduleTask(durationMillis, () -> member.isConnectionFull = false);
       }
-      case 15 -> transferCount += member.replica.transferLeadership(drawMember().id, true) ? 1 : 0;
+      case 15 ->
+          transferCount +=
+              member.replica.transferLeadership(drawMember().id, true, () -> {}) ? 1 : 0;
       case 13 -> transferCount += member.replica.transferLeadership(drawMember().id) ? 1 : 0;
       case 18, 19 ->
           cluster.dropFilter =

@@ -24,7 +24,7 @@ class TransferTest {
     cluster.dropFilter = envelope -> envelope.message() instanceof VoteRequest;
     LogPosition position = leader.replica.getLastPosition();
 
-    assertThat(leader.replica.transferLeadership(target.id, true)).isTrue();
+    assertThat(leader.replica.transferLeadership(target.id, true, () -> {})).isTrue();
     cluster.waitUntil(target.replica::isAcceptingProposals);
 
     assertThat(target.replica.isDirectSuccessor(position)).isTrue();
@@ -42,7 +42,7 @@ class TransferTest {
                 || envelope.message() instanceof AppendRequest;
     cluster.proposeCommands(leader, 1, 4);
 
-    leader.replica.transferLeadership(target.id, true);
+    leader.replica.transferLeadership(target.id, true, () -> {});
     cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS / 2);
 
     assertThat(cluster.listSentMessages(target.id, AdvanceVote.class)).hasSize(1);
@@ -68,7 +68,7 @@ class TransferTest {
   @Test
   void endsDirectSuccessionWithAbortedTransfer() {
     LogPosition position = leader.replica.getLastPosition();
-    leader.replica.transferLeadership(target.id, true);
+    leader.replica.transferLeadership(target.id, true, () -> {});
     cluster.runFor(100);
     assertThat(target.replica.isDirectSuccessor(position)).isTrue();
     cluster.dropFilter = envelope -> envelope.message() instanceof TimeoutNow;
@@ -79,5 +79,20 @@ class TransferTest {
 
     assertThat(target.replica.isDirectSuccessor(position)).isFalse();
     assertThat(target.replica.isDirectSuccessor(ownPosition)).isFalse();
+  }
+
+  @Test
+  void transfersAfterLastProposalsThatExceedTheWindow() {
+    int sizeBytes = cluster.settings.maxInFlightBytes();
+    long lastIndex = leader.replica.getLastIndex() + 2;
+    LogPosition position = new LogPosition(lastIndex, leader.replica.getTerm());
+
+    assertThat(
+            leader.replica.transferLeadership(
+                target.id, true, () -> cluster.proposeCommands(leader, 2, sizeBytes)))
+        .isTrue();
+    cluster.waitUntil(target.replica::isAcceptingProposals);
+
+    assertThat(target.replica.isDirectSuccessor(position)).isTrue();
   }
 }

@@ -35,7 +35,7 @@ class TransferLoadTest {
   @ValueSource(ints = {1, 2, 3, 4})
   void addsUnderTenMillisecondsWithoutAbortOrRefusal(int seed) {
     startLoad(seed);
-    long usualMillis = load.measurePeriod(PERIOD).computeLatencyMillis(0.99);
+    long usualMillis = load.measurePeriod(PERIOD).computeLatencyMillis(1);
     long refusalCount = cluster.getServerEventCount("keys_overloaded");
     SimulatedNode source = cluster.findLeader(seed).orElseThrow();
     LongSummaryStatistics transferNanos = new LongSummaryStatistics();
@@ -52,7 +52,7 @@ class TransferLoadTest {
     ReservationLoad.Results results = load.measurePeriod(PERIOD);
 
     System.out.println(
-        "Usual p99 "
+        "Slowest transaction before "
             + usualMillis
             + " ms, slowest during the transfer "
             + results.computeLatencyMillis(1)

@@ -118,10 +118,8 @@ final class TransferSource {
 
   private boolean startTransfer(int memberId, boolean isTargetConfirmed) {
     LeaderService service = gate.getService();
-    if (service != null && raft.canTransferLeadership(memberId)) {
-      service.flushCommands();
-    }
-    if (!raft.transferLeadership(memberId, isTargetConfirmed)) {
+    if (!raft.transferLeadership(
+        memberId, isTargetConfirmed, service == null ? () -> {} : service::flushCommands)) {
       return false;
     }
     if (service != null) {
