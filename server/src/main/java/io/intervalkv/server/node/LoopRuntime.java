@@ -98,6 +98,7 @@ final class LoopRuntime
             peer -> getRestartCheck().createReport(peer, 0));
     this.proposalScheduler =
         ProposalScheduler.createPaced(loop, node.roundClock, this::getRoundTripNanos);
+    proposalScheduler.setAlignedRoundListener(storage.getLog()::expectRound);
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
