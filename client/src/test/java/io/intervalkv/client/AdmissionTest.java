@@ -4,36 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.ErrorCode;
-import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A session whose reads of shard 1 have met a standing queue, and whose window is full. */
+/** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
   private static final TransactionOptions SHORT_TIMEOUT =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(30));
 
   @BeforeEach
-  @SuppressWarnings("FutureReturnValueIgnored") // These reads only occupy the window.
-  void fillWindow() {
+  void reportOverload() {
     moveShard2ToNode2();
-    readWithDelay(0, 20);
-    cluster.areNodesSaturated = true;
-    readWithDelay(30, 20);
-    for (int index = 0; index < 20; index++) {
-      database.beginTransaction().getAsync(KEY_1);
-    }
-    loop.advanceMillis(2);
-    assertThat(cluster.getCalls(Request.Read.class)).hasSizeBetween(1, 19);
+    cluster.admissionThreshold = 2 * Priorities.MAX_THRESHOLD;
+    CompletableFuture<?> read = database.beginTransaction().getAsync(KEY_1);
+    answerRead(1, createRead(1, 1));
+    getResult(read);
+    cluster.admissionThreshold = 0;
     cluster.calls.clear();
   }
 
@@ -73,27 +67,17 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @SuppressWarnings("FutureReturnValueIgnored") // These reads stay in the key's queue.
-  void excludesTransactionsThatQueueForHotKeyFromWindow() {
-    Set<Long> queuedOwnerIds = new HashSet<>();
-    cluster.script =
-        call -> {
-          if (call.getRequest() instanceof Request.Read read && read.claim() != null) {
-            if (read.claim().readMode() == IntentClaim.ReadMode.NEVER) {
-              queuedOwnerIds.add(read.claim().ownerId());
-            } else {
-              call.sendReply(new Reply.KeyOverloaded(KEY_1, 90_000));
-            }
-          }
-        };
-    for (int index = 0; index < 50; index++) {
-      database.beginTransaction().getAllForUpdateAsync(List.of(KEY_1, OTHER_KEY_1));
-    }
-    assertThat(queuedOwnerIds).isEmpty();
+  void releasesIntentsAndRepeatsFirstReadAfterRefusalByNode() {
+    CompletableFuture<?> read = database.beginTransaction().getAllForUpdateAsync(List.of(KEY_2));
+    takeCall(Request.Read.class, 2).sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    loop.advanceMillis(3);
+    assertThat(cluster.getCalls(Request.UpdateIntents.class)).hasSize(1);
+    assertThat(cluster.getCalls(Request.Read.class)).isEmpty();
 
-    loop.advanceMillis(550); // The permits that fill the window expire.
-
-    assertThat(queuedOwnerIds).hasSize(50);
+    loop.advanceMillis(14);
+    answerRead(2, createRead(1, 1));
+    loop.advanceMillis(2);
+    assertThat(read).isCompleted();
   }
 
   @Test
@@ -131,17 +115,5 @@ class AdmissionTest extends ScriptedSessionFixture {
     answerRead(2, createRead(1, 1));
     getResult(read);
     transaction.rollback();
-  }
-
-  private void readWithDelay(int delayMillis, int readCount) {
-    for (int index = 0; index < readCount; index++) {
-      Transaction transaction = database.beginTransaction();
-      CompletableFuture<?> read = transaction.getAsync(KEY_1);
-      loop.advanceMillis(delayMillis);
-      answerRead(1, createRead(1, 1));
-      getResult(read);
-      cluster.calls.clear(); // The copies that the router sent to followers.
-      transaction.rollback();
-    }
   }
 }

@@ -7,13 +7,14 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Starts transactions on three keys of one session at a fixed rate, and counts their results. */
+/** Starts transactions on three keys at a fixed rate, and counts their results. */
 final class OpenLoad {
   private static final int KEY_COUNT = 30_000;
   private static final int KEYS_PER_TRANSACTION = 3;
@@ -31,15 +32,22 @@ final class OpenLoad {
 
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
-  private final Database database;
+  private final List<Database> sessions = new ArrayList<>();
   private final RandomGenerator random;
   private final List<Key> keys;
   private int committedCount;
 
   OpenLoad(SimulatedCluster cluster, Duration timeout) {
+    this(cluster, timeout, 1);
+  }
+
+  OpenLoad(SimulatedCluster cluster, Duration timeout, int sessionCount) {
     this.cluster = cluster;
     client = cluster.startClient();
-    database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT.withTimeout(timeout)));
+    while (sessions.size() < sessionCount) {
+      sessions.add(
+          cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT.withTimeout(timeout))));
+    }
     random = cluster.getScheduler().createRandom();
     keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> Key.of("key" + index)).toList();
   }
@@ -51,7 +59,11 @@ final class OpenLoad {
             .filter(
                 key ->
                     shardFilter.test(
-                        database.getClusterMap().findShard(key.getHashPosition()).shardId()))
+                        sessions
+                            .getFirst()
+                            .getClusterMap()
+                            .findShard(key.getHashPosition())
+                            .shardId()))
             .toList();
     Phase phase = new Phase();
     long durationNanos = TimeUnit.SECONDS.toNanos(seconds);
@@ -73,6 +85,10 @@ final class OpenLoad {
     return phase;
   }
 
+  SimulatedClient getClient() {
+    return client;
+  }
+
   static boolean isRefusal(Throwable error) {
     return error instanceof DatabaseOverloadedException
         || (error != null && error.getCause() instanceof DatabaseOverloadedException);
@@ -86,8 +102,8 @@ final class OpenLoad {
             .mapToObj(eligibleKeys::get)
             .toList();
     long startNanos = cluster.getScheduler().getNowNanos();
-    phase.startedCount++;
-    database
+    sessions
+        .get(phase.startedCount++ % sessions.size())
         .runTransactionAsync(
             transaction ->
                 transaction

@@ -13,14 +13,12 @@ import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,7 @@ final class Attempt implements Transaction {
   final CommitGate gate;
   final IntentSet intents;
   final ConsistentReader reader;
-  private final AttemptAdmission admission;
+  final Admission admission;
   private volatile @Nullable TransactionId id;
 
   /** Confined to the event loop. */
@@ -67,16 +65,16 @@ final class Attempt implements Transaction {
     this.inheritedVersion = session.getTokenVersion();
     long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
     this.intents = new IntentSet(session, context, accesses, expiryNanos);
+    this.admission = new Admission(session, /* isRetry= */ attemptNumber > 1);
     this.reader =
         new ConsistentReader(
             session,
             intents,
-            this::handleQueueWait,
+            admission,
             startVersion,
             attemptNumber,
             expiryNanos,
             context.getOptions());
-    this.admission = new AttemptAdmission(session, attemptNumber > 1, reader);
     this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
   }
 
@@ -106,15 +104,8 @@ final class Attempt implements Transaction {
       List<Key> updateKeys, List<Key> plainKeys, boolean isBlocking) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(
-        call,
-        () ->
-            admission.tryAdmit(
-                Arrays.asList(call.entries),
-                session.getValueSizes().estimateReadBytes(call.entries)),
-        deadlineNanos,
-        isBlocking,
-        () -> reader.startRead(call, deadlineNanos));
+    submitCall(call, deadlineNanos, isBlocking, () -> reader.startRead(call, deadlineNanos));
+
     return call.result;
   }
 
@@ -135,12 +126,8 @@ final class Attempt implements Transaction {
       return wrapRead(CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(
-        call,
-        () -> admission.tryAdmitScan(query.range().partition().getHashPosition()),
-        deadlineNanos,
-        isBlocking,
-        () -> reader.startScan(call, deadlineNanos));
+    submitCall(call, deadlineNanos, isBlocking, () -> reader.startScan(call, deadlineNanos));
+
     return wrapRead(call.result);
   }
 
@@ -158,11 +145,8 @@ final class Attempt implements Transaction {
   }
 
   private void submitCall(
-      PendingCall<?> call,
-      BooleanSupplier admissionCheck,
-      long deadlineNanos,
-      boolean isBlocking,
-      Runnable start) {
+      PendingCall<?> call, long deadlineNanos, boolean isBlocking, Runnable start) {
+
     session.submitOperation(
         call.result,
         () -> {
@@ -171,14 +155,9 @@ final class Attempt implements Transaction {
             call.result.completeExceptionally(ConsistentReader.createEndedException());
           } else if (inheritedVersion > reader.getReadVersion()) {
             applyInheritedVersion(
-                deadlineNanos,
-                () -> submitCall(call, admissionCheck, deadlineNanos, isBlocking, start));
-          } else if (admissionCheck.getAsBoolean()) {
-            start.run();
+                deadlineNanos, () -> submitCall(call, deadlineNanos, isBlocking, start));
           } else {
-            admission.runAfterWait(
-                deadlineNanos,
-                () -> submitCall(call, admissionCheck, deadlineNanos, isBlocking, start));
+            start.run();
           }
         },
         isBlocking);
@@ -333,19 +312,13 @@ final class Attempt implements Transaction {
   void endAttempt() {
     intents.endClaims();
     cancelCalls();
-    admission.releasePermit();
-  }
-
-  /** Waits for hot keys load no node, and would fill a small window at the expense of others. */
-  private void handleQueueWait() {
-    admission.releasePermit();
+    admission.leaveBacklog();
   }
 
   private void cancelCalls() {
     accesses.trySeal();
     areCallsCancelled = true;
     reader.cancelCalls();
-    admission.cancelWait();
   }
 
   /** Must be called on the loop. May call {@code resultHandler} before it returns. */
@@ -365,7 +338,7 @@ final class Attempt implements Transaction {
             this,
             deadlineNanos,
             result -> {
-              admission.releasePermit();
+              admission.leaveBacklog();
               if (resultListener == null || session.isLoopThread()) {
                 resultHandler.accept(result);
               } else {
@@ -373,11 +346,18 @@ final class Attempt implements Transaction {
                 session.getLoop().execute(() -> resultHandler.accept(result));
               }
             });
-    if (!accesses.hasWrites()
-        || admission.tryAdmit(accesses.getEntries(), accesses.getSizeBytes())) {
+    if (!accesses.hasWrites() || reader.getFailure() != null) {
       commit.commitAccesses();
+    } else if (admission.tryAdmit(accesses.getEntries(), entry -> entry.key)) {
+      CommitReservation.runAfterReservation(this, admission, deadlineNanos, commit::commitAccesses);
     } else {
-      admission.runAfterWait(deadlineNanos, commit::commitAccesses);
+      admission.deferAttempt(
+          deadlineNanos,
+          () -> admitCommit(deadlineNanos, resultHandler),
+          refusal -> {
+            reader.failReader(refusal);
+            commit.commitAccesses();
+          });
     }
   }
 

@@ -65,7 +65,8 @@ final class AttemptCommit {
             attempt.reader.getScans(),
             attempt.reader.getReadVersion(),
             attempt.context.getStartMicros(),
-            attempt.attemptNumber);
+            attempt.attemptNumber,
+            attempt.admission.getPriority());
   }
 
   /** Returns the result of a commit that needs no message, or null. */

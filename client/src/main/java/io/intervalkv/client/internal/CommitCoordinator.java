@@ -12,6 +12,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -72,7 +73,8 @@ final class CommitCoordinator {
       List<ScanCall> scans,
       long sessionVersion,
       long startMicros,
-      int attemptNumber) {
+      int attemptNumber,
+      int priority) {
     ShardTable<Participant> participants = groupAccesses(accesses, scans);
     shardIds = participants.copyShardIds();
     CommitResult refusal = findRefusal();
@@ -97,7 +99,8 @@ final class CommitCoordinator {
               participant.accesses,
               participant.scans,
               intents.getOwnerId(),
-              tag));
+              tag),
+          priority);
     }
   }
 
@@ -212,8 +215,8 @@ final class CommitCoordinator {
       this.shardId = shardId;
     }
 
-    void sendRequest(Request request) {
-      session.getRouter().sendRequest(shardId, request, deadlineNanos, this);
+    void sendRequest(Request request, int priority) {
+      session.getRouter().sendRequest(shardId, request, priority, deadlineNanos, this);
     }
 
     @Override
@@ -249,7 +252,7 @@ final class CommitCoordinator {
       if (session.isClosed() || session.getLoop().getMonotonicNanos() >= deadlineNanos) {
         handleTimeout(Replies.describeUnexpected(Objects.requireNonNull(refusal)));
       } else if (!isCompleted) {
-        sendRequest(new Request.Resolve(id.attemptId()));
+        sendRequest(new Request.Resolve(id.attemptId()), RequestFrame.ADMITTED);
       }
     }
 

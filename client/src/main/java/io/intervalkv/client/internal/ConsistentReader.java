@@ -12,6 +12,7 @@ import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +29,7 @@ final class ConsistentReader {
   private final Session session;
   private final IntentSet intents;
 
-  /** Runs when the attempt starts to queue for a hot key alone. */
-  private final Runnable queueListener;
+  private final Admission admission;
 
   private final int attemptNumber;
   private final long expiryNanos;
@@ -57,14 +57,14 @@ final class ConsistentReader {
   ConsistentReader(
       Session session,
       IntentSet intents,
-      Runnable queueListener,
+      Admission admission,
       long startVersion,
       int attemptNumber,
       long expiryNanos,
       TransactionOptions options) {
     this.session = session;
     this.intents = intents;
-    this.queueListener = queueListener;
+    this.admission = admission;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
@@ -161,8 +161,12 @@ final class ConsistentReader {
   }
 
   private void advanceCalls() {
+    if (!tryAdmitReads()) {
+      return;
+    }
     sendFirstReads();
     sendFirstScans();
+    admission.finishFirstReads();
     // A callback may start another call, so each iteration checks the state again.
     while (!scope.hasPendingRequests() && !pendingCalls.isEmpty()) {
       if (minValidThrough < readVersion) {
@@ -173,6 +177,24 @@ final class ConsistentReader {
         return;
       }
     }
+  }
+
+  private boolean tryAdmitReads() {
+    if (admission.isWaiting()) {
+      return false;
+    }
+    boolean isAdmitted =
+        unsentEntries.isEmpty()
+            ? scans.isEmpty() || admission.tryAdmit(scans, ScanCall::getPartition)
+            : admission.tryAdmit(unsentEntries, entry -> entry.key);
+    if (!isAdmitted) {
+      deferReads();
+    }
+    return isAdmitted;
+  }
+
+  private void deferReads() {
+    admission.deferAttempt(scope.deadlineNanos, this::advanceCalls, this::failReader);
   }
 
   /**
@@ -229,7 +251,6 @@ final class ConsistentReader {
     queuedEntry = entry;
     queueStartNanos = session.getLoop().getMonotonicNanos();
     intents.updateQueueDelay(sentEntries, unsentEntries, entry, scope.deadlineNanos);
-    queueListener.run();
     new GrantRequest(scope, entry.key, this::handleGrant).sendClaim(intents);
   }
 
@@ -357,6 +378,9 @@ final class ConsistentReader {
   }
 
   private void failCalls(RuntimeException exception) {
+    if (!pendingCalls.isEmpty()) {
+      admission.cancelWait();
+    }
     // A callback may commit, and so start a call of its own.
     List<PendingCall<?>> calls = List.copyOf(pendingCalls);
     pendingCalls.clear();
@@ -366,6 +390,13 @@ final class ConsistentReader {
   private final class Scope extends ReadScope {
     Scope(long deadlineNanos, TransactionOptions options) {
       super(ConsistentReader.this.session, deadlineNanos, options);
+    }
+
+    @Override
+    void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
+      session
+          .getRouter()
+          .sendRequest(shardId, request, admission.getPriority(), deadlineNanos, handler);
     }
 
     @Override
@@ -382,6 +413,12 @@ final class ConsistentReader {
     void handleRefusal(int shardId, Reply reply) {
       if (reply instanceof Reply.KeyOverloaded overload) {
         handleOverload(overload);
+        return;
+      }
+      if (Replies.hasErrorCode(reply, ErrorCode.NOT_ADMITTED)) {
+        discardUnobservedReads();
+        intents.releaseIntents();
+        deferReads();
         return;
       }
       String message = Replies.describeRefusal("the read", shardId, reply);
@@ -443,7 +480,6 @@ final class ConsistentReader {
         return false;
       }
       entry.read = result;
-      session.getValueSizes().recordValue(entry.key, result.value());
       narrowView(result.validFrom(), result.validThrough());
       return true;
     }

@@ -47,6 +47,10 @@ final class ScanCall extends PendingCall<ScanPage> {
     this.coveredRange = query.range();
   }
 
+  Key getPartition() {
+    return query.range().partition();
+  }
+
   boolean isObserved() {
     return !observedPageRanges.isEmpty();
   }

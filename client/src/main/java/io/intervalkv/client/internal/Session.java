@@ -29,8 +29,7 @@ final class Session {
   private final ShardRouter router;
   private final DatabaseOptions options;
   private final SlowLog slowLog;
-  private final AdmissionQueue admissionQueue;
-  private final ValueSizeEstimator valueSizes = new ValueSizeEstimator();
+  private final SessionLoad load;
   private final FreshVersionQuery freshVersionQuery;
   private final PendingTokens pendingTokens;
   private final long clusterId;
@@ -56,7 +55,7 @@ final class Session {
     this.router = router;
     this.options = options;
     this.slowLog = new SlowLog(loop, options.slowThreshold());
-    this.admissionQueue = new AdmissionQueue(loop);
+    this.load = new SessionLoad(loop);
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
@@ -89,12 +88,8 @@ final class Session {
     return router;
   }
 
-  ValueSizeEstimator getValueSizes() {
-    return valueSizes;
-  }
-
-  AdmissionQueue getAdmissionQueue() {
-    return admissionQueue;
+  SessionLoad getLoad() {
+    return load;
   }
 
   /** Logs a step that began at {@code startNanos} and ends now, if it was slow. */
@@ -350,7 +345,6 @@ final class Session {
     loop.execute(
         () -> {
           router.close();
-          admissionQueue.close();
           while (!delays.isEmpty()) {
             delays.iterator().next().runTask();
           }

@@ -13,7 +13,7 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param lastNodeId the highest node id that this map has assigned, or 0
  * @param admissionThreshold the lowest {@link RequestFrame#priority} that the loop asks for
- * @param isSaturated whether the replying loop has had no idle time lately
+ * @param hasLargeBacklog whether large prepares wait in the replying loop
  */
 public record ReplyFrame(
     long requestId,
@@ -22,7 +22,7 @@ public record ReplyFrame(
     long mapEpoch,
     int lastNodeId,
     int admissionThreshold,
-    boolean isSaturated,
+    boolean hasLargeBacklog,
     Reply reply)
     implements Encodable {
   @Override
@@ -35,7 +35,7 @@ public record ReplyFrame(
         mapEpoch,
         lastNodeId,
         admissionThreshold,
-        isSaturated);
+        hasLargeBacklog);
     reply.encode(writer);
   }
 
@@ -48,14 +48,14 @@ public record ReplyFrame(
       long mapEpoch,
       int lastNodeId,
       int admissionThreshold,
-      boolean isSaturated) {
+      boolean hasLargeBacklog) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
     writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
     writer.writeVarLong(lastNodeId);
     writer.writeVarLong(admissionThreshold);
-    writer.writeBoolean(isSaturated);
+    writer.writeBoolean(hasLargeBacklog);
   }
 
   /** Returns the {@link #requestId} of an encoded frame, without consuming input. */

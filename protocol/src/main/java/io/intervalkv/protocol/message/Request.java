@@ -155,6 +155,23 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * Reserves the capacity for a large {@link Prepare}; answered with an empty {@link
+   * Reply.ReadReply}. A reservation is advisory: it holds no key, and it expires.
+   *
+   * @param startMicros that of the prepare; older transactions go first
+   * @param sizeBytes 0 cancels the reservation
+   */
+  record Reserve(AttemptId id, long startMicros, int sizeBytes) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(17);
+      id.encode(writer);
+      writer.writeLong(startMicros);
+      writer.writeVarLong(sizeBytes);
+    }
+  }
+
   /** Reports the result of the decision function. It has no reply: recovery repairs a loss. */
   record Decide(AttemptId id, Decision decision, boolean isFromResolver) implements Request {
     @Override

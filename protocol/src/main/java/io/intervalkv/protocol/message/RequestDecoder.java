@@ -77,6 +77,9 @@ final class RequestDecoder {
               reader.readNonNegativeLong());
       case 12 -> new Request.GetChecksum();
       case 13 -> new Request.UpdateRestore(RestoreRecord.decode(reader));
+      case 17 ->
+          new Request.Reserve(
+              AttemptId.decode(reader), reader.readNonNegativeLong(), reader.readVarInt());
       case 20 -> new Request.ListUndecided(reader.readVarLong());
       case 29 -> new Request.GetFreshVersion();
       case 25 -> new Request.ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());

@@ -90,6 +90,7 @@ public final class FrameGenerator {
             new Request.Pin(random.nextLong(), generateLong(), generateLong(), generateLong()),
             new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),
+            new Request.Reserve(generateId(), generateLong(), generateInt()),
             new Request.GetOutcome(generateId()),
             new Request.ReportResolved(generateInt(), generateLong(), generateLong()))
         .map(

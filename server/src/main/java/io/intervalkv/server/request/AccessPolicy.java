@@ -38,6 +38,7 @@ public final class AccessPolicy {
       case Request.GetClusterMap _, Request.GetStatus _ -> AccessRole.MONITOR;
       case Request.Read _,
           Request.Prepare _,
+          Request.Reserve _,
           Request.UpdateIntents _,
           Request.Scan _,
           Request.Enumerate _,

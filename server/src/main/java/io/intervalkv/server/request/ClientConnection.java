@@ -86,10 +86,7 @@ final class ClientConnection implements ConnectionListener {
       // Closes the connection, which is the only way to tell the sender.
       throw new MalformedDataException(reason);
     }
-    sendReply(
-        frame.requestId(),
-        new Reply.Failure(ErrorCode.INVALID_REQUEST, reason),
-        getMonotonicNanos());
+    sendReply(frame.requestId(), new Reply.Failure(ErrorCode.INVALID_REQUEST, reason));
   }
 
   /** Removes from the mutable {@code status} what the role of the other side may not read. */
@@ -113,15 +110,14 @@ final class ClientConnection implements ConnectionListener {
   }
 
   void completeRequest(InboundRequest request, long requestId, Encodable reply) {
-    long nowNanos = getMonotonicNanos();
     if (request instanceof TimedRequest timedRequest) {
-      dispatcher.timer.recordReply(timedRequest, reply, nowNanos);
+      dispatcher.recordReply(timedRequest, reply);
     }
     dispatcher.releaseRequest(request.countedBytes);
-    sendReply(requestId, reply, nowNanos);
+    sendReply(requestId, reply);
   }
 
-  private void sendReply(long requestId, Encodable reply, long nowNanos) {
+  private void sendReply(long requestId, Encodable reply) {
     pendingReplyCount--;
     if (isClosed) {
       return;
@@ -131,7 +127,7 @@ final class ClientConnection implements ConnectionListener {
       closeUnreadConnection();
       return;
     }
-    replyEncoder.sendFrame(requestId, reply, nowNanos);
+    replyEncoder.sendFrame(requestId, reply);
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 
@@ -153,12 +149,10 @@ final class ClientConnection implements ConnectionListener {
   /** Replaces a new {@link ReplyFrame} for each reply. */
   private final class ReplyEncoder implements Encodable {
     private long requestId;
-    private long nowNanos;
     private @Nullable Encodable reply;
 
-    void sendFrame(long newRequestId, Encodable newReply, long newNowNanos) {
+    void sendFrame(long newRequestId, Encodable newReply) {
       requestId = newRequestId;
-      nowNanos = newNowNanos;
       reply = newReply;
       connection.send(this);
       reply = null;
@@ -173,8 +167,8 @@ final class ClientConnection implements ConnectionListener {
           dispatcher.getMaxClockSkewMicros(),
           dispatcher.getMapEpoch(),
           dispatcher.getLastNodeId(),
-          0,
-          dispatcher.isSaturated(nowNanos));
+          dispatcher.admission.getThreshold(),
+          dispatcher.transfers.prepares.getWaitingCount() > 0);
       Objects.requireNonNull(reply).encode(writer);
     }
   }

@@ -23,6 +23,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
+  boolean isSmallPrepare;
 
   InboundRequest(
       RequestFrame frame, int frameBytes, int countedBytes, ClientConnection connection) {
@@ -100,15 +101,25 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     if (valueBytes < getConnection().getTransfers().minLargeBytes) {
       lookup.run();
     } else if (!isAnswered) {
-      getConnection().getTransfers().reads.addTransfer(this, valueBytes, lookup);
+      getConnection().getTransfers().reads.addTransfer(this, getReadRank(), valueBytes, lookup);
     }
   }
 
   @Override
   public void reservePage(Runnable lookup) {
     if (!isAnswered) {
-      getConnection().getTransfers().pages.addTransfer(this, 1, lookup);
+      getConnection().getTransfers().pages.addTransfer(this, getReadRank(), 1, lookup);
     }
+  }
+
+  /** All loops prefer the same transactions, so that these get all their values. */
+  private long getReadRank() {
+    return frame.priority() == RequestFrame.ADMITTED ? Long.MIN_VALUE : -frame.priority();
+  }
+
+  @Override
+  public void reservePrepare() {
+    getConnection().getTransfers().addReservation(this);
   }
 
   int getFrameBytes() {

@@ -1,9 +1,15 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -18,7 +24,16 @@ final class LargeTransfers {
   private static final double MIN_PREPARE_BYTES_PER_SECOND = 8e6;
   private static final double MIN_READ_BYTES_PER_SECOND = 32e6;
 
+  // The time in which the prepare must follow its reservation.
+  private static final long RESERVATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long RESERVATION_NANOS_PER_BYTE = 100;
+
+  private static final Reply RESERVED = new Reply.ReadReply(List.of());
+
+  private record ReservationKey(AttemptId id, int shardId) {}
+
   private final EventLoop loop;
+  private final Map<ReservationKey, TransferQueue.Transfer> reservations = new HashMap<>();
   private final LongSupplier roundTripNanos;
   private final LargeRateLimit prepareRateLimit;
   private final LargeRateLimit readRateLimit;
@@ -66,6 +81,64 @@ final class LargeTransfers {
     pages = new TransferQueue(loop, null, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
   }
 
+  /**
+   * Runs {@code action} at once if the large prepare has a reservation, and otherwise queues it.
+   */
+  void addPrepare(InboundRequest request, Request.Prepare prepare, Runnable action) {
+    TransferQueue.Transfer reserved =
+        reservations.remove(new ReservationKey(prepare.id(), request.getFrame().shardId()));
+    if (reserved == null) {
+      prepares.addTransfer(
+          request,
+          computeRank(prepare.id(), prepare.startMicros()),
+          request.getFrameBytes(),
+          action);
+    } else {
+      prepares.reservedTransfers.remove(reserved);
+      request.transfer = reserved;
+      action.run();
+    }
+  }
+
+  /** Answers the {@link Request.Reserve} once its bytes are in the window. */
+  void addReservation(InboundRequest request) {
+    Request.Reserve reserve = (Request.Reserve) request.getFrame().request();
+    int sizeBytes = Math.min(reserve.sizeBytes(), Limits.MAX_FRAME_BYTES);
+    ReservationKey key = new ReservationKey(reserve.id(), request.getFrame().shardId());
+    if (sizeBytes == 0) {
+      discardPrepare(key.id, key.shardId);
+    }
+    if (sizeBytes < minLargeBytes) {
+      request.sendReply(RESERVED);
+      return;
+    }
+    prepares.addTransfer(
+        request,
+        computeRank(reserve.id(), reserve.startMicros()),
+        sizeBytes,
+        () -> {
+          cancelReservation(key);
+          reservations.put(key, Objects.requireNonNull(request.transfer));
+          request.transfer = null;
+          loop.schedule(
+              RESERVATION_NANOS + sizeBytes * RESERVATION_NANOS_PER_BYTE,
+              () -> cancelReservation(key));
+          request.sendReply(RESERVED);
+        });
+  }
+
+  /** Orders the attempts by age. The random low bits make all loops agree on equally old ones. */
+  private static long computeRank(AttemptId id, long startMicros) {
+    return startMicros << 10 | (id.nonce() & 1023);
+  }
+
+  private void cancelReservation(ReservationKey key) {
+    TransferQueue.Transfer reserved = reservations.remove(key);
+    if (reserved != null) {
+      reserved.releaseBytes();
+    }
+  }
+
   void startLatencySample(InboundRequest smallPrepare) {
     if (!isSampling) {
       isSampling = true;
@@ -81,6 +154,10 @@ final class LargeTransfers {
     readRateLimit.addSample(delayNanos);
   }
 
+  int getWaitingCount() {
+    return prepares.getWaitingCount() + reads.getWaitingCount() + pages.getWaitingCount();
+  }
+
   void discardRequests(long connectionId) {
     for (TransferQueue queue : List.of(prepares, reads, pages)) {
       queue.refuseWaiting(request -> request.getConnectionId() == connectionId);
@@ -89,10 +166,16 @@ final class LargeTransfers {
 
   /** The vote of a decided attempt would hold its keys until recovery. */
   void discardPrepare(AttemptId id, int shardId) {
+    if (!reservations.isEmpty()) {
+      cancelReservation(new ReservationKey(id, shardId));
+    }
     prepares.refuseWaiting(
         request ->
             request.getFrame().shardId() == shardId
-                && request.getFrame().request() instanceof Request.Prepare prepare
-                && prepare.id().equals(id));
+                && switch (request.getFrame().request()) {
+                  case Request.Prepare prepare -> prepare.id().equals(id);
+                  case Request.Reserve reserve -> reserve.id().equals(id);
+                  default -> false;
+                });
   }
 }

@@ -2,13 +2,13 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
@@ -23,6 +23,7 @@ public final class RequestDispatcher {
   private static final String OVERLOADED_COUNTER = "requests_overloaded";
   private static final Reply QUEUE_FULL =
       new Reply.Failure(ErrorCode.QUEUE_FULL, "the node has too many unanswered requests");
+  private static final Reply NOT_ADMITTED = new Reply.Failure(ErrorCode.NOT_ADMITTED, "overload");
   private static final Reply NOT_STARTED =
       new Reply.Failure(
           ErrorCode.NOT_READY,
@@ -67,9 +68,9 @@ public final class RequestDispatcher {
   private final EventLoop loop;
   private final RequestLimits limits;
   private final RequestScheduler scheduler;
-  private final SaturationMeter saturation;
+  final AdmissionController admission;
   final LargeTransfers transfers;
-  final RequestTimer timer;
+  private final RequestTimer timer;
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;
@@ -80,7 +81,8 @@ public final class RequestDispatcher {
     this.timer =
         new RequestTimer(diagnostics, () -> host == null ? 0 : host.getClusterMap().getClusterId());
     this.limits = limits;
-    this.saturation = new SaturationMeter(loop);
+    this.admission =
+        new AdmissionController(loop, new LoopBacklog(), limits.maxUnansweredCount() / 4);
     this.scheduler = new RequestScheduler(loop, this::announceRequest, this::serveRequest);
     this.transfers =
         new LargeTransfers(
@@ -114,7 +116,7 @@ public final class RequestDispatcher {
             ? limits.maxUnansweredCount()
             : limits.maxUnansweredCount() / 2;
     boolean isOverloaded =
-        unansweredCount >= maxCount
+        unansweredCount - transfers.getWaitingCount() >= maxCount
             || unansweredBytes >= limits.maxUnansweredBytes()
             || connection.isCongested();
     if (request.hasReply()) {
@@ -133,6 +135,11 @@ public final class RequestDispatcher {
           Request.GetStatus _
           when isOverloaded ->
           refuseRequest(request);
+      case Request.Read _, Request.Scan _, Request.Prepare _
+          when !admission.admitRequest(frame) -> {
+        host.countEvent("requests_not_admitted");
+        request.sendReply(NOT_ADMITTED);
+      }
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
       case Request.GetStatus _ -> sendStatus(host, connection, request);
@@ -171,12 +178,13 @@ public final class RequestDispatcher {
   private void passToReplica(InboundRequest request, RequestTarget replica) {
     RequestFrame frame = request.getFrame();
     if (isLargePrepare(frame.request(), request.getFrameBytes())) {
-      transfers.prepares.addTransfer(
-          request, request.getFrameBytes(), () -> replica.handleRequest(request));
+      transfers.addPrepare(
+          request, (Request.Prepare) frame.request(), () -> replica.handleRequest(request));
       return;
     }
     if (frame.request() instanceof Request.Prepare prepare
         && prepare.transactionBytes() < limits.minLargeBytes()) {
+      request.isSmallPrepare = true;
       transfers.startLatencySample(request);
     } else if (frame.request() instanceof Request.Decide decide
         && decide.decision() instanceof ParticipantState.Aborted) {
@@ -187,7 +195,9 @@ public final class RequestDispatcher {
 
   private void refuseRequest(InboundRequest request) {
     Objects.requireNonNull(host).countEvent(OVERLOADED_COUNTER);
-    request.sendReply(QUEUE_FULL);
+    // Only the refused read is repeated, because one transaction alone can fill a queue.
+    request.sendReply(
+        request.getFrame().request() instanceof Request.Reserve ? NOT_ADMITTED : QUEUE_FULL);
   }
 
   void releaseRequest(long countedBytes) {
@@ -227,8 +237,12 @@ public final class RequestDispatcher {
     return loop.getMonotonicNanos();
   }
 
-  boolean isSaturated(long nowNanos) {
-    return saturation.isSaturated(nowNanos);
+  void recordReply(TimedRequest request, Encodable reply) {
+    long nowNanos = loop.getMonotonicNanos();
+    timer.recordReply(request, reply, nowNanos);
+    if (request.isSmallPrepare && !(reply instanceof Reply.Failure)) {
+      admission.recordPrepareLatency(nowNanos - request.arrivalNanos);
+    }
   }
 
   void reportConnectionClosed(long connectionId) {
@@ -240,5 +254,17 @@ public final class RequestDispatcher {
             host.getReplicas().forEach(replica -> replica.handleConnectionClosed(connectionId));
           }
         });
+  }
+
+  private final class LoopBacklog implements AdmissionController.Backlog {
+    @Override
+    public long getQueueDelayNanos() {
+      return scheduler.getQueueDelayNanos();
+    }
+
+    @Override
+    public int getRunningCount() {
+      return unansweredCount - transfers.getWaitingCount();
+    }
   }
 }

@@ -70,6 +70,20 @@ final class RequestScheduler {
     }
   }
 
+  /** Returns for how long the oldest queued read or prepare has waited. */
+  long getQueueDelayNanos() {
+    return Math.max(findDelayNanos(reads), findDelayNanos(commits));
+  }
+
+  private long findDelayNanos(ArrayDeque<InboundRequest> queue) {
+    for (InboundRequest request : queue) {
+      if (request instanceof TimedRequest timed) {
+        return loop.getMonotonicNanos() - timed.arrivalNanos;
+      }
+    }
+    return 0;
+  }
+
   private int getQueuedCount() {
     return reads.size() + commits.size();
   }

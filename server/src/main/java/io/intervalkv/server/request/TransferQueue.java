@@ -2,9 +2,12 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Phase;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the log and the connections with them, and so wait behind at most one window of large data.
  */
 final class TransferQueue {
-  private static final int MAX_WAITING_COUNT = 1024;
+  private static final int MAX_WAITING_COUNT = 8192;
 
   /** Below the delay after which recovery aborts a transaction that has voted elsewhere. */
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -26,11 +29,14 @@ final class TransferQueue {
   /** The share of the window that one request waits for, or holds until it is answered. */
   final class Transfer {
     private final InboundRequest request;
+    private final long rank;
+    private final long sequenceNumber = nextSequenceNumber++;
     private final int sizeBytes;
     private final Runnable action;
     private final long deadlineNanos = loop.getMonotonicNanos() + MAX_WAIT_NANOS;
 
-    private Transfer(InboundRequest request, int sizeBytes, Runnable action) {
+    private Transfer(InboundRequest request, long rank, int sizeBytes, Runnable action) {
+      this.rank = rank;
       this.request = request;
       this.sizeBytes = sizeBytes;
       this.action = action;
@@ -39,6 +45,7 @@ final class TransferQueue {
     /** Called once. */
     void releaseBytes() {
       if (!removeWaiting(this)) {
+        reservedTransfers.remove(this);
         activeBytes -= sizeBytes;
       }
       if (!waitingTransfers.isEmpty() && !isStartScheduled) {
@@ -55,7 +62,19 @@ final class TransferQueue {
   private final long maxWaitingBytes;
   private final Predicate<InboundRequest> readinessCheck;
   private final Consumer<InboundRequest> refusal;
-  private final Set<Transfer> waitingTransfers = new LinkedHashSet<>();
+
+  /** In the order of arrival, and so of their deadlines. */
+  private final SequencedSet<Transfer> waitingTransfers = new LinkedHashSet<>();
+
+  private final NavigableSet<Transfer> rankedTransfers =
+      new TreeSet<>(
+          Comparator.<Transfer>comparingLong(transfer -> transfer.rank)
+              .thenComparingLong(transfer -> transfer.sequenceNumber));
+
+  /** The started transfers whose data has not arrived. */
+  final Set<Transfer> reservedTransfers = new LinkedHashSet<>();
+
+  private long nextSequenceNumber;
   private long activeBytes;
   private long waitingBytes;
   private boolean isStartScheduled;
@@ -83,22 +102,30 @@ final class TransferQueue {
     this.refusal = refusal;
   }
 
-  /** Runs {@code action}, now or later, unless {@code request} is answered or refused first. */
-  void addTransfer(InboundRequest request, int sizeBytes, Runnable action) {
+  /**
+   * Runs {@code action}, now or later, unless {@code request} is answered or refused first. The
+   * lowest {@code rank} starts first.
+   */
+  void addTransfer(InboundRequest request, long rank, int sizeBytes, Runnable action) {
     request.releaseTransfer();
     if (waitingTransfers.size() >= MAX_WAITING_COUNT || waitingBytes >= maxWaitingBytes) {
       refusal.accept(request);
       return;
     }
-    Transfer transfer = new Transfer(request, sizeBytes, action);
+    Transfer transfer = new Transfer(request, rank, sizeBytes, action);
     request.transfer = transfer;
     if (waitingTransfers.isEmpty() && hasCapacity(transfer) && readinessCheck.test(request)) {
       startTransfer(transfer);
     } else {
       waitingTransfers.add(transfer);
+      rankedTransfers.add(transfer);
       waitingBytes += request.getFrameBytes();
       schedulePoll();
     }
+  }
+
+  int getWaitingCount() {
+    return waitingTransfers.size();
   }
 
   /** Refuses the waiting requests that {@code filter} selects. */
@@ -115,18 +142,18 @@ final class TransferQueue {
   private void startTransfers() {
     isStartScheduled = false;
     long nowNanos = loop.getMonotonicNanos();
-    for (Transfer transfer : List.copyOf(waitingTransfers)) {
-      // An earlier action may have answered the request.
-      if (!waitingTransfers.contains(transfer)) {
-        continue;
-      }
-      if (nowNanos - transfer.deadlineNanos >= 0) {
-        transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
-        refusal.accept(transfer.request);
-      } else if (readinessCheck.test(transfer.request)) {
-        if (!hasCapacity(transfer)) {
-          break;
-        }
+    while (!waitingTransfers.isEmpty()
+        && nowNanos - waitingTransfers.getFirst().deadlineNanos >= 0) {
+      InboundRequest request = waitingTransfers.getFirst().request;
+      request.endPhase(Phase.LARGE_TRANSFER, null);
+      refusal.accept(request);
+    }
+    // An action may answer other requests, which would invalidate an iterator.
+    for (Transfer transfer = rankedTransfers.isEmpty() ? null : rankedTransfers.first();
+        transfer != null && hasCapacity(transfer);
+        transfer = rankedTransfers.higher(transfer)) {
+      if (readinessCheck.test(transfer.request)) {
+
         transfer.request.endPhase(Phase.LARGE_TRANSFER, null);
         removeWaiting(transfer);
         startTransfer(transfer);
@@ -136,7 +163,12 @@ final class TransferQueue {
   }
 
   private boolean hasCapacity(Transfer transfer) {
-    return (activeBytes == 0 || activeBytes + transfer.sizeBytes <= windowBytes)
+    // A reservation of a higher rank may wait in another loop for this transfer's transaction.
+    long blockingBytes = activeBytes;
+    for (Transfer reserved : reservedTransfers) {
+      blockingBytes -= reserved.rank >= transfer.rank ? reserved.sizeBytes : 0;
+    }
+    return (blockingBytes == 0 || blockingBytes + transfer.sizeBytes <= windowBytes)
         && (rateLimit == null || rateLimit.mayStartTransfer());
   }
 
@@ -149,7 +181,7 @@ final class TransferQueue {
   }
 
   private boolean removeWaiting(Transfer transfer) {
-    boolean isRemoved = waitingTransfers.remove(transfer);
+    boolean isRemoved = waitingTransfers.remove(transfer) && rankedTransfers.remove(transfer);
     waitingBytes -= isRemoved ? transfer.request.getFrameBytes() : 0;
     return isRemoved;
   }

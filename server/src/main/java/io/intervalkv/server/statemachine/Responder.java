@@ -3,9 +3,11 @@ package io.intervalkv.server.statemachine;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one request. */
@@ -33,6 +35,11 @@ public interface Responder {
   /** Like {@link #reserveValueBytes}, for a page of rows. */
   default void reservePage(Runnable lookup) {
     lookup.run();
+  }
+
+  /** Answers a {@link Request.Reserve} once the loop has the capacity for its prepare. */
+  default void reservePrepare() {
+    sendReply(new Reply.ReadReply(List.of()));
   }
 
   /** Attributes the time since the previous call, or since the arrival, for the slow log. */

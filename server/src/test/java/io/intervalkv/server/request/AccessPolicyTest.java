@@ -99,6 +99,7 @@ class AccessPolicyTest {
           Request.Pin _,
           Request.Prepare _,
           Request.Read _,
+          Request.Reserve _,
           Request.Resolve _,
           Request.Scan _,
           Request.UpdateIntents _,

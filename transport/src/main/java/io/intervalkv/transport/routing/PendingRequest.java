@@ -69,6 +69,10 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
 
   /** Returns how long a healthy leader may keep the request in the queue for an intent. */
   long getMaxQueueNanos() {
+    if (request instanceof Request.Reserve) {
+      return 250_000_000;
+    }
+
     return request instanceof Request.Read read && read.claim() != null
         ? TimeUnit.MICROSECONDS.toNanos(read.claim().maxWaitMicros())
         : 0;

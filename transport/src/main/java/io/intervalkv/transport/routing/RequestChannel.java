@@ -34,7 +34,7 @@ final class RequestChannel {
   private final NodeAddress address;
   private final Handshake handshake;
   private final Listener listener;
-  private final EndpointCongestion congestion = new EndpointCongestion();
+  private final EndpointLoad load = new EndpointLoad();
   private final LeaderContradiction contradiction = new LeaderContradiction();
   private @Nullable Connection connection;
   private int closeCount;
@@ -69,8 +69,8 @@ final class RequestChannel {
     return handshake.targetEndpoint();
   }
 
-  EndpointCongestion getCongestion() {
-    return congestion;
+  EndpointLoad getLoad() {
+    return load;
   }
 
   NodeAddress getAddress() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * round</em> periodically sends one request to the other replicas too. Their hints or their reply
  * move all pending requests. So a failure costs one extra request per round, whatever the load.
  */
-final class ShardRoute implements ShardCapacity {
+final class ShardRoute {
   private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -33,8 +33,6 @@ final class ShardRoute implements ShardCapacity {
 
   /** Applies while all requests may be queued for intents, which explains the leader's silence. */
   private static final long MAX_QUEUED_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
-  private static final int MIN_BACKLOG_COUNT = 128;
 
   private final int shardId;
   private final LatencyEstimator latency;
@@ -53,7 +51,6 @@ final class ShardRoute implements ShardCapacity {
   private RequestChannel lastLeader;
   private long leaderChangeNanos;
   private long lastReplyNanos;
-  private long limitedSilenceStartNanos;
 
   /** Since when requests have been waiting without a reply from a leader, or 0. */
   private long silenceStartNanos;
@@ -88,23 +85,8 @@ final class ShardRoute implements ShardCapacity {
     return shardId;
   }
 
-  @Override
-  public CongestionWindow getWindow() {
-    return lastLeader.getCongestion().getWindow();
-  }
-
-  @Override
-  public boolean hasSilentBacklog(long nowNanos) {
-    return requests.getSize() >= MIN_BACKLOG_COUNT
-        && getSilenceNanos(nowNanos) > 2 * getExpectedDelayNanos();
-  }
-
-  /** Keeps the attempts that wait for the end of a silent backlog from starting all at once. */
-  void limitWindowIfSilent(long nowNanos) {
-    if (hasSilentBacklog(nowNanos) && limitedSilenceStartNanos != silenceStartNanos) {
-      limitedSilenceStartNanos = silenceStartNanos;
-      getWindow().decreaseForSilentBacklog(nowNanos);
-    }
+  EndpointLoad getLeaderLoad() {
+    return lastLeader.getLoad();
   }
 
   boolean hasRequests() {
@@ -348,7 +330,6 @@ final class ShardRoute implements ShardCapacity {
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
     if (newLeader != lastLeader) {
-      newLeader.getCongestion().getWindow().inheritLimit(getWindow(), nowNanos);
       lastLeader = newLeader;
       // A lost decision would block its keys until the new leader's recovery resolves the vote.
       oneWayRequests.visitRequests(request -> transmitOneWay(request, nowNanos));

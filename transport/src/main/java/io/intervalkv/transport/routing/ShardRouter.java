@@ -11,7 +11,6 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.protocol.runtime.SaturationMeter;
 import io.intervalkv.transport.Connector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +37,6 @@ public final class ShardRouter implements ShardRequester {
   private final int sourceEndpoint;
   private final ServerClock clock;
   private final PastVersionBound pastVersionBound;
-  private final SaturationMeter saturation;
   private final LatencyEstimator latency = new LatencyEstimator();
   private final RequestTable requests = new RequestTable();
   private final SweepTimer sweepTimer;
@@ -77,7 +75,6 @@ public final class ShardRouter implements ShardRequester {
     this.refresher = new ClusterMapRefresher(loop, connector, this, seeds, sourceEndpoint);
     this.clock = new ServerClock(loop);
     this.pastVersionBound = new PastVersionBound(loop);
-    this.saturation = new SaturationMeter(loop);
   }
 
   /**
@@ -183,8 +180,9 @@ public final class ShardRouter implements ShardRequester {
     return latency.getMeanNanos();
   }
 
-  public ShardCapacity getShardCapacity(int shardId) {
-    return getRoute(shardId);
+  /** Returns the load of the endpoint that presumably leads the shard. */
+  public EndpointLoad getLeaderLoad(int shardId) {
+    return getRoute(shardId).getLeaderLoad();
   }
 
   public int getPendingRequestCount() {
@@ -317,7 +315,6 @@ public final class ShardRouter implements ShardRequester {
       if (route.hasRequests()) {
         probeIfSilent(route, nowNanos);
         searchMapIfSilent(route, nowNanos);
-        route.limitWindowIfSilent(nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
       }
     }
@@ -404,6 +401,7 @@ public final class ShardRouter implements ShardRequester {
       clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
       pastVersionBound.addReport(frame.serverMicros(), frame.maxClockSkewMicros(), nowNanos);
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
+      channel.getLoad().recordReply(frame, nowNanos);
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
       if (request == null) {
@@ -416,12 +414,6 @@ public final class ShardRouter implements ShardRequester {
           && retryRequest(request, channel, failure, frame.mapEpoch(), nowNanos)) {
         sweepTimer.scheduleSweep(request.route, nowNanos);
         return;
-      }
-      PendingRequest.Copy copy = request.findCopy(channel);
-      if (copy != null && !(reply instanceof Reply.Failure)) {
-        long latencyNanos = nowNanos - copy.firstSendNanos + request.overloadBackoffNanos;
-        boolean isSaturated = saturation.isSaturated(nowNanos) || frame.isSaturated();
-        channel.getCongestion().addSample(request.request, latencyNanos, isSaturated, nowNanos);
       }
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);

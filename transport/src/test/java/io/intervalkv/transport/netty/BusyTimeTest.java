@@ -2,7 +2,6 @@ package io.intervalkv.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.protocol.runtime.SaturationMeter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -12,22 +11,21 @@ class BusyTimeTest {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   @Test
-  void reportsSaturationAfterBlockedTaskButNotAfterWaitForTimer() throws Exception {
+  void countsBlockedTaskAsBusyButNotWaitForTimer() throws Exception {
     CompletableFuture<Boolean> afterTask = new CompletableFuture<>();
     CompletableFuture<Boolean> afterTimer = new CompletableFuture<>();
     try (NettyEventLoop loop =
         new NettyEventLoop("busy", true, afterTimer::completeExceptionally)) {
-      SaturationMeter meter = new SaturationMeter(loop);
+
       loop.execute(
           () -> {
-            // The first period includes the time before the loop started.
+            long initialNanos = loop.getBusyNanos();
             blockLoop(loop);
-            meter.isSaturated(loop.getMonotonicNanos());
-            blockLoop(loop);
-            afterTask.complete(meter.isSaturated(loop.getMonotonicNanos()));
+            long busyNanos = loop.getBusyNanos();
+            afterTask.complete(busyNanos - initialNanos >= PERIOD_NANOS);
             loop.schedule(
                 5 * PERIOD_NANOS,
-                () -> afterTimer.complete(meter.isSaturated(loop.getMonotonicNanos())));
+                () -> afterTimer.complete(loop.getBusyNanos() - busyNanos >= 4 * PERIOD_NANOS));
           });
 
       assertThat(afterTimer.get(30, TimeUnit.SECONDS)).isFalse();

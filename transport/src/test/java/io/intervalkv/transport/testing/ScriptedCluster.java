@@ -55,7 +55,7 @@ public final class ScriptedCluster implements Connector {
   public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
-  public boolean areNodesSaturated;
+  public boolean hasLargeBacklog;
   public int admissionThreshold;
   public long maxClockSkewMicros;
   public int connectCount;
@@ -187,7 +187,7 @@ public final class ScriptedCluster implements Connector {
                   getMap().getEpoch(),
                   getMap().getLastNodeId(),
                   admissionThreshold,
-                  areNodesSaturated,
+                  hasLargeBacklog,
                   reply)
               .encodeToBytes();
       loop.schedule(

@@ -210,6 +210,7 @@ final class ShardLeader implements LeaderService {
           commits.handleOutcomeQuery(query.id(), responder);
         }
       }
+      case Request.Reserve _ -> responder.reservePrepare();
       case Request.ListUndecided list ->
           responder.sendReply(diagnostics.listUndecidedVotes(list.minAgeMillis()));
       case Request.ReportLowDiskSpace report -> retention.handleLowDiskSpace(report, responder);

@@ -1,0 +1,53 @@
+package io.intervalkv.protocol.flow;
+
+/**
+ * A proportional-integral controller that moves a threshold for {@link Priorities} so that a
+ * queueing delay stays at its target. Its time constants are multiples of that target.
+ */
+public final class DelayController {
+  /** Bounds the effect of a stall, after which the queue is long for another reason than load. */
+  private static final double MAX_DELAY_RATIO = 8.0;
+
+  private static final double PROPORTIONAL_GAIN = 1 / 4.0;
+  private static final double INTEGRAL_GAIN = 1 / 32.0;
+
+  private final long targetNanos;
+
+  /** The threshold, in units of {@link Priorities#SCALE}. */
+  private double level;
+
+  private double previousRatio;
+
+  public DelayController(long targetNanos) {
+    this.targetNanos = targetNanos;
+  }
+
+  public int getThreshold() {
+    return (int) Math.ceil(level * Priorities.SCALE);
+  }
+
+  /**
+   * Reports the delay at the end of a period.
+   *
+   * @param minPriority the lowest one that the period has admitted, or 0; a threshold below it has
+   *     no effect
+   */
+  public void addSample(long delayNanos, long elapsedNanos, int minPriority) {
+    double ratio = Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO);
+    double periodRatio = Math.min((double) elapsedNanos / targetNanos, MAX_DELAY_RATIO);
+    double minLevel = (double) minPriority / Priorities.SCALE;
+    if (ratio > 1 && level < minLevel - 0.25) {
+      level = minLevel;
+      previousRatio = Math.max(1, previousRatio);
+    }
+    if (level > 0) {
+      double error = StrictMath.log(Math.max(ratio, 1 / 32.0));
+      if (error > 0 && minPriority == 0) {
+        error = 0;
+      }
+      level += PROPORTIONAL_GAIN * (ratio - previousRatio) + INTEGRAL_GAIN * error * periodRatio;
+      level = Math.max(0, Math.min(level, (double) Priorities.MAX_THRESHOLD / Priorities.SCALE));
+    }
+    previousRatio = ratio;
+  }
+}

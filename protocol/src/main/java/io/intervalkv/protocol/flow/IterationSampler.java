@@ -1,0 +1,77 @@
+package io.intervalkv.protocol.flow;
+
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.Arrays;
+
+/**
+ * Times one iteration of an event loop in each interval, which is how long its input waits. It runs
+ * only while the loop has many requests or throttles them. Confined to the loop.
+ */
+public final class IterationSampler {
+  private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
+
+  /** Receives the samples. */
+  public interface Listener {
+    /**
+     * @param iterationNanos 0 if the period had too few requests to be the cause of any delay
+     * @param elapsedNanos the time since the previous sample
+     * @return whether sampling must continue even without requests
+     */
+    boolean handleSample(long iterationNanos, long elapsedNanos, int minPriority);
+  }
+
+  private final EventLoop loop;
+  private final Listener listener;
+  private boolean isRunning;
+  private int requestCount;
+  private final int[] recentPriorities = new int[32];
+  private int nextPriorityIndex;
+  private boolean hasNewWork;
+  private long periodStartNanos;
+  private long iterationStartNanos;
+
+  public IterationSampler(EventLoop loop, Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  /** Counts a request that throttling could have prevented. */
+  public void countRequest(int priority) {
+    if (priority != RequestFrame.ADMITTED) {
+      recentPriorities[nextPriorityIndex] = priority;
+      nextPriorityIndex = (nextPriorityIndex + 1) % recentPriorities.length;
+      hasNewWork = true;
+    }
+    if (++requestCount >= SETTINGS.minRequestCount() && !isRunning) {
+      isRunning = true;
+      periodStartNanos = loop.getMonotonicNanos();
+      startSample();
+    }
+  }
+
+  private void startSample() {
+    iterationStartNanos = loop.getMonotonicNanos();
+    loop.schedule(0, this::finishSample);
+  }
+
+  private void finishSample() {
+    long nowNanos = loop.getMonotonicNanos();
+    long iterationNanos = nowNanos - iterationStartNanos;
+    boolean isLoaded = requestCount >= SETTINGS.minRequestCount();
+    isRunning =
+        listener.handleSample(
+                isLoaded ? iterationNanos : 0,
+                nowNanos - periodStartNanos,
+                isLoaded && hasNewWork ? Arrays.stream(recentPriorities).min().orElseThrow() : 0)
+            || isLoaded;
+    requestCount = 0;
+    hasNewWork = false;
+    periodStartNanos = nowNanos;
+    if (isRunning && iterationNanos >= SETTINGS.sampleIntervalNanos()) {
+      startSample();
+    } else if (isRunning) {
+      loop.schedule(SETTINGS.sampleIntervalNanos() - iterationNanos, this::startSample);
+    }
+  }
+}

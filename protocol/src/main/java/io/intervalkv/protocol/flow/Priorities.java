@@ -1,0 +1,38 @@
+package io.intervalkv.protocol.flow;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws the priorities of one session's new transactions. All nodes compare the same priority with
+ * their thresholds, and so refuse the same transactions.
+ *
+ * <p>A priority is exponentially distributed, and lowered by the logarithm of the session's rate of
+ * draws. So a threshold admits the same rate from each session that offers more than that, and all
+ * transactions of the others. Raising it by {@link #SCALE} divides that rate by e.
+ */
+public final class Priorities {
+  public static final int SCALE = 64;
+
+  /** Admits one in 500 transactions of a session that is nearly idle. */
+  public static final int MAX_THRESHOLD = 16 * SCALE;
+
+  private static final double RATE_PERIOD_NANOS = 25e6;
+
+  /** More draws than a session's thread can make in one period. */
+  private static final double MAX_PERIOD_WEIGHT = 1 << 14;
+
+  private double periodWeight;
+  private long lastDrawNanos;
+
+  /**
+   * Returns a positive priority.
+   *
+   * @param weight raises the odds of this draw at the expense of the session's other ones
+   */
+  public int drawPriority(double weight, RandomGenerator random, long nowNanos) {
+    periodWeight = weight + periodWeight / (1 + (nowNanos - lastDrawNanos) / RATE_PERIOD_NANOS);
+    lastDrawNanos = nowNanos;
+    double rank = (1 - random.nextDouble()) * periodWeight / weight;
+    return Math.max(1, (int) (SCALE * StrictMath.log(MAX_PERIOD_WEIGHT / rank)));
+  }
+}
