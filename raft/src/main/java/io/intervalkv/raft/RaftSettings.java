@@ -8,7 +8,8 @@ package io.intervalkv.raft;
  * @param snapshotRetryDelayNanos the delay between a snapshot transfer and the next to that member
  * @param maxAppendBytes the size of one append; a larger entry travels alone
  * @param maxInFlightBytes the unacknowledged size per follower at which the leader stops sending
- * @param maxRetainedBytes the size of applied, durable entries that stay in memory for followers
+ * @param maxRetainedBytes the size of applied, durable entries that stay in memory for followers.
+ *     Each young collection copies them.
  * @param maxBacklogBytes the size of unapplied or non-durable entries above which a follower drops
  *     appends
  */
@@ -20,7 +21,7 @@ public record RaftSettings(
     int maxRetainedBytes,
     int maxBacklogBytes) {
   public static final RaftSettings DEFAULT =
-      new RaftSettings(10_000_000, 500_000_000, 256 << 10, 4 << 20, 1 << 20, 32 << 20);
+      new RaftSettings(10_000_000, 500_000_000, 256 << 10, 4 << 20, 256 << 10, 32 << 20);
 
   public RaftSettings {
     requirePositive("heartbeatIntervalNanos", heartbeatIntervalNanos);
