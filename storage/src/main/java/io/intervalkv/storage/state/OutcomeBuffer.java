@@ -30,13 +30,18 @@ final class OutcomeBuffer {
 
   /** Records arrive roughly in the order of their creation, so a search skips most slabs. */
   private static final class Slab {
+    final SlabPool.Slab memory;
     final ByteBuffer records;
     int endOffset;
     long minCreationMicros = Long.MAX_VALUE;
     long maxCreationMicros = Long.MIN_VALUE;
 
-    Slab(byte[] array) {
-      records = ByteBuffer.wrap(array).order(ByteOrder.nativeOrder());
+    Slab(SlabPool.Slab memory) {
+      this.memory = memory;
+      records =
+          ByteBuffer.wrap(memory.array())
+              .slice(memory.startOffset(), SLAB_BYTES)
+              .order(ByteOrder.nativeOrder());
     }
 
     AttemptId getId(int offset) {
@@ -108,7 +113,7 @@ final class OutcomeBuffer {
 
   /** Ends the use of this buffer on all threads. */
   void releaseSlabs() {
-    slabs.forEach(slab -> pool.releaseSlab(slab.records.array()));
+    slabs.forEach(slab -> pool.releaseSlab(slab.memory));
     slabs.clear();
   }
 }

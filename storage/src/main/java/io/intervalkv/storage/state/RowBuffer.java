@@ -71,7 +71,7 @@ final class RowBuffer {
   private record Namespace(byte[] prefix, long sortBits) {}
 
   private final SlabPool pool;
-  private final List<byte[]> slabs = new ArrayList<>();
+  private final List<SlabPool.Slab> slabs = new ArrayList<>();
   private final Map<String, Namespace> namespaces = new HashMap<>();
   private final BinaryWriter queryWriter = new BinaryWriter();
   private final EncodedKey queryKey = new EncodedKey();
@@ -109,7 +109,7 @@ final class RowBuffer {
     int slot = claimSlot(hash);
     int keyLength = key.getEncodedLength();
     int address = allocateRecord(HEADER_BYTES + keyLength);
-    byte[] slab = getSlab(address);
+    byte[] slab = getArray(address);
     int offset = getOffset(address);
     LONG_VIEW.set(slab, offset + VERSION_OFFSET, row.version);
     LONG_VIEW.set(slab, offset + PREVIOUS_VERSION_OFFSET, row.previousVersion);
@@ -183,7 +183,7 @@ final class RowBuffer {
       System.arraycopy(
           row.valueArray,
           row.valueOffset + copiedBytes,
-          getSlab(endAddress),
+          getArray(endAddress),
           getOffset(endAddress),
           length);
       copiedBytes += length;
@@ -334,7 +334,10 @@ final class RowBuffer {
     for (int index = startIndex; index < endIndex; index++) {
       int address = getSortedAddress(index);
       int offset = getOffset(address);
-      prefetcher.loadBytes(getSlab(address), offset, Math.min(offset + PREFETCH_BYTES, SLAB_BYTES));
+      prefetcher.loadBytes(
+          getArray(address),
+          offset,
+          offset + Math.min(PREFETCH_BYTES, countRemainingBytes(address)));
     }
     return endIndex;
   }
@@ -342,7 +345,7 @@ final class RowBuffer {
   private int compareKeys(int firstAddress, int secondAddress) {
     return compareKey(
         firstAddress,
-        getSlab(secondAddress),
+        getArray(secondAddress),
         getOffset(secondAddress) + HEADER_BYTES,
         getInt(secondAddress, KEY_LENGTH_OFFSET));
   }
@@ -350,7 +353,7 @@ final class RowBuffer {
   private int compareKey(int address, byte[] other, int otherOffset, int otherLength) {
     int offset = getOffset(address) + HEADER_BYTES;
     return Arrays.compareUnsigned(
-        getSlab(address),
+        getArray(address),
         offset,
         offset + getInt(address, KEY_LENGTH_OFFSET),
         other,
@@ -360,15 +363,15 @@ final class RowBuffer {
 
   /** Moves {@code key} to the key of the row. */
   void wrapKey(int address, EncodedKey key) {
-    key.wrapBytes(getSlab(address), getOffset(address) + HEADER_BYTES);
+    key.wrapBytes(getArray(address), getOffset(address) + HEADER_BYTES);
   }
 
   long getVersion(int address) {
-    return (long) LONG_VIEW.get(getSlab(address), getOffset(address) + VERSION_OFFSET);
+    return (long) LONG_VIEW.get(getArray(address), getOffset(address) + VERSION_OFFSET);
   }
 
   long getPreviousVersion(int address) {
-    return (long) LONG_VIEW.get(getSlab(address), getOffset(address) + PREVIOUS_VERSION_OFFSET);
+    return (long) LONG_VIEW.get(getArray(address), getOffset(address) + PREVIOUS_VERSION_OFFSET);
   }
 
   /** Returns {@link StoredRow#ABSENT} for a tombstone. */
@@ -391,9 +394,9 @@ final class RowBuffer {
     int valueLength = getValueLength(address);
     int valueAddress = address + HEADER_BYTES + getInt(address, KEY_LENGTH_OFFSET);
     for (int copiedBytes = 0; copiedBytes < valueLength; ) {
-      int offset = getOffset(valueAddress + copiedBytes);
-      int length = Math.min(valueLength - copiedBytes, SLAB_BYTES - offset);
-      System.arraycopy(getSlab(valueAddress + copiedBytes), offset, target, copiedBytes, length);
+      int partAddress = valueAddress + copiedBytes;
+      int length = Math.min(valueLength - copiedBytes, countRemainingBytes(partAddress));
+      System.arraycopy(getArray(partAddress), getOffset(partAddress), target, copiedBytes, length);
       copiedBytes += length;
     }
   }
@@ -419,14 +422,18 @@ final class RowBuffer {
   }
 
   private int getInt(int address, int fieldOffset) {
-    return (int) INT_VIEW.get(getSlab(address), getOffset(address) + fieldOffset);
+    return (int) INT_VIEW.get(getArray(address), getOffset(address) + fieldOffset);
   }
 
-  private byte[] getSlab(int address) {
-    return slabs.get(address >>> SLAB_BITS);
+  private byte[] getArray(int address) {
+    return slabs.get(address >>> SLAB_BITS).array();
   }
 
-  private static int getOffset(int address) {
-    return address & (SLAB_BYTES - 1);
+  private int getOffset(int address) {
+    return slabs.get(address >>> SLAB_BITS).startOffset() + (address & (SLAB_BYTES - 1));
+  }
+
+  private static int countRemainingBytes(int address) {
+    return SLAB_BYTES - (address & (SLAB_BYTES - 1));
   }
 }

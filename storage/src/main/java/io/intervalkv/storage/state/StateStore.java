@@ -57,7 +57,7 @@ public final class StateStore {
   private StateStore(
       EventLoop loop, StorageEngine engine, StateExecutors executors, StateStoreSettings settings) {
     this.loop = loop;
-    this.slabPool = new SlabPool(settings.maxPendingBytes());
+    this.slabPool = new SlabPool();
     this.engine = engine;
     this.backgroundExecutor = executors.backgroundExecutor();
     this.settings = settings;

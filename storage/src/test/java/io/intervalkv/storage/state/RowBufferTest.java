@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RowBufferTest {
-  private final RowBuffer rows = new RowBuffer(new SlabPool(0));
+  private final RowBuffer rows = new RowBuffer(new SlabPool());
 
   @Test
   void visitsKeysByNamespaceAndThenByHashPosition() {
