@@ -1,10 +1,9 @@
 package io.intervalkv.cli.server;
 
+import static io.intervalkv.cli.server.WarmupLoad.runTransactions;
+
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseException;
-import io.intervalkv.client.Transaction;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +34,7 @@ final class ServerWarmup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerWarmup.class);
   private static final int NODE_COUNT = 3;
   private static final int SHARD_COUNT = 6;
-  private static final int THREAD_COUNT = 16;
-  private static final int KEY_COUNT = 5000;
-  private static final int KEYS_PER_TRANSACTION = 8;
-  private static final int VALUE_BYTES = 256;
+  private static final int THREAD_COUNT = 48;
 
   /** Covers the start and the stop of the cluster. A full disk must not delay the node longer. */
   private static final Duration EXTRA_TIMEOUT = Duration.ofSeconds(15);
@@ -124,29 +119,5 @@ final class ServerWarmup {
       runTransactions(database, endNanos - loadDuration.toNanos() / 2);
       cluster.startNode(0);
     }
-  }
-
-  private static void runTransactions(Database database, long endNanos) {
-    while (System.nanoTime() - endNanos < 0) {
-      try {
-        Transaction transaction = database.beginTransaction();
-        updateRandomKeys(transaction);
-        var _ = transaction.commit();
-      } catch (DatabaseException ignored) {
-        // Conflicts and refusals are among the paths to warm up.
-      }
-    }
-  }
-
-  private static void updateRandomKeys(Transaction transaction) {
-    List<Key> keys =
-        ThreadLocalRandom.current()
-            .ints(KEYS_PER_TRANSACTION, 0, KEY_COUNT)
-            .mapToObj(index -> Key.of("key" + index))
-            .toList();
-    List<Key> writtenKeys = keys.subList(0, KEYS_PER_TRANSACTION / 2);
-    var _ = transaction.getAllForUpdate(writtenKeys, keys.subList(writtenKeys.size(), keys.size()));
-    writtenKeys.forEach(key -> transaction.put(key, new byte[VALUE_BYTES]));
-    transaction.delete(writtenKeys.getFirst());
   }
 }

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.cli.Commands;
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -22,9 +24,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +62,20 @@ class ServerWarmupTest {
                       .hasMessageContaining("the node requires TLS"));
     } finally {
       server.destroyForcibly().waitFor();
+    }
+  }
+
+  /** The warm-up ignores errors, so an invalid request would silently leave code uncompiled. */
+  @Test
+  void commitsMostTransactionsOfItsLoad() {
+    Random random = new Random(1);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start();
+        Database database = cluster.connect()) {
+      assertThat(
+              Stream.generate(() -> WarmupLoad.runTransaction(database, random))
+                  .limit(200)
+                  .filter(CommitResult.Committed.class::isInstance))
+          .hasSizeGreaterThan(150);
     }
   }
 
