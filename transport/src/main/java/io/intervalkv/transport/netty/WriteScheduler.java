@@ -17,6 +17,9 @@ final class WriteScheduler {
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /** Above the longest round, because the requests of one packet may fall into two rounds. */
+  private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
   /** The period over which the writes and the active sessions of the process are counted. */
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -121,7 +124,7 @@ final class WriteScheduler {
       case UNTIL_COMPLETE ->
           Math.max(
               group.minWriteDelayNanos,
-              Math.min(MAX_DELAY_NANOS, recentWriteCount * DELAY_NANOS_PER_WRITE));
+              Math.min(MAX_REPLY_DELAY_NANOS, recentWriteCount * DELAY_NANOS_PER_WRITE));
       case UNTIL_FLUSHED ->
           Math.max(
               group.minWriteDelayNanos,
