@@ -7,6 +7,8 @@ endpoint. The design documents give 13 µs per packet on loopback, 60 to 80 µs 
 
 ## Decisions
 
+`request-polling.md` later replaced the rule for replies, and removed the costs that the last section reports.
+
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | Unit on the wire | Chunks of up to 32 KiB of a stream per `Connection`. Raft and the routers are unchanged | A target in each frame: a 16 MiB frame blocks all others, and a session's death needs its own message |

@@ -1,17 +1,28 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.netty.NettyEventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs no task and no timer once the node is stopping. After a fatal error the state may be
  * inconsistent, and must not reach the disk or a peer while the threads shut down.
  */
 final class GuardedEventLoop implements EventLoop {
-  private final EventLoop delegate;
+  /** After this time, another thread leaves the remaining tasks to the loop's own. */
+  private static final long MAX_INLINE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private final NettyEventLoop delegate;
   private final StopSignal stopSignal;
 
-  GuardedEventLoop(EventLoop delegate, StopSignal stopSignal) {
+  // Written under the loop's lock. A thread without it can never read itself from inlineThread.
+  private final ArrayDeque<Runnable> inlineTasks = new ArrayDeque<>();
+  private @Nullable Thread inlineThread;
+
+  GuardedEventLoop(NettyEventLoop delegate, StopSignal stopSignal) {
     this.delegate = delegate;
     this.stopSignal = stopSignal;
   }
@@ -43,7 +54,44 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    delegate.execute(guardTask(task));
+    if (inlineThread == Thread.currentThread()) {
+      inlineTasks.add(guardTask(task));
+    } else {
+      delegate.execute(guardTask(task));
+    }
+  }
+
+  /**
+   * Like {@link #execute}, but if the loop is idle, the calling thread runs {@code task} and the
+   * tasks that it submits. That saves a wake-up. See journal/request-polling.md.
+   */
+  void executeInlineIfIdle(Runnable task) {
+    boolean hasRun =
+        delegate.tryRunInline(
+            () -> {
+              runInlineTasks(task);
+              return true;
+            });
+    if (!hasRun) {
+      execute(task);
+    }
+  }
+
+  private void runInlineTasks(Runnable firstTask) {
+    long deadlineNanos = getMonotonicNanos() + MAX_INLINE_NANOS;
+    inlineThread = Thread.currentThread();
+    try {
+      guardTask(firstTask).run();
+      while (!inlineTasks.isEmpty() && getMonotonicNanos() < deadlineNanos) {
+        inlineTasks.remove().run();
+      }
+    } catch (Throwable error) {
+      // At once, because the loop must not handle any input after the error.
+      stopSignal.reportFailure(error);
+    }
+    inlineThread = null;
+    inlineTasks.forEach(delegate::execute);
+    inlineTasks.clear();
   }
 
   @Override

@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
 import io.intervalkv.server.peer.SchedulingProbe;
@@ -25,6 +24,7 @@ import java.net.BindException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,25 +69,26 @@ final class LocalEnvironment implements NodeEnvironment {
     NettyEventLoop nettyLoop =
         new NettyEventLoop(loopGroup, name, false, tls, stopSignal::reportFailure);
     nettyLoops.add(nettyLoop);
-    EventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
+    nettyLoop.execute(nettyLoop::enableInlineTasks);
+    GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
     StateExecutors stateExecutors =
         new StateExecutors(
-            createExecutor(name + "-write", 1, loop),
-            createExecutor(name + "-read", READ_THREAD_COUNT, loop),
-            createExecutor(name + "-background", BACKGROUND_THREAD_COUNT, loop));
+            createExecutor(name + "-write", 1, loop::execute),
+            createExecutor(name + "-read", READ_THREAD_COUNT, loop::execute),
+            createExecutor(name + "-background", BACKGROUND_THREAD_COUNT, loop::execute));
     loops.add(
         new LoopResources(
             loop,
             (address, handshake, listener) ->
                 nettyLoop.connect(address, handshake, new GuardedListener(listener, stopSignal)),
-            createExecutor(name + "-log", 1, loop),
+            createExecutor(name + "-log", 1, loop::executeInlineIfIdle),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
             engine));
   }
 
-  private BlockingExecutor createExecutor(String name, int threadCount, EventLoop loop) {
-    ThreadExecutor executor = new ThreadExecutor(name, threadCount, loop, stopSignal);
+  private BlockingExecutor createExecutor(String name, int threadCount, Executor callbackExecutor) {
+    ThreadExecutor executor = new ThreadExecutor(name, threadCount, callbackExecutor, stopSignal);
     executors.add(executor);
     return executor;
   }

@@ -1,7 +1,7 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
-import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -10,12 +10,12 @@ import java.util.function.Supplier;
 
 /** Runs blocking tasks on a fixed count of threads. Its users bound the tasks that they submit. */
 final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
-  private final EventLoop loop;
+  private final Executor callbackExecutor;
   private final StopSignal stopSignal;
   private final ThreadPoolExecutor threads;
 
-  ThreadExecutor(String name, int threadCount, EventLoop loop, StopSignal stopSignal) {
-    this.loop = loop;
+  ThreadExecutor(String name, int threadCount, Executor callbackExecutor, StopSignal stopSignal) {
+    this.callbackExecutor = callbackExecutor;
     this.stopSignal = stopSignal;
     this.threads =
         new ThreadPoolExecutor(
@@ -37,7 +37,7 @@ final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
           }
           try {
             T result = task.get();
-            loop.execute(() -> callback.accept(result));
+            callbackExecutor.execute(() -> callback.accept(result));
           } catch (Throwable error) {
             stopSignal.reportFailure(error);
           }

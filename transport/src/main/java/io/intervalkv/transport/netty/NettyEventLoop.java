@@ -181,7 +181,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
    */
   public boolean tryRunInline(BooleanSupplier task) {
     LockingIoHandler lock = ioLoop.getLock();
-    if (!lock.tryLock()) {
+    // A loop that defers requests is busy, and its state is in the cache of its own core.
+    if (poller.isDeferring() || !lock.tryLock()) {
       return false;
     }
     try {
