@@ -149,8 +149,8 @@ public final class NettyServer implements AutoCloseable {
       loopIndex = (loopIndex + 1) % loops.size();
       TlsHandshaker handshaker = loops.get(loopIndex).tlsHandshaker;
       if (handshaker == null || !listener.isTlsRequired()) {
-        if (Boolean.getBoolean("rb"))
-          channel.config().setRecvByteBufAllocator(new ReadBufferAllocator());
+
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator());
         context.fireChannelRead(message);
         return;
       }

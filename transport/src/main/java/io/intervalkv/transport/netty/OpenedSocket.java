@@ -138,8 +138,8 @@ final class OpenedSocket extends MultiplexedSocket {
           opened, target, loop, this, peer -> adoptSecuredChannel(opened, peer));
       return;
     }
-    if (Boolean.getBoolean("rb"))
-      opened.config().setRecvByteBufAllocator(new ReadBufferAllocator());
+
+    opened.config().setRecvByteBufAllocator(new ReadBufferAllocator());
     loop.getIoLoop().register(opened);
     attachChannel(opened);
     opened
