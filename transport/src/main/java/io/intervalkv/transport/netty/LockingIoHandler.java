@@ -36,8 +36,8 @@ final class LockingIoHandler implements IoHandler {
   private boolean wasUsedDuringWait;
 
   /**
-   * The delay of the last timer of another thread, or 0. No wait is longer, so the next such timer
-   * needs no wake-up. A wait of that length without a use of the lock resets it.
+   * The shortest delay of a timer of another thread, or 0. No wait is longer, so the next such
+   * timer needs no wake-up. A wait of that length without a use of the lock resets it.
    */
   private long maxWaitNanos;
 
@@ -89,7 +89,8 @@ final class LockingIoHandler implements IoHandler {
     if (!lock.isHeldByCurrentThread()) {
       return true;
     }
-    maxWaitNanos = Math.max(0, deadlineNanos - ticker.nanoTime());
+    long delayNanos = Math.max(0, deadlineNanos - ticker.nanoTime());
+    maxWaitNanos = maxWaitNanos == 0 ? delayNanos : Math.min(maxWaitNanos, delayNanos);
     return deadlineNanos < waitDeadlineNanos;
   }
 

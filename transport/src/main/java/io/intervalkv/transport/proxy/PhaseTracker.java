@@ -17,58 +17,86 @@ final class PhaseTracker {
   /** Bounds the phases that never finish, because a reply was lost. */
   static final int MAX_PHASE_COUNT = 16;
 
-  private static final class Phase {
-    long firstRequestId;
-    long lastRequestId;
-    int pendingCount;
-  }
-
   private final EventLoop loop;
   private final List<Phase> phases = new ArrayList<>(4);
   private @Nullable Phase openPhase;
-  private long maxRequestId;
 
   PhaseTracker(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Ignores a repeated request, and one without a reply. A router's ids start at 1 and grow. */
+  /**
+   * @param requestId 0 for a request without a reply
+   */
   void addRequest(long requestId) {
-    if (requestId <= maxRequestId) {
+    if (requestId == 0) {
       return;
     }
-    maxRequestId = requestId;
+    Phase earlierPhase = findPhase(requestId);
+    if (earlierPhase != null) {
+      // The session searches for a leader, and needs the first reply to any copy.
+      earlierPhase.isMerged = false;
+      return;
+    }
     if (openPhase == null) {
-      Phase phase = new Phase();
-      phase.firstRequestId = requestId;
-      loop.execute(() -> closePhase(phase));
-      openPhase = phase;
-    }
-    openPhase.lastRequestId = requestId;
-    openPhase.pendingCount++;
-  }
-
-  /** Returns whether other replies of the same phase are pending. */
-  boolean addReply(long requestId) {
-    for (int index = 0; index < phases.size(); index++) {
-      Phase phase = phases.get(index);
-      if (requestId >= phase.firstRequestId && requestId <= phase.lastRequestId) {
-        if (--phase.pendingCount == 0) {
-          phases.remove(index);
-        }
-        return phase.pendingCount > 0;
-      }
-    }
-    return false;
-  }
-
-  private void closePhase(Phase phase) {
-    openPhase = null;
-    if (phase.pendingCount <= MAX_REQUEST_COUNT) {
       if (phases.size() == MAX_PHASE_COUNT) {
         phases.remove(0);
       }
-      phases.add(phase);
+      loop.execute(() -> openPhase = null);
+      openPhase = new Phase();
+      phases.add(openPhase);
+    }
+    openPhase.addId(requestId);
+  }
+
+  /** Returns whether the reply should wait for others of its phase. */
+  boolean addReply(long requestId) {
+    Phase phase = findPhase(requestId);
+    if (phase == null) {
+      return false;
+    }
+    phase.removeId(requestId);
+    if (phase.pendingCount == 0) {
+      phases.remove(phase);
+    }
+    return phase.isMerged && phase.pendingCount > 0;
+  }
+
+  private @Nullable Phase findPhase(long requestId) {
+    for (Phase phase : phases) {
+      if (phase.findIndex(requestId) >= 0) {
+        return phase;
+      }
+    }
+    return null;
+  }
+
+  private static final class Phase {
+    private final long[] pendingIds = new long[MAX_REQUEST_COUNT];
+    private int pendingCount;
+    private long maxId;
+    private boolean isMerged = true;
+
+    void addId(long requestId) {
+      if (pendingCount == MAX_REQUEST_COUNT) {
+        isMerged = false;
+      } else {
+        pendingIds[pendingCount++] = requestId;
+        maxId = Math.max(maxId, requestId);
+      }
+    }
+
+    void removeId(long requestId) {
+      int index = findIndex(requestId);
+      pendingIds[index] = pendingIds[--pendingCount];
+    }
+
+    int findIndex(long requestId) {
+      int index = requestId > maxId ? -1 : pendingCount - 1;
+      while (index >= 0 && pendingIds[index] != requestId) {
+        index--;
+      }
+      return index;
     }
   }
 }

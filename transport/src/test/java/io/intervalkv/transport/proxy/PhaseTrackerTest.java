@@ -24,11 +24,29 @@ class PhaseTrackerTest {
       }
       List<Long> phase = model.get(random.nextInt(model.size()));
       long requestId = phase.remove(random.nextInt(phase.size()));
-      tracker.addRequest(random.nextBoolean() ? requestId : 0);
+      tracker.addRequest(0);
 
       assertThat(tracker.addReply(requestId)).as("step %d", step).isEqualTo(!phase.isEmpty());
       model.removeIf(List::isEmpty);
     }
+  }
+
+  @Test
+  void mergesUnorderedIdsAfterAMapRequest() {
+    tracker.addRequest(Long.MAX_VALUE);
+    loop.advanceMillis(1);
+    List.of(1L, 3L, 2L).forEach(tracker::addRequest);
+    loop.advanceMillis(1);
+
+    assertThat(List.of(1L, 2L, 3L)).map(tracker::addReply).containsExactly(true, true, false);
+  }
+
+  @Test
+  void delaysNoReplyOfAPhaseWithARepeatedRequest() {
+    List<Long> requestIds = addPhase(3);
+    tracker.addRequest(requestIds.get(0));
+
+    assertThat(requestIds).noneMatch(tracker::addReply);
   }
 
   @Test
