@@ -105,9 +105,11 @@ final class DeletedRangeIndex {
   }
 
   private void removeRange(DeletedRange range, EngineWriter batch) {
-    rangesByStart.remove(range.startKey());
-    memoryBytes -= range.getMemoryBytes();
-    batch.delete(KeySpace.METADATA, range.encodeKey(keys));
+    // An earlier change of the same batch may have evicted the range.
+    if (rangesByStart.remove(range.startKey(), range)) {
+      memoryBytes -= range.getMemoryBytes();
+      batch.delete(KeySpace.METADATA, range.encodeKey(keys));
+    }
   }
 
   private static @Nullable DeletedRange getRange(Map.@Nullable Entry<byte[], DeletedRange> entry) {

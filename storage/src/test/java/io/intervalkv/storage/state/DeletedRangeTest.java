@@ -6,6 +6,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
+import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.ForwardingCursor;
 import io.intervalkv.storage.engine.KeySpace;
@@ -146,6 +147,20 @@ class DeletedRangeTest {
     }
     assertThat(countStoredRanges(engine) * 8000).isBetween(1L << 19, 1L << 20);
     assertCheapScans(lastVersion, List.of());
+  }
+
+  /** The split of one range can evict another that the same batch splits next. */
+  @Test
+  void keepsTheMemoryLimitAfterTheReplacementOfAnEvictedRange() {
+    DeletedRangeIndex index = new DeletedRangeIndex(new ReplicaKeys(1, HashRange.EMPTY), () -> 0);
+    DeletedRange range = new DeletedRange(new byte[] {1}, new byte[] {2}, 1, 1);
+    EngineBatch batch = new EngineBatch();
+    index.replaceRanges(List.of(), List.of(range), batch);
+    index.replaceRanges(List.of(range), List.of(), batch);
+
+    index.replaceRanges(List.of(), List.of(range), batch);
+
+    assertThat(index.findContainingRange(range.startKey())).isNull();
   }
 
   @Test
