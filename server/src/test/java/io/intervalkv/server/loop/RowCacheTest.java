@@ -51,11 +51,15 @@ class RowCacheTest {
         assertThat(actual.getVersion()).isEqualTo(expected.version());
         assertThat(actual.getValueLength()).isEqualTo(expected.valueLength());
         assertThat(actual.getValue()).isEqualTo(expected.value());
-        int index = Math.max(1, history.size() - 1 - random.nextInt(8));
-        long successorVersion = history.get(index).version();
-        assertThat(cache.findSuccessorVersion(actual, history.get(index - 1).version(), 0))
-            .isIn(
-                successorVersion, index == history.size() - 1 ? successorVersion : RowCache.STALE);
+        verifySuccessors(cache, actual, history);
+      } else {
+        // The older versions were dropped with the entry.
+        history.subList(0, history.size() - 1).clear();
+        actual.loadFromStore(expected);
+      }
+      if (random.nextInt(4) == 0) {
+        cache.storeRow(ownerId, actual);
+        continue;
       }
       byte[] value = new byte[random.nextInt(1 << random.nextInt(11))];
       random.nextBytes(value);
@@ -65,10 +69,17 @@ class RowCacheTest {
             case 1 -> new StoredRow(version, 1 << 20, null);
             default -> StoredRow.createRow(version, value);
           });
-      actual.loadFromStore(expected);
       cache.storeSuccessor(ownerId, actual, history.getLast());
     }
     assertThat(hitCount).isGreaterThanOrEqualTo(Math.min(budgetBytes / 100, 45_000));
+  }
+
+  private static void verifySuccessors(RowCache cache, CachedRow row, List<StoredRow> history) {
+    List<StoredRow> rowsByAge = history.reversed();
+    for (int age = 1; age < Math.min(rowsByAge.size(), 8); age++) {
+      assertThat(cache.findSuccessorVersion(row, rowsByAge.get(age).version(), 0))
+          .isEqualTo(age <= 6 ? rowsByAge.get(age - 1).version() : RowCache.STALE);
+    }
   }
 
   @Test

@@ -142,6 +142,11 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** While false, proposals stay uncommitted. */
   boolean isCommitting = true;
 
+  /** While true, storage tasks run, but their callbacks go to {@link #deferredCallbacks}. */
+  boolean isDeferringCallbacks;
+
+  final Deque<Runnable> deferredCallbacks = new ArrayDeque<>();
+
   /** While true, the metadata shard answers each report with the reported time. */
   boolean isWatermarkAdvancing;
 
@@ -161,6 +166,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
       new ProposalScheduler(loop, new RoundClock(), _ -> 0, 0);
   private final MemoryEngine engine = new MemoryEngine();
   private final Deque<byte[]> uncommittedEntries = new ArrayDeque<>();
+  private final List<byte[]> committedEntries = new ArrayList<>();
   private StateStore store;
   private ReplicaState state;
   private DataShard stateMachine;
@@ -181,8 +187,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();
     stateMachine = new DataShard(this, settings, map.getShard(1), state, replica.memoryImage());
-    leader = stateMachine.startLeading(this::propose);
-    runPendingTasks();
+    startLeading();
   }
 
   private long propose(byte[] payload) {
@@ -198,7 +203,12 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   }
 
   private void commitEntry() {
-    stateMachine.applyCommand(++appliedIndex, uncommittedEntries.remove());
+    applyEntry(uncommittedEntries.remove());
+  }
+
+  private void applyEntry(byte[] payload) {
+    committedEntries.add(payload);
+    stateMachine.applyCommand(++appliedIndex, payload);
     state.markApplied(new LogPosition(appliedIndex, 1), MEMBERSHIP);
   }
 
@@ -218,12 +228,56 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   /** Loses the uncommitted entries, and continues with a leader that has only the stored state. */
   void changeLeader() {
-    leader.stop();
-    uncommittedEntries.clear();
+    stopLeading();
+    flushStore();
+    startFromStore();
+  }
+
+  void flushStore() {
     store.flush(() -> {});
     runPendingTasks();
+  }
+
+  void evictRow(Key key) {
+    for (long ownerId = rowCache.createOwnerId(); ownerId > 0; ownerId--) {
+      rowCache.removeEntry(ownerId, key);
+    }
+  }
+
+  void runDeferredCallbacks() {
+    while (!deferredCallbacks.isEmpty()) {
+      deferredCallbacks.remove().run();
+    }
+  }
+
+  /** Becomes a follower that keeps its memory, and loses the uncommitted entries. */
+  void stopLeading() {
+    leader.stop();
+    uncommittedEntries.clear();
+  }
+
+  /**
+   * Applies the committed entries of {@code source} that this follower lacks. All logs start equal.
+   */
+  void replicateEntries(ShardHarness source) {
+    source.committedEntries.stream().skip(appliedIndex).forEach(this::applyEntry);
+  }
+
+  void startLeading() {
     isCommitting = true;
-    startFromStore();
+    leader = stateMachine.startLeading(this::propose);
+    runPendingTasks();
+  }
+
+  /** Continues with a leader that inherits the state of this one. All entries must be committed. */
+  void transferLeadership() {
+    leader.stop();
+    leader = stateMachine.startLeading(this::propose, leader.exportState());
+    runPendingTasks();
+  }
+
+  DataShard getStateMachine() {
+    return stateMachine;
   }
 
   /** Ends the term, and discards the store for a snapshot from the next leader. */
@@ -380,7 +434,15 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    loop.execute(() -> callback.accept(task.get()));
+    loop.execute(
+        () -> {
+          T result = task.get();
+          if (isDeferringCallbacks) {
+            deferredCallbacks.add(() -> callback.accept(result));
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   @Override

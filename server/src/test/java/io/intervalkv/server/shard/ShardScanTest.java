@@ -79,6 +79,18 @@ class ShardScanTest {
   }
 
   @Test
+  void ordersInsertAfterEnumerationOfPreviousLeader() {
+    shard.advanceMillis(1);
+    long version = shard.getClusterMicros();
+    assertThat(enumerateAtVersion(version).getPage().rows()).isEmpty();
+
+    shard.transferLeadership();
+
+    Call insert = shard.sendPrepare(shard.createHomeId(), createWrite(createKey(12), VALUE));
+    assertThat(insert.getVote().lower()).isEqualTo(version + 1);
+  }
+
+  @Test
   void ordersInsertAfterScan() {
     long validThrough = scanLatest(null).getPage().validThrough();
     assertThat(
