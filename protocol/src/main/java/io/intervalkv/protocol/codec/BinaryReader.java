@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * MalformedDataException}, and never an allocation that is out of proportion to the input.
  */
 public final class BinaryReader {
-  private final byte[] buffer;
+  private byte[] buffer;
   private int limit;
   private int position;
 
@@ -23,6 +23,12 @@ public final class BinaryReader {
 
   public BinaryReader(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
+    selectRange(offset, length);
+  }
+
+  /** Makes a part of {@code newBuffer} the input. */
+  public void selectRange(byte[] newBuffer, int offset, int length) {
+    buffer = newBuffer;
     selectRange(offset, length);
   }
 

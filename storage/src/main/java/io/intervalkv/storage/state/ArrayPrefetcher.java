@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,15 @@ public final class ArrayPrefetcher {
     long sum = startOffset < endOffset ? array[endOffset - 1] : 0;
     for (int offset = startOffset; offset < endOffset; offset += LINE_BYTES) {
       sum += array[offset];
+    }
+    loadedSum += sum;
+  }
+
+  /** Loads the header of each element. */
+  public void loadObjects(List<?> objects) {
+    long sum = 0;
+    for (int index = 0; index < objects.size(); index++) {
+      sum += objects.get(index) instanceof ArrayPrefetcher ? 1 : 0;
     }
     loadedSum += sum;
   }

@@ -7,8 +7,9 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
@@ -41,42 +42,48 @@ final class OutcomeFormat {
   }
 
   /** Writes the records of the batch that ends at {@code appliedIndex}. */
-  @SuppressWarnings("EnumOrdinal")
   static void writeEntries(
       OutcomeBuffer outcomes, ReplicaKeys keys, long appliedIndex, EngineWriter batch) {
-    BucketWriters buckets = new BucketWriters();
-    outcomes.visitRecords(buckets);
-    for (OutcomeClass outcomeClass : OUTCOME_CLASSES) {
-      buckets.writersByBucket.forEach(
-          (bucket, writers) -> {
-            BinaryWriter writer = writers[outcomeClass.ordinal()];
-            if (writer.getSize() > 0) {
-              byte[] key = createKey(keys, outcomeClass, bucket, appliedIndex);
-              batch.putCopy(KeySpace.OUTCOMES, key, key.length, writer);
-            }
-          });
+    BucketEncoder encoder = new BucketEncoder(keys, appliedIndex, batch);
+    outcomes.visitRecords(
+        (_, creationMicros, _, _, _) -> encoder.findBucket(creationMicros).remainingCount++);
+    outcomes.visitRecords(encoder);
+  }
+
+  private static final class Bucket {
+    final long number;
+    int remainingCount;
+
+    /** One for each class, from the first record on. */
+    BinaryWriter[] writers = {};
+
+    Bucket(long number) {
+      this.number = number;
     }
   }
 
-  /** Encodes records into one writer for each bucket and class. */
-  private static final class BucketWriters implements OutcomeBuffer.RecordVisitor {
-    final Map<Long, BinaryWriter[]> writersByBucket = new LinkedHashMap<>();
+  /** Writes each bucket after its last record, and reuses its writers for a later one. */
+  private static final class BucketEncoder implements OutcomeBuffer.RecordVisitor {
+    private final ReplicaKeys keys;
+    private final long appliedIndex;
+    private final EngineWriter batch;
+    private final Map<Long, Bucket> buckets = new HashMap<>();
+    private final ArrayDeque<BinaryWriter[]> freeWriters = new ArrayDeque<>();
 
-    // Most records have the bucket of their predecessor.
-    private long lastBucket = -1;
-    private BinaryWriter[] lastWriters = {};
+    /** Most records have the bucket of their predecessor. */
+    private Bucket lastBucket = new Bucket(-1);
 
-    /** Sizes the writers like those of the preceding bucket, which spares most a resize. */
-    private BinaryWriter[] createWriters(long bucket) {
-      BinaryWriter[] precedingWriters = writersByBucket.get(bucket - 1);
-      BinaryWriter[] writers = new BinaryWriter[OUTCOME_CLASSES.length];
-      Arrays.setAll(
-          writers,
-          index ->
-              precedingWriters == null
-                  ? new BinaryWriter()
-                  : new BinaryWriter(precedingWriters[index].getSize() / 4 * 5));
-      return writers;
+    BucketEncoder(ReplicaKeys keys, long appliedIndex, EngineWriter batch) {
+      this.keys = keys;
+      this.appliedIndex = appliedIndex;
+      this.batch = batch;
+    }
+
+    Bucket findBucket(long creationMicros) {
+      if (getBucket(creationMicros) != lastBucket.number) {
+        lastBucket = buckets.computeIfAbsent(getBucket(creationMicros), Bucket::new);
+      }
+      return lastBucket;
     }
 
     @Override
@@ -87,11 +94,37 @@ final class OutcomeFormat {
         long nonce,
         int homePosition,
         long version) {
-      if (getBucket(creationMicros) != lastBucket) {
-        lastBucket = getBucket(creationMicros);
-        lastWriters = writersByBucket.computeIfAbsent(lastBucket, this::createWriters);
+      Bucket bucket = findBucket(creationMicros);
+      if (bucket.writers.length == 0) {
+        bucket.writers = freeWriters.isEmpty() ? createWriters() : freeWriters.removeLast();
       }
-      BinaryWriter writer = lastWriters[outcomeClass.ordinal()];
+      encodeRecord(
+          bucket.writers[outcomeClass.ordinal()], creationMicros, nonce, homePosition, version);
+      if (--bucket.remainingCount == 0) {
+        writeBucket(bucket);
+      }
+    }
+
+    private static BinaryWriter[] createWriters() {
+      BinaryWriter[] writers = new BinaryWriter[OUTCOME_CLASSES.length];
+      Arrays.setAll(writers, _ -> new BinaryWriter());
+      return writers;
+    }
+
+    private void writeBucket(Bucket bucket) {
+      for (int index = 0; index < OUTCOME_CLASSES.length; index++) {
+        BinaryWriter writer = bucket.writers[index];
+        if (writer.getSize() > 0) {
+          byte[] key = createKey(keys, OUTCOME_CLASSES[index], bucket.number, appliedIndex);
+          batch.putCopy(KeySpace.OUTCOMES, key, key.length, writer);
+          writer.clear();
+        }
+      }
+      freeWriters.add(bucket.writers);
+    }
+
+    private static void encodeRecord(
+        BinaryWriter writer, long creationMicros, long nonce, int homePosition, long version) {
       writer.writeByte((int) (creationMicros >>> Byte.SIZE));
       writer.writeByte((int) creationMicros);
       writer.writeLong(nonce);

@@ -3,6 +3,9 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +101,9 @@ final class VersionChain {
     /** Approximates the four numbers of an older version. */
     private static final int DIFFERENCE_OVERHEAD_BYTES = 8;
 
+    private static final VarHandle LONG_VIEW =
+        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     private final BinaryWriter writer = new BinaryWriter();
     private int maxSize;
     private long lastVersion;
@@ -178,17 +184,14 @@ final class VersionChain {
     private int computeSuffixLength(int valueLength, int prefixLength) {
       int maxLength = Math.min(valueLength, referenceLength) - prefixLength;
       int length = 0;
-      for (int stepBytes = 64; stepBytes > 0; stepBytes /= 8) {
-        while (length + stepBytes <= maxLength
-            && Arrays.equals(
-                value,
-                valueLength - length - stepBytes,
-                valueLength - length,
-                referenceValue,
-                referenceLength - length - stepBytes,
-                referenceLength - length)) {
-          length += stepBytes;
-        }
+      while (length + Long.BYTES <= maxLength
+          && (long) LONG_VIEW.get(value, valueLength - length - Long.BYTES)
+              == (long) LONG_VIEW.get(referenceValue, referenceLength - length - Long.BYTES)) {
+        length += Long.BYTES;
+      }
+      while (length < maxLength
+          && value[valueLength - length - 1] == referenceValue[referenceLength - length - 1]) {
+        length++;
       }
       return length;
     }

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +35,20 @@ class VoteMapTest {
       }
     }
     assertThat(map.copyEntries()).isEqualTo(expected);
+  }
+
+  @Test
+  void shrinksAfterBurst() {
+    VoteMap map = new VoteMap();
+    Encodable vote = new ParticipantState.Committed(1);
+    for (int nonce = 0; nonce < 10_000; nonce++) {
+      map.putVote(1, nonce, 0, vote);
+    }
+    for (int nonce = 1; nonce < 10_000; nonce++) {
+      assertThat(map.removeVote(1, nonce, 0)).isEqualTo(vote);
+      map.shrinkIfSparse();
+    }
+    assertThat(map.getSlotCount()).isLessThan(512);
+    assertThat(map.copyEntries()).isEqualTo(Map.of(new AttemptId(1, 0, 0), vote));
   }
 }

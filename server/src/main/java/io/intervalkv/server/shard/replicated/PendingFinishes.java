@@ -1,10 +1,12 @@
 package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.storage.state.ArrayPrefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decisions of the current entry that have only removed their vote so far. Their remaining
@@ -14,16 +16,16 @@ final class PendingFinishes {
   private static final int MAX_COUNT = 64;
 
   private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
-  private final List<StoredVote> votes = new ArrayList<>();
+  private final List<@Nullable Encodable> votes = new ArrayList<>();
   private final int[] idOffsets = new int[MAX_COUNT];
-  private final BiConsumer<BinaryReader, StoredVote> completion;
+  private final BiConsumer<BinaryReader, @Nullable Encodable> completion;
 
-  /** {@code completion} receives a reader at the id of each command, in log order. */
-  PendingFinishes(BiConsumer<BinaryReader, StoredVote> completion) {
+  /** {@code completion} receives a reader at the id of each command, and the removed record. */
+  PendingFinishes(BiConsumer<BinaryReader, @Nullable Encodable> completion) {
     this.completion = completion;
   }
 
-  void addFinish(byte[] entry, int idOffset, StoredVote vote) {
+  void addFinish(byte[] entry, int idOffset, @Nullable Encodable vote) {
     idOffsets[votes.size()] = idOffset;
     votes.add(vote);
     if (votes.size() == MAX_COUNT) {
@@ -32,6 +34,7 @@ final class PendingFinishes {
   }
 
   void completeFinishes(byte[] entry) {
+    prefetcher.loadObjects(votes);
     for (int index = 0; index < votes.size(); index++) {
       if (votes.get(index) instanceof StoredVote.Slice slice) {
         slice.prefetchWrites(prefetcher);
@@ -39,7 +42,7 @@ final class PendingFinishes {
     }
     BinaryReader reader = new BinaryReader(entry);
     for (int index = 0; index < votes.size(); index++) {
-      reader.selectRange(idOffsets[index], entry.length - idOffsets[index]);
+      reader.selectRange(entry, idOffsets[index], entry.length - idOffsets[index]);
       completion.accept(reader, votes.get(index));
     }
     votes.clear();

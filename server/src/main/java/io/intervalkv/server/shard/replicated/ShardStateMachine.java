@@ -207,19 +207,19 @@ public final class ShardStateMachine {
     long nonce = reader.readLong();
     int homePosition = reader.readInt();
     reader.skipBytes(Finish.BYTES_AFTER_ID);
-    if (!(store.removeVote(creationMicros, nonce, homePosition) instanceof StoredVote vote)) {
-      throw createViolation(
-          "no undecided vote for id=" + new AttemptId(creationMicros, nonce, homePosition));
-    }
-    finishes.addFinish(entry, idOffset, vote);
+    finishes.addFinish(entry, idOffset, store.removeVote(creationMicros, nonce, homePosition));
   }
 
-  private void completeFinish(BinaryReader reader, StoredVote vote) {
+  private void completeFinish(BinaryReader reader, @Nullable Encodable removedRecord) {
     long creationMicros = reader.readNonNegativeLong();
     long nonce = reader.readLong();
     int homePosition = reader.readInt();
     long version = reader.readLong();
     boolean isFromResolver = reader.readBoolean();
+    if (!(removedRecord instanceof StoredVote vote)) {
+      throw createViolation(
+          "no undecided vote for id=" + new AttemptId(creationMicros, nonce, homePosition));
+    }
     undecidedCount--;
     if (version != ShardState.ABORTED) {
       if (version < vote.lower() || version > vote.upper() || version <= bounds.gcVersion()) {
@@ -227,7 +227,7 @@ public final class ShardStateMachine {
             "version=%d of id=%s is outside %s or below %s"
                 .formatted(version, vote.getId(), vote.toAccept().vote(), bounds));
       }
-      List<PendingAdd> adds = vote.installWrites(store, version, rowListener);
+      List<PendingAdd> adds = vote.installWrites(store, version, rowListener, reader);
       if (!adds.isEmpty()) {
         counters.commitAdds(new ShardCommand.CommittedAdds(vote.getId(), version, adds));
       }

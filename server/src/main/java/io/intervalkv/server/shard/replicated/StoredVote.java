@@ -30,8 +30,12 @@ sealed interface StoredVote extends Encodable {
 
   Accept toAccept();
 
-  /** Writes the vote's rows at {@code version}, and returns its adds. */
-  List<PendingAdd> installWrites(ShardState store, long version, @Nullable RowListener listener);
+  /**
+   * Writes the vote's rows at {@code version}, and returns its adds. It may replace the input of
+   * {@code reader}, which saves an allocation.
+   */
+  List<PendingAdd> installWrites(
+      ShardState store, long version, @Nullable RowListener listener, BinaryReader reader);
 
   /**
    * A part of a log entry. Only a new leader needs most fields of a vote, so replicas do not decode
@@ -112,11 +116,11 @@ sealed interface StoredVote extends Encodable {
 
     @Override
     public List<PendingAdd> installWrites(
-        ShardState store, long version, @Nullable RowListener listener) {
+        ShardState store, long version, @Nullable RowListener listener, BinaryReader reader) {
       if (isReadOnly()) {
         return List.of();
       }
-      BinaryReader reader = createReader(writesOffset);
+      reader.selectRange(entry, writesOffset, endOffset - writesOffset);
       for (int count = reader.readVarInt(); count > 0; count--) {
         int keyOffset = reader.getPosition();
         Key.skipEncoding(reader);
@@ -176,7 +180,7 @@ sealed interface StoredVote extends Encodable {
 
     @Override
     public List<PendingAdd> installWrites(
-        ShardState store, long version, @Nullable RowListener listener) {
+        ShardState store, long version, @Nullable RowListener listener, BinaryReader reader) {
       for (PendingWrite write : accept.writes()) {
         store.putRow(write.key(), version, write.value(), write.previousVersion());
         if (listener != null) {

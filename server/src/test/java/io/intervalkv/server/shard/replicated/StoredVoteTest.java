@@ -60,7 +60,9 @@ class StoredVoteTest {
     assertThat(encodeAll(List.of(vote, vote.toAccept())))
         .isEqualTo(encodeAll(List.of(expected, expected)));
     List<PendingWrite> writes = new ArrayList<>();
-    assertThat(vote.installWrites(createRecordingStore(writes), 1, null))
+    assertThat(
+            vote.installWrites(
+                createRecordingStore(writes), 1, null, new BinaryReader(new byte[0])))
         .isEqualTo(expected.adds());
     assertThat(encodeAll(writes)).isEqualTo(encodeAll(expected.writes()));
   }
