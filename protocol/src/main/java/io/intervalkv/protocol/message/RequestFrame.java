@@ -12,54 +12,88 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestId repeated in the reply; 0 for a request that has no reply
  * @param mapEpoch the epoch of the cluster map that the sender routed with
- * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach. A
- *     follower of that endpoint relays the request.
- * @param restoreRunId the {@link RestoreRecord#runId} of the sender, or {@link
- *     RestoreRecord#NO_RUN_ID}
  * @param timeoutMicros the time from this transmission to the sender's deadline, or 0 if it has
  *     none
  * @param priority that of the transaction, if this is one of its first reads, and otherwise {@link
  *     #ADMITTED}
- * @param assertedOrigin the first sender, if a node has forwarded the request
  */
 public record RequestFrame(
     long requestId,
     int shardId,
     long mapEpoch,
     Request request,
-    int unreachableEndpoint,
-    long restoreRunId,
-    long timeoutMicros,
+    int timeoutMicros,
     int priority,
-    @Nullable RequestOrigin assertedOrigin)
+    Options options)
     implements Encodable {
   /** The priority of a request that no {@link ReplyFrame#admissionThreshold} refuses. */
   public static final int ADMITTED = 0;
 
-  public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
+  /**
+   * The fields that few requests set. All other frames share one instance.
+   *
+   * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach.
+   *     A follower of that endpoint relays the request.
+   * @param restoreRunId the {@link RestoreRecord#runId} of the sender, or {@link
+   *     RestoreRecord#NO_RUN_ID}
+   * @param assertedOrigin the first sender, if a node has forwarded the request
+   */
+  public record Options(
+      int unreachableEndpoint, long restoreRunId, @Nullable RequestOrigin assertedOrigin) {
+    private static final Options DEFAULT =
+        new Options(Endpoints.NONE, RestoreRecord.NO_RUN_ID, null);
+
+    private static Options createOrReuse(
+        int unreachableEndpoint, long restoreRunId, @Nullable RequestOrigin assertedOrigin) {
+      return unreachableEndpoint == DEFAULT.unreachableEndpoint
+              && restoreRunId == DEFAULT.restoreRunId
+              && assertedOrigin == null
+          ? DEFAULT
+          : new Options(unreachableEndpoint, restoreRunId, assertedOrigin);
+    }
+  }
+
+  /** Takes the fields in the order of the encoding. */
+  public RequestFrame(
+      long requestId,
+      int shardId,
+      long mapEpoch,
+      Request request,
+      int unreachableEndpoint,
+      long restoreRunId,
+      long timeoutMicros,
+      int priority,
+      @Nullable RequestOrigin assertedOrigin) {
     this(
         requestId,
         shardId,
         mapEpoch,
         request,
-        Endpoints.NONE,
-        RestoreRecord.NO_RUN_ID,
-        0,
-        ADMITTED,
-        null);
+        Math.toIntExact(timeoutMicros),
+        priority,
+        Options.createOrReuse(unreachableEndpoint, restoreRunId, assertedOrigin));
+  }
+
+  public RequestFrame(long requestId, int shardId, long mapEpoch, Request request) {
+    this(requestId, shardId, mapEpoch, request, 0, ADMITTED, Options.DEFAULT);
+  }
+
+  public int unreachableEndpoint() {
+    return options.unreachableEndpoint;
+  }
+
+  public long restoreRunId() {
+    return options.restoreRunId;
+  }
+
+  public @Nullable RequestOrigin assertedOrigin() {
+    return options.assertedOrigin;
   }
 
   public RequestFrame withAssertedOrigin(RequestOrigin origin) {
+    Options newOptions = new Options(unreachableEndpoint(), restoreRunId(), origin);
     return new RequestFrame(
-        requestId,
-        shardId,
-        mapEpoch,
-        request,
-        unreachableEndpoint,
-        restoreRunId,
-        timeoutMicros,
-        priority,
-        origin);
+        requestId, shardId, mapEpoch, request, timeoutMicros, priority, newOptions);
   }
 
   @Override
@@ -68,12 +102,11 @@ public record RequestFrame(
     writer.writeVarLong(shardId);
     writer.writeVarLong(mapEpoch);
     request.encode(writer);
-    writer.writeVarLong(unreachableEndpoint);
-    writer.writeVarLong(restoreRunId);
-
+    writer.writeVarLong(unreachableEndpoint());
+    writer.writeVarLong(restoreRunId());
     writer.writeVarLong(timeoutMicros);
     writer.writeVarLong(priority);
-    writer.writeNullable(assertedOrigin);
+    writer.writeNullable(assertedOrigin());
   }
 
   /** Returns the {@link #requestId} of an encoded frame, without consuming input. */

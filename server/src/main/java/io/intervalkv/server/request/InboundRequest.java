@@ -16,9 +16,9 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   /** What the request adds to the unanswered bytes of its loop. */
   final int countedBytes;
 
-  // Copies, which spare the reply two cache misses on the frame and its request.
-  private final long requestId;
+  /** A copy, which spares the reply a cache miss on the frame's request. */
   private final boolean hasReply;
+
   private final ClientConnection connection;
   private boolean isAnswered;
   TransferQueue.@Nullable Transfer transfer;
@@ -30,7 +30,6 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     this.frame = frame;
     this.frameBytes = frameBytes;
     this.countedBytes = countedBytes;
-    this.requestId = frame.requestId();
     this.hasReply = frame.request().hasReply();
     this.connection = connection;
   }
@@ -77,7 +76,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     releaseTransfer();
     removeFromList();
     if (hasReply()) {
-      connection.completeRequest(this, requestId, reply);
+      connection.completeRequest(this, frame.requestId(), reply);
     }
   }
 

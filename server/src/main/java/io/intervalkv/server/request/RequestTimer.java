@@ -82,7 +82,7 @@ final class RequestTimer {
                 step,
                 durationNanos,
                 request.longestPhase,
-                request.longestPhaseNanos,
+                1000L * request.longestPhaseMicros,
                 request.getFrame().shardId(),
                 id,
                 tag,

@@ -14,9 +14,11 @@ final class TimedRequest extends InboundRequest {
   final LatencyHistogram histogram;
   final long arrivalNanos;
   Phase longestPhase = Phase.QUEUE;
-  long longestPhaseNanos = -1;
+  int longestPhaseMicros = -1;
   @Nullable Blocker longestBlocker;
-  private long phaseStartNanos;
+
+  /** The time from the arrival to the end of the last phase. */
+  private int phaseStartMicros;
 
   TimedRequest(
       RequestFrame frame,
@@ -28,7 +30,6 @@ final class TimedRequest extends InboundRequest {
     super(frame, frameBytes, countedBytes, connection);
     this.histogram = histogram;
     this.arrivalNanos = arrivalNanos;
-    this.phaseStartNanos = arrivalNanos;
   }
 
   @Override
@@ -39,12 +40,13 @@ final class TimedRequest extends InboundRequest {
 
   @Override
   public void endPhase(Phase phase, @Nullable Blocker blocker) {
-    long nowNanos = getConnection().getMonotonicNanos();
-    if (nowNanos - phaseStartNanos > longestPhaseNanos) {
-      longestPhaseNanos = nowNanos - phaseStartNanos;
+    long elapsedNanos = getConnection().getMonotonicNanos() - arrivalNanos;
+    int elapsedMicros = Math.clamp(elapsedNanos / 1000, 0, Integer.MAX_VALUE);
+    if (elapsedMicros - phaseStartMicros > longestPhaseMicros) {
+      longestPhaseMicros = elapsedMicros - phaseStartMicros;
       longestPhase = phase;
       longestBlocker = blocker;
     }
-    phaseStartNanos = nowNanos;
+    phaseStartMicros = elapsedMicros;
   }
 }
