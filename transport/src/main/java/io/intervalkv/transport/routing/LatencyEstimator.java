@@ -10,14 +10,22 @@ final class LatencyEstimator {
   /** Allows for a transfer and replication rate of 50 MB/s. */
   private static final long NANOS_PER_BYTE = 20;
 
+  /** The replies of one phase have almost equal latencies, and must not erase the deviation. */
+  private static final long MIN_DECAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private long meanNanos;
   private long deviationNanos;
+  private long lastChangeNanos;
 
-  void addSample(long latencyNanos) {
+  void addSample(long latencyNanos, long nowNanos) {
     // The limit keeps a single stalled reply from delaying the next failover.
     long errorNanos = Math.min(latencyNanos, 2 * getExpectedDelayNanos(0)) - meanNanos;
     meanNanos += errorNanos / 8;
-    deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 4;
+    long changeNanos = Math.abs(errorNanos) - deviationNanos;
+    if (changeNanos > 0 || nowNanos - lastChangeNanos >= MIN_DECAY_INTERVAL_NANOS) {
+      deviationNanos += changeNanos / 4;
+      lastChangeNanos = nowNanos;
+    }
   }
 
   long getMeanNanos() {

@@ -60,6 +60,12 @@ final class ShardRoute {
 
   private long lastSearchNanos;
 
+  /** Whether the {@link SweepTimer} lists this route. */
+  boolean isActive;
+
+  /** Not above {@link #findMinQueueNanos}, and exact after a sweep that could have searched. */
+  private long minQueueNanos;
+
   /** No request needs to be sent or expired before this time. */
   private long nextScanNanos = Long.MAX_VALUE;
 
@@ -142,7 +148,9 @@ final class ShardRoute {
     }
     if (requests.isEmpty()) {
       nextScanNanos = Long.MAX_VALUE;
+      minQueueNanos = Long.MAX_VALUE;
     }
+    minQueueNanos = Math.min(minQueueNanos, getSearchDelayNanos(request));
     requests.addLast(request);
     pendingBytes += request.sizeBytes;
     nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
@@ -174,7 +182,7 @@ final class ShardRoute {
       return;
     }
     if (request.getMaxQueueNanos() == 0) {
-      latency.addSample(nowNanos - copy.firstSendNanos);
+      latency.addSample(nowNanos - copy.firstSendNanos, nowNanos);
     }
     if (source == leader) {
       oneWayRequests.removeRequestsBefore(nowNanos - REPLICATION_DELAY_NANOS);
@@ -252,14 +260,12 @@ final class ShardRoute {
     }
   }
 
-  /** Returns the time before which a sweep has nothing to do; 0 while the leader is unknown. */
+  /** Returns the time before which a sweep has nothing to do. */
   long getSweepDueNanos() {
     if (requests.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return leader == null
-        ? 0
-        : Math.min(nextScanNanos, silenceStartNanos + getExpectedDelayNanos());
+    return Math.min(nextScanNanos, computeSearchDueNanos());
   }
 
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
@@ -340,18 +346,26 @@ final class ShardRoute {
     }
   }
 
-  private void searchIfDue(long nowNanos) {
-    long silenceNanos = getSilenceNanos(nowNanos);
+  /** The interval between two search rounds grows with the silence. */
+  private long computeSearchDueNanos() {
     long intervalNanos =
-        Math.min(Math.max(silenceNanos / 4, MIN_SEARCH_INTERVAL_NANOS), MAX_SEARCH_INTERVAL_NANOS);
-    if (requests.isEmpty()
-        || (lastSearchNanos != 0 && nowNanos - lastSearchNanos < intervalNanos)
-        || (leader != null && silenceNanos < getExpectedDelayNanos())) {
+        Math.min(
+            Math.max((lastSearchNanos - silenceStartNanos) / 3, MIN_SEARCH_INTERVAL_NANOS),
+            MAX_SEARCH_INTERVAL_NANOS);
+    long dueNanos = lastSearchNanos == 0 ? 0 : lastSearchNanos + intervalNanos;
+    return leader == null
+        ? dueNanos
+        : Math.max(
+            dueNanos,
+            Math.max(silenceStartNanos + getExpectedDelayNanos(), lastSearchNanos) + minQueueNanos);
+  }
+
+  private void searchIfDue(long nowNanos) {
+    if (requests.isEmpty() || nowNanos < computeSearchDueNanos()) {
       return;
     }
-    if (leader != null
-        && Math.min(silenceNanos - getExpectedDelayNanos(), nowNanos - lastSearchNanos)
-            < findMinQueueNanos()) {
+    minQueueNanos = findMinQueueNanos();
+    if (nowNanos < computeSearchDueNanos()) {
       return;
     }
     lastSearchNanos = nowNanos;
@@ -366,14 +380,20 @@ final class ShardRoute {
 
   /** Returns for how long waits for intents can explain the silence of the leader. */
   private long findMinQueueNanos() {
-    long queueNanos = MAX_QUEUED_SEARCH_DELAY_NANOS;
+    long queueNanos = Long.MAX_VALUE;
     for (PendingRequest request : requests) {
-      queueNanos = Math.min(queueNanos, request.getMaxQueueNanos());
+      queueNanos = Math.min(queueNanos, getSearchDelayNanos(request));
       if (queueNanos == 0) {
         break;
       }
     }
     return queueNanos;
+  }
+
+  private static long getSearchDelayNanos(PendingRequest request) {
+    return request.request instanceof Request.Reserve
+        ? request.getMaxQueueNanos()
+        : Math.min(request.getMaxQueueNanos(), MAX_QUEUED_SEARCH_DELAY_NANOS);
   }
 
   /** Returns the smallest request that {@code replica} is not working on. */

@@ -136,7 +136,7 @@ public final class ShardRouter implements ShardRequester {
         }
       }
     }
-    scheduleSweeps(nowNanos);
+    sweepTimer.scheduleSweeps(nowNanos);
     refresher.handleMapChange();
     mapListener.accept(map);
   }
@@ -302,16 +302,10 @@ public final class ShardRouter implements ShardRequester {
     sweepTimer.scheduleSweep(route, nowNanos);
   }
 
-  private void scheduleSweeps(long nowNanos) {
-    for (ShardRoute route : routes) {
-      sweepTimer.scheduleSweep(route, nowNanos);
-    }
-  }
-
   private void sweepRoutes() {
     long nowNanos = loop.getMonotonicNanos();
     List<PendingRequest> expiredRequests = new ArrayList<>();
-    for (ShardRoute route : routes) {
+    for (ShardRoute route : List.copyOf(sweepTimer.getActiveRoutes())) {
       if (route.hasRequests()) {
         probeIfSilent(route, nowNanos);
         searchMapIfSilent(route, nowNanos);
@@ -327,7 +321,7 @@ public final class ShardRouter implements ShardRequester {
         request.route.resetSilence();
       }
     }
-    scheduleSweeps(loop.getMonotonicNanos());
+    sweepTimer.scheduleSweeps(loop.getMonotonicNanos());
   }
 
   /** The replicas may have moved, and their former nodes may be gone. */
@@ -421,6 +415,8 @@ public final class ShardRouter implements ShardRequester {
       request.handler.handleReply(reply);
       if (requests.isEmpty()) {
         sweepTimer.cancel();
+      } else {
+        sweepTimer.recordReply(nowNanos);
       }
     }
 
@@ -430,7 +426,7 @@ public final class ShardRouter implements ShardRequester {
       for (ShardRoute route : routes) {
         route.handleClose(channel, nowNanos);
       }
-      scheduleSweeps(nowNanos);
+      sweepTimer.scheduleSweeps(nowNanos);
     }
 
     /** Returns false if repeating the request cannot cure {@code failure}. */

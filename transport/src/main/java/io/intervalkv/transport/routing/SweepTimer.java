@@ -1,6 +1,8 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +15,42 @@ final class SweepTimer {
 
   private final EventLoop loop;
   private final Runnable sweep;
+
+  /** Includes each route that has requests. Most routes of an almost idle session have none. */
+  private final List<ShardRoute> activeRoutes = new ArrayList<>();
+
   private EventLoop.@Nullable Timer timer;
   private long expiryNanos = Long.MAX_VALUE;
+  private long lastUpdateNanos;
 
   SweepTimer(EventLoop loop, Runnable sweep) {
     this.loop = loop;
     this.sweep = sweep;
   }
 
-  /** Must follow each change of {@code route}, and each sweep. Never postpones the timer. */
+  List<ShardRoute> getActiveRoutes() {
+    return activeRoutes;
+  }
+
+  /** Must follow each change of {@code route}. Never postpones the timer. */
   void scheduleSweep(ShardRoute route, long nowNanos) {
-    long dueNanos = Math.max(route.getSweepDueNanos(), nowNanos + MIN_DELAY_NANOS);
-    if (dueNanos < expiryNanos) {
-      cancel();
-      expiryNanos = dueNanos;
-      timer = loop.schedule(dueNanos - nowNanos, this::runSweep);
+    if (!route.isActive) {
+      route.isActive = true;
+      activeRoutes.add(route);
+    }
+    advanceTimer(route.getSweepDueNanos(), nowNanos);
+  }
+
+  /** Must follow each sweep, and each change of several routes. */
+  void scheduleSweeps(long nowNanos) {
+    advanceTimer(findFirstDueNanos(), nowNanos);
+  }
+
+  /** Postpones the timer, after the other replies of the same input, if no route needs it. */
+  void recordReply(long nowNanos) {
+    if (nowNanos - lastUpdateNanos >= MIN_DELAY_NANOS) {
+      lastUpdateNanos = nowNanos;
+      loop.execute(this::postponeTimer);
     }
   }
 
@@ -37,6 +60,34 @@ final class SweepTimer {
     }
     timer = null;
     expiryNanos = Long.MAX_VALUE;
+  }
+
+  private void postponeTimer() {
+    long dueNanos = findFirstDueNanos();
+    if (dueNanos > expiryNanos) {
+      cancel();
+      advanceTimer(dueNanos, loop.getMonotonicNanos());
+    }
+  }
+
+  private long findFirstDueNanos() {
+    long dueNanos = Long.MAX_VALUE;
+    for (ShardRoute route : activeRoutes) {
+      route.isActive = route.hasRequests();
+      dueNanos = Math.min(dueNanos, route.getSweepDueNanos());
+    }
+    activeRoutes.removeIf(route -> !route.isActive);
+    return dueNanos;
+  }
+
+  private void advanceTimer(long dueNanos, long nowNanos) {
+    long newExpiryNanos = Math.max(dueNanos, nowNanos + MIN_DELAY_NANOS);
+    if (newExpiryNanos < expiryNanos) {
+      cancel();
+      expiryNanos = newExpiryNanos;
+      lastUpdateNanos = nowNanos;
+      timer = loop.schedule(newExpiryNanos - nowNanos, this::runSweep);
+    }
   }
 
   private void runSweep() {

@@ -14,6 +14,7 @@ import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,38 @@ class ShardRouterTest {
     loop.advanceMillis(1000);
     assertThat(replies).hasSize(1);
     assertThat(loop.getRunCount() - initialRunCount).as("the delivery of the reply").isOne();
+  }
+
+  @Test
+  void runsNoTimerForOverlappingRequestsThatAreAnsweredInTime() {
+    for (int index = 0; index < 20; index++) {
+      sendRequests(1);
+      loop.advanceMillis(3);
+      if (index > 0) {
+        cluster.calls.get(index - 1).sendReply(SUCCESS);
+      }
+      loop.advanceMillis(1);
+      long initialRunCount = loop.getRunCount();
+      loop.advanceMillis(7);
+
+      assertThat(loop.getRunCount()).as("after request %d", index).isEqualTo(initialRunCount);
+    }
+  }
+
+  @Test
+  void searchesRarelyWhileTheLatencyOfPhasesVaries() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int phase = 0; phase < 1000; phase++) {
+      long delayNanos = (long) (10e6 * (1 + random.nextExponential()));
+      cluster.script =
+          call ->
+              loop.schedule(call.nodeId() == 1 ? delayNanos : 0, () -> answerWithLeader(call, 1));
+      sendRequests(8);
+      loop.advanceMillis(200);
+    }
+
+    assertThat(replies).hasSize(8000);
+    assertThat(cluster.countCalls(2)).as("search rounds").isLessThan(50);
   }
 
   @Test
