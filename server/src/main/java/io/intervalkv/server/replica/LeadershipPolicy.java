@@ -146,8 +146,10 @@ final class LeadershipPolicy {
         .orElse(Endpoints.NONE);
   }
 
-  private void transferUrgently(ShardInfo shard, int successorId, long nowNanos) {
+  private void transferUrgently(ShardInfo shard, int candidateId, long nowNanos) {
     boolean isStopping = loopHealth.isDraining();
+    // One slow sync of the target must not restart its preparation.
+    int successorId = isStopping ? transfers.selectTarget(candidateId, nowNanos) : candidateId;
     if (isStopping
         ? transfers.advancePlannedTransfer(successorId, /* isWarmCacheRequired= */ false, nowNanos)
         : transfers.startImmediateTransfer(successorId)) {

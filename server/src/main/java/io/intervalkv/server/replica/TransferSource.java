@@ -78,6 +78,11 @@ final class TransferSource {
     return startTransfer(memberId, false);
   }
 
+  /** Returns the target whose preparation period has not ended, or else {@code candidateId}. */
+  int selectTarget(int candidateId, long nowNanos) {
+    return isPreparing() && nowNanos < preparationEndNanos ? targetId : candidateId;
+  }
+
   boolean isPreparing() {
     return targetId != Endpoints.NONE;
   }
