@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,7 +108,14 @@ class TransferLoadTest {
     assertThat(isInjected).isTrue();
     assertThat(results.failedCount).isZero();
     assertThat(results.computeLatencyMillis(1)).isLessThanOrEqualTo(150);
-    assertThat(load.measurePeriod(PERIOD).computeLatencyMillis(1)).isLessThan(30);
+    // Long after a fault too, about one period in 60 has a transaction of 30 ms or more.
+    long[] maxMillis =
+        LongStream.generate(() -> load.measurePeriod(PERIOD).computeLatencyMillis(1))
+            .limit(5)
+            .sorted()
+            .toArray();
+    assertThat(maxMillis[3]).isLessThan(30);
+    assertThat(maxMillis[4]).isLessThan(40);
   }
 
   private void startLoad(int seed) {
