@@ -60,9 +60,28 @@ with the proxy on the other seven. Each is one sample of 5 s. Equal runs differ 
 | One read buffer per loop | Sessions: 242, 240, 228, 352 and 314 instead of 242, 254, 240, 372 and 269 µs. The allocator had 1.3% of both profiles |
 
 No application code runs under the loop's lock: a session with an open asynchronous call queues its operations, and a result listener is always called on the loop.
-A timer of the caller would still wake the loop. So the loop limits its waits to the delay of the last such timer, until one of those waits expires.
+A timer of the caller would still wake the loop. So the loop limits its waits to the shortest delay of such a timer, until one of those waits expires.
 
 The Unix socket is explicit. A proxy could announce an abstract one, but sessions would then bypass firewall rules and port forwarders.
+
+## Searches and timers
+
+The replies of one phase have equal latencies, which erased the estimated deviation, so each slower phase caused a search. The deviation now falls at most once per ms.
+The sweep timer expires when a search is due instead of every 5 ms, and replies postpone it.
+
+| Mean of the scripted nodes' exponential delay | Search requests per commit | Wake-ups of the loop per commit |
+|---|---|---|
+| 5 ms | 0.09 instead of 0.17 | 4.0 instead of 4.3 |
+| 30 ms | 0.02 instead of 0.10 | 4.0 instead of 4.3 |
+
+The CPU time stayed within the noise, so the guess that searches cause the collapse was not confirmed. In a collapsed process, sweeps had 1.6% of the profile, and the
+former admission queue's timer 5.7%.
+
+Exact timers had once raised a case of `FailoverTest` to 265 ms. The cause was in the node: a relayed request kept waiting for the former leader after the election.
+
+Counting the causes of wake-ups revealed a bug: the first `PhaseTracker` assumed growing request ids, and a map request has the maximum. One probe during the warm-up ended a
+session's merging, which affects all figures above. With that fix, the timers and the read buffer, a commit has 2.0 wake-ups instead of 3.4 and 2.3, and costs 322 and 269 instead of 377 and 343 µs.
+Against `23550dbc`, in one pair each, that is 269 instead of 316 µs with virtual threads, and 331 instead of 410 µs with platform threads at 9,000/s.
 
 ## A cold start
 
