@@ -1,9 +1,8 @@
 package io.intervalkv.client;
 
 /**
- * The session did not admit the transaction, because a node that it needs is overloaded, or too
- * many large transactions are running. Nothing was written. Repeat it after a backoff, or pass the
- * refusal on to the source of the load.
+ * The transaction was not admitted, because a node that it needs, or its session, is overloaded.
+ * Nothing was written. Repeat it after a backoff, or pass the refusal on to the source of the load.
  */
 public final class DatabaseOverloadedException extends DatabaseUnavailableException {
   public DatabaseOverloadedException(String message) {

@@ -10,6 +10,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,18 @@ class LargeValueFloodTest {
     assertThat(large.refusedCount).isPositive();
     assertThat(large.committedCount + large.refusedCount)
         .isGreaterThan(large.startedCount * 9 / 10);
+  }
+
+  @Test
+  void commitsLargeTransactionsOfManySessionsInTurn() {
+    cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(100));
+    List<Throwable> errors = new ArrayList<>();
+    int[] commitCounts =
+        new OpenLoad(cluster, Duration.ofSeconds(4), 60).startClosedLoop(60, 12, 33_000, errors);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(4500));
+
+    assertThat(errors).isEmpty();
+    assertThat(commitCounts).doesNotContain(0, 1);
   }
 
   private Phase startFlood() {

@@ -9,6 +9,7 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -44,12 +45,60 @@ final class OpenLoad {
   OpenLoad(SimulatedCluster cluster, Duration timeout, int sessionCount) {
     this.cluster = cluster;
     client = cluster.startClient();
+    client.getLoop().startPacing();
     while (sessions.size() < sessionCount) {
       sessions.add(
           cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT.withTimeout(timeout))));
     }
     random = cluster.getScheduler().createRandom();
     keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> Key.of("key" + index)).toList();
+  }
+
+  /**
+   * Keeps {@code concurrency} blind writes running, and returns the commit count of each session.
+   */
+  int[] startClosedLoop(int concurrency, int keyCount, int valueBytes, List<Throwable> errors) {
+    int[] commitCounts = new int[sessions.size()];
+    for (int index = 0; index < concurrency; index++) {
+      int sessionIndex = index % sessions.size();
+      client
+          .getLoop()
+          .execute(
+              () ->
+                  writeRepeatedly(
+                      sessions.get(sessionIndex),
+                      keyCount,
+                      new byte[valueBytes],
+                      () -> commitCounts[sessionIndex]++,
+                      errors));
+    }
+    return commitCounts;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback records each result.
+  private void writeRepeatedly(
+      Database session,
+      int keyCount,
+      byte[] value,
+      Runnable commitListener,
+      List<Throwable> errors) {
+    session
+        .runTransactionAsync(
+            transaction -> {
+              random
+                  .ints(keyCount, 0, KEY_COUNT)
+                  .forEach(index -> transaction.put(keys.get(index), value));
+              return CompletableFuture.completedFuture(true);
+            })
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                commitListener.run();
+                writeRepeatedly(session, keyCount, value, commitListener, errors);
+              } else {
+                errors.add(error);
+              }
+            });
   }
 
   /** Schedules the arrivals of the next {@code seconds}, on shards that pass the filter. */

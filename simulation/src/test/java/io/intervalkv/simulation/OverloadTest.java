@@ -7,6 +7,10 @@ import io.intervalkv.simulation.OpenLoad.Phase;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +48,46 @@ class OverloadTest {
     load.runPhase(3 * PEAK_RATE, 1);
 
     assertThat(load.runPhase(3 * PEAK_RATE, 1).goodputCount).isGreaterThan(PEAK_RATE * 8 / 10);
+  }
+
+  @Test
+  void keepsGoodputDuringBurstFromManySessions() {
+    OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT, 100);
+    long electionCount = cluster.getServerEventCount("elections_won");
+
+    Phase burst = load.runPhase(3 * PEAK_RATE, 5);
+    load.runPhase(BASE_RATE, 2);
+    Phase recovered = load.runPhase(BASE_RATE, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    assertThat(burst.goodputCount).isGreaterThan(5 * PEAK_RATE * 8 / 10);
+    assertThat(burst.committedCount + burst.refusedCount).isEqualTo(burst.startedCount);
+    assertThat(recovered.committedCount).isEqualTo(recovered.startedCount);
+    assertThat(recovered.maxLatencyMillis).isLessThan(100);
+    assertThat(cluster.getServerEventCount("elections_won")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void slowsClosedLoopsEquallyWithoutRefusal() {
+    List<Throwable> errors = new ArrayList<>();
+    int[] commitCounts =
+        startLimitedCluster(DEFAULT_TIMEOUT, 20).startClosedLoop(1000, 3, 1, errors);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+
+    IntSummaryStatistics statistics = Arrays.stream(commitCounts).summaryStatistics();
+    assertThat(errors).isEmpty();
+    assertThat(statistics.getSum()).isGreaterThan(5 * PEAK_RATE);
+    assertThat(statistics.getMin()).isGreaterThan(statistics.getMax() / 2);
+  }
+
+  @Test
+  void keepsGoodputIfTheLoopOfTheSessionIsTheBottleneck() {
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
+    // The loop then handles the replies of about 1,900 transactions per second.
+    load.getClient().getLoop().setFrameCost(Duration.ofNanos(120_000));
+    load.runPhase(6000, 2);
+
+    assertThat(load.runPhase(6000, 1).committedCount).isGreaterThan(1900 * 8 / 10);
   }
 
   @Test
@@ -156,8 +200,12 @@ class OverloadTest {
   }
 
   private OpenLoad startLimitedCluster(Duration timeout) {
+    return startLimitedCluster(timeout, 1);
+  }
+
+  private OpenLoad startLimitedCluster(Duration timeout, int sessionCount) {
     cluster.getNodes().forEach(node -> node.getLoops().getFirst().setFrameCost(FRAME_COST));
-    OpenLoad load = new OpenLoad(cluster, timeout);
+    OpenLoad load = new OpenLoad(cluster, timeout, sessionCount);
     load.runPhase(BASE_RATE, 1);
     return load;
   }

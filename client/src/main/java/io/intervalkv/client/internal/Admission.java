@@ -2,9 +2,9 @@ package io.intervalkv.client.internal;
 
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.flow.FlowControlSettings;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

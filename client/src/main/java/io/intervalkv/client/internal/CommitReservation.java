@@ -4,6 +4,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.Map;
@@ -15,10 +16,10 @@ import java.util.TreeMap;
  * Confined to the session's loop.
  */
 final class CommitReservation {
-  private static final int MIN_PREPARE_BYTES = 32 << 10;
+  private static final int MIN_PREPARE_BYTES = FlowControlSettings.DEFAULT.minLargeBytes();
 
   /** A smaller attempt saves the round trip, unless a node has reported a backlog. */
-  private static final int MIN_ATTEMPT_BYTES = 256 << 10;
+  private static final int MIN_ATTEMPT_BYTES = FlowControlSettings.DEFAULT.minReservedBytes();
 
   private final Attempt attempt;
   private final Session session;

@@ -1,10 +1,10 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.protocol.flow.DelayController;
-import io.intervalkv.protocol.flow.FlowControlSettings;
 import io.intervalkv.protocol.flow.IterationSampler;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,7 +15,9 @@ final class SessionLoad {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MIN_GROWTH_PERIOD_COUNT = 5;
 
-  /** The collector's pauses grow with the backlog, so a larger one gets fewer periods. */
+  /**
+   * The collector's pauses grow with the backlog, so a larger one gets fewer and shorter periods.
+   */
   private static final int LARGE_BACKLOG_COUNT = 2048;
 
   /** A step in the concurrency can span two periods. */
@@ -79,7 +81,8 @@ final class SessionLoad {
                   : MIN_GROWTH_PERIOD_COUNT);
     }
     previousMaxBacklogCount = maxBacklogCount;
-    periodEndNanos = nowNanos + PERIOD_NANOS;
+    periodEndNanos =
+        nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
   }
 
   /** Returns whether delays have not slowed the arrivals, so that the excess must be refused. */

@@ -11,6 +11,14 @@ public final class DelayController {
   private static final double PROPORTIONAL_GAIN = 1 / 4.0;
   private static final double INTEGRAL_GAIN = 1 / 32.0;
 
+  private static final double MIN_DELAY_RATIO = 1 / 32.0;
+
+  /** A level this far below all admitted priorities refuses nothing. */
+  private static final double INEFFECTIVE_LEVEL_DISTANCE = 0.25;
+
+  /** Applies while hardly anything is admitted, so that other work cannot starve transactions. */
+  private static final double MAX_STARVED_ERROR = -0.25;
+
   private final long targetNanos;
 
   /** The threshold, in units of {@link Priorities#SCALE}. */
@@ -36,14 +44,15 @@ public final class DelayController {
     double ratio = Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO);
     double periodRatio = Math.min((double) elapsedNanos / targetNanos, MAX_DELAY_RATIO);
     double minLevel = (double) minPriority / Priorities.SCALE;
-    if (ratio > 1 && level < minLevel - 0.25) {
+    if (ratio > 1 && level < minLevel - INEFFECTIVE_LEVEL_DISTANCE) {
       level = minLevel;
       previousRatio = Math.max(1, previousRatio);
     }
     if (level > 0) {
-      double error = StrictMath.log(Math.max(ratio, 1 / 32.0));
-      if (error > 0 && minPriority == 0) {
-        error = 0;
+      // The logarithm makes an idle loop reopen as fast as an overloaded one closes.
+      double error = StrictMath.log(Math.max(ratio, MIN_DELAY_RATIO));
+      if (minPriority == 0) {
+        error = Math.min(error, MAX_STARVED_ERROR);
       }
       level += PROPORTIONAL_GAIN * (ratio - previousRatio) + INTEGRAL_GAIN * error * periodRatio;
       level = Math.max(0, Math.min(level, (double) Priorities.MAX_THRESHOLD / Priorities.SCALE));

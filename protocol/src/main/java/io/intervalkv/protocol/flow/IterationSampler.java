@@ -2,6 +2,7 @@ package io.intervalkv.protocol.flow;
 
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Arrays;
 
 /**
@@ -16,6 +17,8 @@ public final class IterationSampler {
     /**
      * @param iterationNanos 0 if the period had too few requests to be the cause of any delay
      * @param elapsedNanos the time since the previous sample
+     * @param minPriority the lowest recently admitted one, or 0 if the period has admitted hardly
+     *     any transaction
      * @return whether sampling must continue even without requests
      */
     boolean handleSample(long iterationNanos, long elapsedNanos, int minPriority);
@@ -27,7 +30,7 @@ public final class IterationSampler {
   private int requestCount;
   private final int[] recentPriorities = new int[32];
   private int nextPriorityIndex;
-  private boolean hasNewWork;
+  private int newTransactionCount;
   private long periodStartNanos;
   private long iterationStartNanos;
 
@@ -41,7 +44,7 @@ public final class IterationSampler {
     if (priority != RequestFrame.ADMITTED) {
       recentPriorities[nextPriorityIndex] = priority;
       nextPriorityIndex = (nextPriorityIndex + 1) % recentPriorities.length;
-      hasNewWork = true;
+      newTransactionCount++;
     }
     if (++requestCount >= SETTINGS.minRequestCount() && !isRunning) {
       isRunning = true;
@@ -63,10 +66,12 @@ public final class IterationSampler {
         listener.handleSample(
                 isLoaded ? iterationNanos : 0,
                 nowNanos - periodStartNanos,
-                isLoaded && hasNewWork ? Arrays.stream(recentPriorities).min().orElseThrow() : 0)
+                isLoaded && newTransactionCount > 1
+                    ? Arrays.stream(recentPriorities).min().orElseThrow()
+                    : 0)
             || isLoaded;
     requestCount = 0;
-    hasNewWork = false;
+    newTransactionCount = 0;
     periodStartNanos = nowNanos;
     if (isRunning && iterationNanos >= SETTINGS.sampleIntervalNanos()) {
       startSample();

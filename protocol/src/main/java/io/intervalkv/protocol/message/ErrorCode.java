@@ -38,8 +38,5 @@ public enum ErrorCode {
   /** The request violates the protocol or a limit. A repetition fails too. */
   INVALID_REQUEST,
   /** A restore has locked the shard, or the sender no longer owns its restore. */
-  RESTORE_IN_PROGRESS;
-
-  /** The former name of {@link #WAIT_EXPIRED}. */
-  public static final ErrorCode OVERLOADED = WAIT_EXPIRED;
+  RESTORE_IN_PROGRESS
 }

@@ -20,10 +20,11 @@ public final class IterationPacer {
   /** Below this, the wake-up after a pause would cost more than the pause can save. */
   private static final int MIN_PENDING_REQUESTS = 48;
 
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(8000);
+  private static final long MAX_INTERVAL_NANOS =
+      FlowControlSettings.DEFAULT.maxWriteIntervalNanos();
 
   /** Input is handled between two writes too, so that the frames that it causes join the second. */
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+  private static final long POLL_INTERVAL_NANOS = FlowControlSettings.DEFAULT.pollIntervalNanos();
 
   /** The default timer slack of Linux, by which a shorter pause would be exceeded. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(50);

@@ -1,5 +1,6 @@
 package io.intervalkv.server.loop;
 
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,7 +12,7 @@ public final class RoundClock {
    * Rounds that are this far apart are <em>aligned</em>: they start at multiples of it on the wall
    * clock, like those of other busy nodes. See journal/replica-path.md.
    */
-  static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(4000);
+  static final long MAX_INTERVAL_NANOS = FlowControlSettings.DEFAULT.maxRoundIntervalNanos();
 
   /** Covers the time in which the requests of one packet reach their loops. */
   private static final long JOIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(200);

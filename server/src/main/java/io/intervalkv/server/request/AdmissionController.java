@@ -1,13 +1,12 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.flow.DelayController;
-import io.intervalkv.protocol.flow.FlowControlSettings;
 import io.intervalkv.protocol.flow.IterationSampler;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
-import java.util.Arrays;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 
 /**
  * Decides which new transactions one loop admits. Its threshold follows the time that requests wait
@@ -22,8 +21,8 @@ final class AdmissionController {
    */
   private static final int REFUSAL_MARGIN = Priorities.SCALE / 2;
 
-  /** The median of this many latencies ignores single waits for keys. */
-  private static final int LATENCY_SAMPLE_COUNT = 15;
+  /** The log's controller sees only the delay above this, so that it reacts within its target. */
+  private static final long IGNORED_LOG_DELAY_NANOS = SETTINGS.logDelayNanos() * 2 / 3;
 
   /** The queues of the loop. */
   interface Backlog {
@@ -38,22 +37,10 @@ final class AdmissionController {
   private final int targetRunningCount;
   private final IterationSampler sampler;
   private final DelayController loopController = new DelayController(SETTINGS.loopDelayNanos());
-  private final DelayController logController = new DelayController(LOG_SCALE);
-  private static final long LOG_SCALE = SETTINGS.logDelayNanos() / 3;
-  private static final int GATE = 2;
+  private final DelayController logController =
+      new DelayController(SETTINGS.logDelayNanos() - IGNORED_LOG_DELAY_NANOS);
+  private final LogDelayEstimator logDelay = new LogDelayEstimator();
   private int admittedCount;
-  private int previousRunningCount;
-  private double replyRate;
-  private long steadyNanos;
-  private long steadyLatencyNanos;
-  private int steadyRunningCount;
-  private final long[] latencySamples = new long[LATENCY_SAMPLE_COUNT];
-  private int nextSampleIndex;
-  private long nanosSinceLatencySample;
-
-  /** The latency of a prepare that waits behind no other: round trips, pacing and syncs. */
-  private long unloadedLatencyNanos;
-
   private int threshold;
 
   /**
@@ -89,57 +76,22 @@ final class AdmissionController {
 
   /** Reports the time from the arrival of a small prepare to its vote. */
   void recordPrepareLatency(long latencyNanos) {
-    if (unloadedLatencyNanos == 0) {
-      unloadedLatencyNanos = latencyNanos;
-      Arrays.fill(latencySamples, latencyNanos);
-    }
-    latencySamples[nextSampleIndex] = latencyNanos;
-    nextSampleIndex = (nextSampleIndex + 1) % LATENCY_SAMPLE_COUNT;
-    nanosSinceLatencySample = 0;
+    logDelay.addLatency(latencyNanos);
   }
 
   private boolean updateThreshold(long iterationNanos, long elapsedNanos, int minPriority) {
     loopController.addSample(
         iterationNanos + backlog.getQueueDelayNanos(), elapsedNanos, minPriority);
-    long logDelayNanos = computeLogDelayNanos(elapsedNanos);
+    int runningCount = backlog.getRunningCount();
+    long logDelayNanos =
+        Math.max(
+            logDelay.finishPeriod(
+                elapsedNanos, admittedCount, runningCount, logController.getThreshold() > 0),
+            SETTINGS.logDelayNanos() * runningCount / targetRunningCount);
+    admittedCount = 0;
     logController.addSample(
-        Math.max(0, logDelayNanos - SETTINGS.logDelayNanos() + LOG_SCALE),
-        elapsedNanos,
-        minPriority);
-    nanosSinceLatencySample += elapsedNanos;
+        Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS), elapsedNanos, minPriority);
     threshold = Math.max(loopController.getThreshold(), logController.getThreshold());
     return threshold > 0;
-  }
-
-  private long computeLogDelayNanos(long elapsedNanos) {
-    long[] sortedSamples = latencySamples.clone();
-    Arrays.sort(sortedSamples);
-    long medianNanos = sortedSamples[LATENCY_SAMPLE_COUNT / 2];
-    int runningCount = backlog.getRunningCount();
-    int replyCount = Math.max(0, admittedCount + previousRunningCount - runningCount);
-    admittedCount = 0;
-    previousRunningCount = runningCount;
-    replyRate = (replyRate * 100e6 + replyCount) / (100e6 + elapsedNanos);
-    unloadedLatencyNanos = Math.min(unloadedLatencyNanos, medianNanos);
-    long delayNanos =
-        (long)
-            Math.min(
-                GATE * (Math.max(medianNanos, nanosSinceLatencySample) - 2 * unloadedLatencyNanos),
-                runningCount / (replyRate + 1e-12) - 2 * unloadedLatencyNanos);
-    steadyNanos += elapsedNanos;
-    if (logController.getThreshold() == 0
-        || Math.abs(medianNanos - steadyLatencyNanos) > steadyLatencyNanos / 4
-        || nanosSinceLatencySample > medianNanos) {
-      steadyLatencyNanos = medianNanos;
-      steadyNanos = 0;
-      steadyRunningCount = runningCount;
-    }
-    steadyRunningCount = Math.max(steadyRunningCount, runningCount);
-    if (steadyNanos > 3 * medianNanos
-        && runningCount <= steadyRunningCount / 2 + SETTINGS.minRequestCount()) {
-      unloadedLatencyNanos = medianNanos;
-    }
-
-    return Math.max(delayNanos, SETTINGS.logDelayNanos() * runningCount / targetRunningCount);
   }
 }

@@ -119,6 +119,7 @@ final class LargeTransfers {
         () -> {
           cancelReservation(key);
           reservations.put(key, Objects.requireNonNull(request.transfer));
+          prepares.reservedTransfers.add(request.transfer);
           request.transfer = null;
           loop.schedule(
               RESERVATION_NANOS + sizeBytes * RESERVATION_NANOS_PER_BYTE,

@@ -1,5 +1,7 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.runtime.FlowControlSettings;
+
 /**
  * The bounds of one loop on unanswered requests. Beyond them it refuses reads and prepares; reads
  * already at half of {@code maxUnansweredCount}. Decisions and recovery requests are always served,
@@ -15,7 +17,7 @@ public record RequestLimits(
     int maxUnansweredCount, long maxUnansweredBytes, int minLargeBytes, int largeWindowBytes) {
   /** The window is about 10 ms of a disk or a link with 200 MB/s. See journal/large-values.md. */
   public static final RequestLimits DEFAULT =
-      new RequestLimits(16_384, 64L << 20, 32 << 10, 2 << 20);
+      new RequestLimits(16_384, 64L << 20, FlowControlSettings.DEFAULT.minLargeBytes(), 2 << 20);
 
   public RequestLimits limitUnansweredBytes(long maxBytes) {
     return new RequestLimits(

@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -21,7 +22,7 @@ final class TransferQueue {
   private static final int MAX_WAITING_COUNT = 8192;
 
   /** Below the delay after which recovery aborts a transaction that has voted elsewhere. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_WAIT_NANOS = FlowControlSettings.DEFAULT.maxQueueWaitNanos();
 
   /** No event reports that a socket or the storage has drained. */
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.PacedWrites;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.transport.Connection;
@@ -50,6 +51,8 @@ final class SimulatedConnection implements Connection {
   private final Map<Long, RequestFrame> sentRequests = new HashMap<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionListener listener;
+  private final @Nullable PacedWrites pacedWrites;
+  private int pendingRequestCount;
   private long inFlightBytes;
   private boolean isClosed;
 
@@ -62,6 +65,7 @@ final class SimulatedConnection implements Connection {
     this.loop = loop;
     this.scheduler = loop.getProcess().getMachine().getScheduler();
     this.purpose = purpose;
+    this.pacedWrites = loop.findPacedWrites();
     this.isInitiator = isInitiator;
     this.sessionId = network.allocateSessionId();
     network.getOpenConnections().add(this);
@@ -75,6 +79,13 @@ final class SimulatedConnection implements Connection {
     byte[] bytes = message.encodeToBytes();
     if (peer == null) {
       sendsBeforeHandshake.add(() -> transmitBytes(bytes, message));
+    } else if (pacedWrites != null) {
+      pacedWrites.addWrite(
+          () -> {
+            if (!isClosed) {
+              transmitBytes(bytes, message);
+            }
+          });
     } else {
       transmitBytes(bytes, message);
     }
@@ -124,6 +135,9 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void closeWithReason(String reason, boolean isRefused) {
+    if (pacedWrites != null) {
+      pacedWrites.flushWrites();
+    }
     if (!isClosed && peer != null && getMachine().isPowered()) {
       getCurrentPacket().closeNotice = new CloseNotice(reason, isRefused);
     }
@@ -156,7 +170,16 @@ final class SimulatedConnection implements Connection {
     inFlightBytes += frame.bytes().length;
   }
 
+  private void addPendingRequests(int requestCount) {
+    if (pacedWrites != null) {
+      int change = Math.max(requestCount, -pendingRequestCount);
+      pendingRequestCount += change;
+      pacedWrites.addPendingRequests(change);
+    }
+  }
+
   private void markClosed() {
+    addPendingRequests(-pendingRequestCount);
     isClosed = true;
     network.getOpenConnections().remove(this);
   }
@@ -171,6 +194,7 @@ final class SimulatedConnection implements Connection {
     if (purpose == Handshake.Purpose.REQUESTS && isInitiator) {
       request = RequestFrame.decode(new BinaryReader(bytes));
       sentRequests.put(request.requestId(), request);
+      addPendingRequests(request.requestId() == 0 ? 0 : 1);
     } else if (purpose == Handshake.Purpose.REQUESTS) {
       ReplyFrame replyFrame = ReplyFrame.decode(new BinaryReader(bytes));
       request = getPeer().sentRequests.get(replyFrame.requestId());
@@ -242,6 +266,7 @@ final class SimulatedConnection implements Connection {
 
   /** No fault corrupts bytes, so a {@code MalformedDataException} is a bug and fails the run. */
   private void receiveFrames(List<Frame> frames) {
+    addPendingRequests(-frames.size());
     for (Frame frame : frames) {
       if (!isClosed) {
         scheduler.getTrace().printLine(() -> "receive " + peer + " " + frame);

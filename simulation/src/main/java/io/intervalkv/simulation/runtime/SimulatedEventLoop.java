@@ -27,6 +27,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private long frameCostNanos;
   private long cpuNanos;
   private int deferredInputCount;
+  private @Nullable PacedWrites pacedWrites;
 
   SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos) {
     this.process = process;
@@ -95,6 +96,15 @@ public final class SimulatedEventLoop implements EventLoop {
           deferredInputCount--;
           input.run();
         });
+  }
+
+  /** Paces the requests of this loop like those of a real session. */
+  public void startPacing() {
+    pacedWrites = new PacedWrites(this);
+  }
+
+  public @Nullable PacedWrites findPacedWrites() {
+    return pacedWrites;
   }
 
   /** Runs nothing for {@code duration}, while the clocks continue. */

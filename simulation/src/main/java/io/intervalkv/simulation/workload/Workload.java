@@ -201,6 +201,7 @@ public final class Workload {
 
   private WorkloadSession startSession(Duration timeout, int workerCount) {
     SimulatedClient client = cluster.startClient();
+    client.getLoop().startPacing();
     WorkloadSession session = new WorkloadSession(this, client);
     client.getLoop().execute(() -> session.start(timeout, workerCount));
     return session;

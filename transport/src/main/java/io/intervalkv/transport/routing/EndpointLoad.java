@@ -1,8 +1,8 @@
 package io.intervalkv.transport.routing;
 
-import io.intervalkv.protocol.flow.FlowControlSettings;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 
 /** What the latest reply of one endpoint has reported about its load. */
 public final class EndpointLoad {

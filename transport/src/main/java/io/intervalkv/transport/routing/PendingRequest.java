@@ -4,6 +4,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -67,10 +68,13 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     this.sizeBytes = estimateSizeBytes(request);
   }
 
-  /** Returns how long a healthy leader may keep the request in the queue for an intent. */
+  /**
+   * Returns how long a healthy leader may keep the request in the queue for an intent or a
+   * reservation.
+   */
   long getMaxQueueNanos() {
     if (request instanceof Request.Reserve) {
-      return 250_000_000;
+      return FlowControlSettings.DEFAULT.maxQueueWaitNanos();
     }
 
     return request instanceof Request.Read read && read.claim() != null

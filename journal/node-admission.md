@@ -1,0 +1,62 @@
+# Admission in the nodes
+
+This replaces the sessions' detectors and windows of [overload.md](overload.md), and the window of bytes of [large-values.md](large-values.md).
+
+## Problem
+
+Each session throttled itself by its own latencies, to no less than 4 attempts per endpoint. In the simulator, a burst of 3 times the peak
+from 200 sessions committed 40, 17, 0, 1 and 2 transactions in its seconds, and nothing afterward. One session committed 1,900/s.
+
+## Decisions
+
+- **A random priority and a threshold in each reply,** as in DAGOR, so that all shards refuse the same transactions.
+- **Priorities fall with the session's rate,** so a threshold is a rate per session, and waiting transactions do not raise the load. Averaging that rate
+  over 100 ms made the controller oscillate: 6,395 to 8,091 commits/s on faster simulated nodes, against 8,003 to 9,396 with 30 ms.
+- **The integral term uses the logarithm of the delay.** With the linear error, the threshold overshot and fell slowly: 699 commits in the
+  first second of a burst, against 1,444.
+- **Prepares are never refused by priority.** A safe refusal is a logged rejection, which costs as much as a vote.
+- **A full queue refuses one request, not its transaction.** Restarting the transaction was tried: a read that fills a queue by itself then never
+  completed, which the simulator's seeds with small bounds showed.
+- **Large commits reserve first.** A rate cannot control 3 transactions per second, and a refused prepare has already cost its transfer.
+
+Deleted together, and not measured one by one: the congestion detectors with their baselines, the windows and their permits, the silence rule, the inherited limit, the saturation
+flag, the newest-first queue, the window of bytes and the prediction of value sizes. The tests of `OverloadTest` and `LargeValueFloodTest` keep their limits.
+
+## Each rule, disabled
+
+Simulated, seeds 1 and 2, with the set-up of `OverloadTest`.
+
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| Threshold of the session's loop | That loop is the bottleneck | Recovers at once | Fails 800 of 800 in the next second |
+| Threshold of the log | Slow links: transactions neither committed nor refused | 0, 0 | 8,553, 11,339 |
+| Raising the unloaded latency | Disks step to 80 ms: refused of 3,200 | 948, 398 | 2,344, 2,130 |
+| Refusal by the node | 100 sessions: commits in the first second; in all five | 1,158, 1,260; 7,832, 7,852 | 844, 846; 7,979, 7,814 |
+| Its margin | One session: commits in 5 s | 8,542, 8,454 | 8,205, 8,194 |
+| Reservations | 200 sessions, 12 values of 33 KB: commits; rejections by recovery | 333, 593; 2, 3 | 277, 299; 288, 100 |
+| Reserving below 256 KiB after a reported backlog | 6 such values: the same | 904, 1,013; 155, 88 | 828, 762; 640, 852 |
+
+The node's refusal gains nothing over a whole burst, where the simulator charges a refused frame in full. It stays for sessions whose threshold is stale.
+The comparison for aging was dominated by elections. The retry budget, the slices and the rate limit of large values were not disabled again.
+
+## Costs
+
+- One session's burst commits 1,700/s instead of 1,900, because shorter queues mean smaller batches.
+- With slow links, leaderships move 13 to 16 times, and one of the two seeds had not recovered after 3 s.
+- 2,000 writes without reads that start at one instant stall the simulated loops before any reply reports a threshold. Some runs then had
+  over 10 elections and a third of the goodput or less.
+
+## Real processes
+
+An 8-core virtual machine, 3 nodes, single runs. "Before" is `b3cc265`.
+
+| Load | Before | After |
+|---|---|---|
+| 800 sessions, 12 values of 33 KB, 16 s: committed, unknown | 445, 436 | 1,219, 207; with separate cores for the client 2,016, 25 |
+| The same from one session with 800 threads | | 3,879, none unknown or refused |
+| 16 MB transactions from 64 sessions; from 64 threads of one | | 95; 109, none unknown |
+| 54,000/s from 8 sessions on 2 cores, which cannot even refuse that rate: commits/s | 1,608 | 1,980 |
+| 30,000/s from 4 sessions on 5 cores, nodes on 3: commits by second | | 3,007, 11,968, 17,125, 23,853, 26,921; no election, within the limits at once |
+| 7,500/s from 100 sessions, likewise | | 2,958, 3,327, 5,936, 7,548, 5,986; 4 elections or transfers, within the limits after 1 s |
+
+The cause of the slow first seconds was not traced. A load of 10 GB into one node was refused after waits of 7.5 s, presumably for write stalls of RocksDB.
