@@ -8,7 +8,7 @@ package io.intervalkv.raft;
  * @param snapshotRetryDelayNanos the delay between a snapshot transfer and the next to that member
  * @param maxAppendBytes the size of one append; a larger entry travels alone
  * @param maxInFlightBytes the unacknowledged size per follower at which the leader stops sending
- * @param maxRetainedBytes the size of applied, durable entries that stay in memory for followers.
+ * @param maxRetainedBytes the size of applied, durable entries kept in memory for a slow follower.
  *     Each young collection copies them.
  * @param maxBacklogBytes the size of unapplied or non-durable entries above which a follower drops
  *     appends
