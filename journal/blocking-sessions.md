@@ -88,6 +88,12 @@ Against `23550dbc`, in one pair each, that is 269 instead of 316 µs with virtua
 On 32 cores, 400 sessions in 12 processes committed under 3,000 of 30,000/s for 30 s. Each process compiles the same code, and its compiler competes with all
 runnable loops. One process with two or three carriers costs the same per commit as three with one (219 and 239 against 241 µs), so `bench` now starts one per
 15,000/s, and raises the rate quadratically. Neither effect was isolated. On 8 cores, 10,000/s still collapsed at the end of the ramp, with the former admission queues in the sessions.
+With admission in the nodes, 400 sessions kept the limits at 30,000/s on 32 cores, at 347 µs (`de78d26f`, one run).
+
+## A busy asynchronous session
+
+At 9,000/s, its loop takes 93 µs per commit and is 84% busy, and the generator's thread takes 34 µs. The profile is flat: the first access to each object of a phase is a cache miss, and no method has 6%.
+Nothing was changed for it. `bench` may now use three quarters of the client cores for processes, so that 80,000/s get ten instead of eight.
 
 ## Rejected
 
