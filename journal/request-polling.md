@@ -67,4 +67,7 @@ Spinning before each wait was rejected on paper: it would use whole cores at low
 ## What remains
 
 With a session per 75/s, the kernel dominates: in B, socket writes take 22% (17 µs each), reads 8% and epoll 4%. Only the proxy removes those. With busy sessions (A), epoll takes 8%,
-socket calls 4%, decoding 2.4%, and copies into and out of the socket's buffers about 1%. Clock reads take 1.5 to 2.4% in all. Requests are still objects.
+socket calls 4%, decoding 2.4%, and copies into and out of the socket's buffers about 1%. Clock reads take 1.5 to 2.4% in all.
+
+Requests are still objects. Smaller frames and responders (`d8794bfd`) took those classes from 3.2 to 2.7 KB per reservation, and were not timed. Merging the two would save
+0.3 KB more by arithmetic. The decoded bodies take 4 KB, and only a leader that validates encoded requests could avoid them.
