@@ -74,8 +74,13 @@ final class GoalPlanner {
     planner.moveReplicas((_, source) -> draft.getHost(source).isDown());
     planner.moveReplicas((_, source) -> !draft.getHost(source).isAvailable());
     planner.moveReplicas(planner::hasEmptierZone);
-    planner.availableNodes.forEach(target -> planner.fillNode(target, true));
-    planner.availableNodes.forEach(target -> planner.fillNode(target, false));
+    GroupPlanner groups = new GroupPlanner(draft, planner.layout, planner.availableNodes);
+    if (groups.isApplicable()) {
+      groups.listSteps().forEach(planner::addStep);
+    } else {
+      planner.availableNodes.forEach(target -> planner.fillNode(target, true));
+      planner.availableNodes.forEach(target -> planner.fillNode(target, false));
+    }
     draft.listShards().forEach(planner::moveReplicasBetweenLoops);
     return planner.steps;
   }

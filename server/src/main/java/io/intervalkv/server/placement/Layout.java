@@ -18,7 +18,11 @@ import java.util.stream.IntStream;
  */
 final class Layout {
   /** The replacement of the replica at the endpoint {@code source} by one on {@code target}. */
-  record Step(int shardId, int source, NodeInfo target) {
+  record Step(int shardId, int source, NodeInfo target, boolean isGroupMove) {
+    Step(int shardId, int source, NodeInfo target) {
+      this(shardId, source, target, false);
+    }
+
     /** A shard has one loop index on all nodes with equal loop counts, so loops have few peers. */
     int getTargetEndpoint() {
       return Endpoints.createEndpoint(

@@ -14,7 +14,7 @@ import java.util.Set;
 /**
  * Starts the steps of the {@link GoalPlanner} that the limits on concurrent moves allow. A move
  * between available nodes must by itself improve the zones of its shard or the balance of the two
- * nodes, or bring a replica to its target loop, so the moves come to an end.
+ * nodes, or bring a replica to its group or its target loop, so the moves come to an end.
  */
 final class MovePlanner {
   private final MapDraft draft;
@@ -74,7 +74,8 @@ final class MovePlanner {
 
   private boolean isImprovement(Step step) {
     NodeInfo source = draft.getHost(step.source());
-    return !source.isAvailable()
+    return step.isGroupMove()
+        || !source.isAvailable()
         || source.nodeId() == step.target().nodeId()
         || layout.compareZones(step.shardId(), step.source(), step.target().zone()) < 0
         || layout.getLoad(source) > layout.getLoad(step.target()) + 1;

@@ -10,6 +10,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -118,6 +119,43 @@ class PlacementPlannerTest {
     PlannedCluster cluster = createCluster(nodeCount, shardCount, zoneCount);
     cluster.runUntilStable();
     assertThat(cluster.moveCount).isZero();
+  }
+
+  @Test
+  void restoresDisjointGroupsWheneverZonesAreEquallyLarge() {
+    for (int seed = 0; seed < 150; seed++) {
+      RandomGenerator random = new SplittableRandom(seed);
+      int shardCount = random.nextInt(12, 60);
+      PlannedCluster cluster = createCluster(3 * random.nextInt(2, 6), shardCount, 3);
+      for (int round = 0; round < 3; round++) {
+        boolean isGrowing = random.nextBoolean() || cluster.map.getNodes().size() < 9;
+        for (String zone : List.of("zone0", "zone1", "zone2")) {
+          List<NodeInfo> nodes =
+              cluster.map.getNodes().stream().filter(node -> node.zone().equals(zone)).toList();
+          if (isGrowing) {
+            cluster.addNode(zone, 1);
+          } else {
+            cluster.applyRequest(
+                new Request.SetNodeState(
+                    nodes.get(random.nextInt(nodes.size())).nodeId(), NodeState.REMOVING));
+          }
+          for (int stepCount = random.nextInt(12); stepCount > 0; stepCount--) {
+            cluster.runStep();
+          }
+        }
+        cluster.runUntilStable();
+
+        int groupCount = cluster.map.getNodes().size() / 3;
+        assertThat(
+                cluster.map.getDataShards().stream()
+                    .map(shard -> Set.copyOf(shard.replicas()))
+                    .distinct())
+            .as("seed %d", seed)
+            .hasSize(groupCount);
+        assertThat(cluster.countPerNode(false))
+            .allMatch(load -> Math.abs(load - (double) shardCount / groupCount) < 1);
+      }
+    }
   }
 
   @Test
