@@ -45,6 +45,7 @@ public final class ProtocolObserver {
   private record ObservedScan(ScanRange range, long validFrom, long validThrough) {}
 
   private final Trace trace;
+  private final PromiseChecker promises = new PromiseChecker();
   private final Map<AttemptId, ObservedAttempt> attempts = new LinkedHashMap<>();
   private final List<ObservedRead> reads = new ArrayList<>();
   private final List<ObservedScan> scans = new ArrayList<>();
@@ -59,6 +60,9 @@ public final class ProtocolObserver {
     Reply reply = frame.reply();
     if (request != null && reply == null) {
       observeRequest(request.request(), frame.source());
+      if (request.request() instanceof Request.Prepare prepare) {
+        promises.addPrepare(request.shardId(), prepare);
+      }
     } else if (request != null && reply != null) {
       observeReply(request, reply);
     }
@@ -163,6 +167,9 @@ public final class ProtocolObserver {
         getAttempt(id).markResolutionPossible();
       }
       getAttempt(id).addShardState(frame.shardId(), state);
+      if (state instanceof ParticipantState.Vote vote) {
+        promises.verifyVote(id, frame.shardId(), vote);
+      }
     }
   }
 
@@ -172,7 +179,7 @@ public final class ProtocolObserver {
         1);
     for (int index = 0; index < results.size(); index++) {
       ReadResult result = results.get(index);
-      reads.add(
+      addRead(
           new ObservedRead(
               request.keys().get(index),
               result.writeVersion(),
@@ -190,7 +197,7 @@ public final class ProtocolObserver {
         "reply." + request.getClass().getSimpleName() + (lastKey == null ? ".last" : ".partial"),
         1);
     for (ScannedRow row : page.rows()) {
-      reads.add(
+      addRead(
           new ObservedRead(row.key(), row.writeVersion(), page.validFrom(), page.validThrough()));
     }
     if (request instanceof Request.Scan scan) {
@@ -201,6 +208,15 @@ public final class ProtocolObserver {
                   : scan.range().getPartThrough(lastKey, scan.isReverse()),
               page.validFrom(),
               page.validThrough()));
+      promises.addPromise(scans.getLast().range, page.validThrough());
+    }
+  }
+
+  private void addRead(ObservedRead read) {
+    reads.add(read);
+    // A row above the barrier is valid at its own version without a promise.
+    if (read.validThrough > read.writeVersion) {
+      promises.addPromise(read.key, read.validThrough, read.intentOwnerId);
     }
   }
 
