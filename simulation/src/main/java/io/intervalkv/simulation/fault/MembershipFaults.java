@@ -167,7 +167,8 @@ final class MembershipFaults {
                     other.equals(node)
                         || other.isLost()
                         || other.isRemoved()
-                        || other.isRecovered());
+                        // Such a node may receive replicas, and then restart on its other disk.
+                        || (other.isRecovered() && !other.hasSecondDisk()));
   }
 
   private void restartRemovedNode(SimulatedNode node) {
