@@ -9,6 +9,7 @@ import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -57,7 +58,14 @@ class TransferPhaseTest extends ScriptedClusterFixture {
 
   /** As above, but a read has been promised a later version, so the transaction must abort. */
   @ParameterizedTest
-  @CsvSource({"TIMELY, get", "TIMELY, getForUpdate", "TIMELY, scan", "LOST, get", "LATE, get"})
+  @CsvSource({
+    "TIMELY, get",
+    "TIMELY, getForUpdate",
+    "TIMELY, scan",
+    "TIMELY, enumerate",
+    "LOST, get",
+    "LATE, get"
+  })
   void keepsPromiseOfRead(Delivery delivery, String readKind) {
     FrameRule handovers =
         cluster
@@ -77,13 +85,17 @@ class TransferPhaseTest extends ScriptedClusterFixture {
         switch (readKind) {
           case "get" -> reader.getAsync(key);
           case "getForUpdate" -> reader.getForUpdateAsync(key);
+          case "enumerate" ->
+              other
+                  .pinSnapshotAsync(Duration.ofMinutes(1))
+                  .thenCompose(snapshot -> snapshot.visitRowsAsync(key.getNamespace(), 1, _ -> {}));
           default -> reader.scanAsync(ScanQuery.of(key));
         };
     cluster.waitForResult(read);
 
     if (delivery == Delivery.LATE) {
       handovers.releaseFrames();
-      cluster.getScheduler().advanceTime(SHORT_DELAY);
+      reelectLeader();
     } else {
       transferLeadership();
     }
@@ -213,6 +225,28 @@ class TransferPhaseTest extends ScriptedClusterFixture {
 
   private void transferLeadership() {
     var _ = source.drainLeaderships();
+    waitForSuccessor();
+  }
+
+  private void reelectLeader() {
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    FrameRule responses =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.target().equals(leader.getMachine())
+                        && frame.message() instanceof PeerFrame.RaftFrame);
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                !frame.source().equals(leader.getMachine())
+                    && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.shardId() == 1
+                    && raftFrame.message() instanceof RaftMessage.VoteRequest);
+    cluster.waitUntil("the leader to step down", () -> cluster.findLeader(1).isEmpty());
+    responses.remove();
     waitForSuccessor();
   }
 
