@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  *     a refusal fails the transaction
  * @param maxWaitMicros how long the request may queue for one key
  * @param queueDelayMicros the request queues as if its transaction had started this much later
+ * @param plainKeyCount how many of the last claimed keys the attempt is not known to write. See
+ *     {@link #getType}.
  */
 public record IntentClaim(
     long ownerId,
@@ -24,7 +26,8 @@ public record IntentClaim(
     ReadMode readMode,
     boolean isLongWait,
     int maxWaitMicros,
-    int queueDelayMicros)
+    int queueDelayMicros,
+    int plainKeyCount)
     implements Encodable {
   /**
    * A request that reads nothing gets an empty reply, and keeps its intents. Its client then reads
@@ -37,12 +40,42 @@ public record IntentClaim(
     NEVER
   }
 
+  /** How one key is claimed. */
+  public enum Type {
+    /** The attempt will write the key. */
+    EXCLUSIVE,
+    /** The attempt keeps writers off a key that it reads, together with other such attempts. */
+    SHARED,
+    /** The attempt may write the key. It waits briefly, and otherwise reads without the intent. */
+    TENTATIVE
+  }
+
   private static final ReadMode[] READ_MODES = ReadMode.values();
 
   public static final long NO_OWNER = 0;
 
   /** How often a client sends {@link Request.UpdateIntents} for renewed intents. */
   public static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Creates a claim whose keys are all {@link Type#EXCLUSIVE}. */
+  public IntentClaim(
+      long ownerId,
+      long startMicros,
+      boolean isRenewed,
+      ReadMode readMode,
+      boolean isLongWait,
+      int maxWaitMicros,
+      int queueDelayMicros) {
+    this(ownerId, startMicros, isRenewed, readMode, isLongWait, maxWaitMicros, queueDelayMicros, 0);
+  }
+
+  /** Returns the type for the key at {@code keyIndex}, which is below {@code claimedKeyCount}. */
+  public Type getType(int keyIndex, int claimedKeyCount) {
+    if (keyIndex < claimedKeyCount - plainKeyCount) {
+      return Type.EXCLUSIVE;
+    }
+    return isRenewed ? Type.SHARED : Type.TENTATIVE;
+  }
 
   @Override
   public void encode(BinaryWriter writer) {
@@ -53,6 +86,7 @@ public record IntentClaim(
     writer.writeBoolean(isLongWait);
     writer.writeVarLong(maxWaitMicros);
     writer.writeVarLong(queueDelayMicros);
+    writer.writeVarLong(plainKeyCount);
   }
 
   public static IntentClaim decode(BinaryReader reader) {
@@ -62,6 +96,7 @@ public record IntentClaim(
         reader.readBoolean(),
         reader.readEnum(READ_MODES),
         reader.readBoolean(),
+        reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt());
   }

@@ -75,8 +75,10 @@ class ShardDiagnosticsTest {
     TransactionTag tag = TransactionTag.of("holder");
     IntentClaim claim = shard.createClaim(false, 1000);
     shard.sendRequest(new Request.Read(0, Request.Read.LATEST, List.of(key), claim, 1, tag));
+    shard.isCommitting = false;
     ShardHarness.Call waiter = shard.readForUpdate(shard.createClaim(false, 1000), key);
     shard.sendRequest(new Request.UpdateIntents(claim.ownerId(), true));
+    shard.resumeCommitting();
 
     assertThat(waiter.blockersByPhase)
         .containsEntry(Phase.INTENT_WAIT, new Blocker(key, null, tag))

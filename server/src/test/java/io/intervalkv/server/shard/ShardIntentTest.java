@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
@@ -54,6 +55,20 @@ class ShardIntentTest {
         /* isLongWait= */ true,
         claim.maxWaitMicros(),
         queueDelayMicros);
+  }
+
+  /** Returns the claim of one plain key: a shared one if {@code isRenewed}, otherwise tentative. */
+  private IntentClaim createPlainClaim(boolean isRenewed) {
+    IntentClaim claim = createClaim();
+    return new IntentClaim(
+        claim.ownerId(),
+        claim.startMicros(),
+        isRenewed,
+        claim.readMode(),
+        /* isLongWait= */ false,
+        claim.maxWaitMicros(),
+        /* queueDelayMicros= */ 0,
+        /* plainKeyCount= */ 1);
   }
 
   private ParticipantState.Vote prepareUpdate(IntentClaim claim) {
@@ -366,5 +381,112 @@ class ShardIntentTest {
     shard.readForUpdate(createClaim(), key);
     shard.closeConnection();
     assertThat(shard.readForUpdate(createClaim(), key).reply).isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void readsWithoutTentativeIntentAfterBriefWaitOrBehindTwoWaiters() {
+    shard.readForUpdate(shard.createClaim(true, 1000), key);
+    Call firstRead = shard.readForUpdate(createPlainClaim(false), key);
+    shard.advanceMillis(5);
+    Call secondRead = shard.readForUpdate(createPlainClaim(false), key);
+    assertThat(shard.readForUpdate(createPlainClaim(false), key).getResult()).isNotNull();
+    shard.advanceMillis(9);
+    assertThat(firstRead.reply).isNull();
+    shard.advanceMillis(1);
+    assertThat(firstRead.getResult().writeVersion()).isZero();
+    assertThat(secondRead.reply).isNull();
+    shard.advanceMillis(5);
+    assertThat(secondRead.getResult().writeVersion()).isZero();
+  }
+
+  @Test
+  void keepsTentativeClaimOutOfQueueOfWriters() {
+    shard.readForUpdate(createClaim(), key);
+    shard.readForUpdate(createClaim(), key);
+    assertThat(shard.readForUpdate(createPlainClaim(false), key).reply).isNotNull();
+  }
+
+  @Test
+  void acceptsYoungerWriteAbovePromiseToTentativeOwner() {
+    long promisedVersion =
+        shard.readForUpdate(createPlainClaim(false), key).getResult().validThrough();
+    assertThat(prepareUpdate(createClaim()).lower()).isGreaterThan(promisedVersion);
+  }
+
+  @Test
+  void boundsVoteOfOwnerThatOnlyReadsKeyWithWaiter() {
+    IntentClaim reader = createPlainClaim(false);
+    IntentClaim writer = createClaim();
+    shard.readForUpdate(reader, key);
+    shard.readForUpdate(writer, key);
+    long upper =
+        shard
+            .sendPrepare(
+                shard.createHomeId(), 0, List.of(), reader, ShardHarness.createRead(key, 0))
+            .getVote()
+            .upper();
+    assertThat(upper).isLessThan(ParticipantState.Vote.UNBOUNDED);
+    assertThat(prepareUpdate(writer).lower()).isGreaterThan(upper);
+  }
+
+  @Test
+  void replicatesBarrierWhileReadWaitsForIntent() {
+    IntentClaim first = createClaim();
+    IntentClaim second = createClaim();
+    shard.readForUpdate(first, key);
+    Call secondRead = shard.readForUpdate(second, key);
+    shard.isCommitting = false;
+    Call thirdRead = shard.readForUpdate(createClaim(), key);
+    releaseIntents(first);
+    assertThat(secondRead.reply).isNotNull();
+    releaseIntents(second);
+    assertThat(thirdRead.reply).as("read without a committed barrier").isNull();
+    shard.changeLeader();
+    assertThat(prepareUpdate(createClaim()).lower())
+        .isGreaterThan(secondRead.getResult().validThrough());
+  }
+
+  @Test
+  void readsAddThatWasAcknowledgedBeforeItsWaitAndDecidedDuringIt() {
+    shard.commitWrite(key, TaggedValues.encodeCounter(0));
+    AttemptId id = shard.createHomeId();
+    long version =
+        shard.sendPrepare(id, new KeyAccess(key, new CounterAdd(1, 0, 9))).getVote().lower() + 5000;
+    IntentClaim first = changeReadMode(createClaim(), ReadMode.NEVER);
+    shard.readForUpdate(first, key);
+    Call read = shard.readForUpdate(createClaim(), key);
+    shard.isCommitting = false;
+    shard.sendDecision(id, new Committed(version));
+    releaseIntents(first);
+    shard.resumeCommitting();
+    assertThat(read.getResult().value()).isEqualTo(TaggedValues.encodeCounter(1));
+  }
+
+  @Test
+  void passesSharedIntentToWriterAfterItsLastReader() {
+    IntentClaim firstReader = createPlainClaim(true);
+    shard.readForUpdate(firstReader, key);
+    Call writerRead = shard.readForUpdate(createClaim(), key);
+    IntentClaim secondReader = createPlainClaim(true);
+    assertThat(shard.readForUpdate(secondReader, key).reply).isNotNull();
+    releaseIntents(firstReader);
+    shard.advanceMillis(100);
+    assertThat(writerRead.reply).isNull();
+    releaseIntents(secondReader);
+    assertThat(writerRead.getResult().writeVersion()).isZero();
+  }
+
+  @Test
+  void addsNoReaderToSharedIntentWhileWriterStarves() {
+    IntentClaim firstReader = createPlainClaim(true);
+    shard.readForUpdate(firstReader, key);
+    Call writerRead = shard.readForUpdate(createLongClaim(0), key);
+    shard.advanceMillis(200);
+    shard.sendRequest(new Request.UpdateIntents(firstReader.ownerId(), false));
+    shard.advanceMillis(100);
+    Call lateRead = shard.readForUpdate(createPlainClaim(true), key);
+    releaseIntents(firstReader);
+    assertThat(writerRead.getResult().writeVersion()).isZero();
+    assertThat(lateRead.reply).isNull();
   }
 }

@@ -18,6 +18,9 @@ public class IntentLease {
   /** The reads that have their intents, but wait for a barrier or for an earlier writer. */
   private int activeReadCount;
 
+  /** Whether all its claims were tentative, so that the owner may write none of their keys. */
+  private boolean isTentative = true;
+
   protected IntentLease(long ownerId, long startMicros) {
     this.ownerId = ownerId;
     this.startMicros = startMicros;
@@ -48,6 +51,15 @@ public class IntentLease {
     expiryNanos = nowNanos + durationNanos;
   }
 
+  public boolean isTentative() {
+    return isTentative;
+  }
+
+  /** Records a claim that is not tentative. */
+  public void markDefinite() {
+    isTentative = false;
+  }
+
   public void startRead() {
     activeReadCount++;
   }
@@ -71,7 +83,8 @@ public class IntentLease {
 
   /** Returns whether a validation has to respect this owner's intents. */
   boolean precedes(Request.Prepare request, EventLoop eventLoop) {
-    return ownerId != request.intentOwnerId()
+    return !isTentative
+        && ownerId != request.intentOwnerId()
         && startMicros <= request.startMicros()
         && !isExpired(eventLoop.getMonotonicNanos());
   }

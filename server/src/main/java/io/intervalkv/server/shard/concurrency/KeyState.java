@@ -32,6 +32,7 @@ public final class KeyState extends CachedRow {
   private @Nullable CounterEscrow escrow;
   private @Nullable WaitQueue queue;
   private @Nullable IntentLease intentLease;
+  private boolean hasIntentWaiters;
 
   KeyState(Key key, long readVersion) {
     super(key);
@@ -175,6 +176,14 @@ public final class KeyState extends CachedRow {
   public void setIntentLease(@Nullable IntentLease lease) {
     intentLease = lease;
     foreignReadVersion = readVersion;
+  }
+
+  public boolean hasIntentWaiters() {
+    return hasIntentWaiters;
+  }
+
+  public void setHasIntentWaiters(boolean hasWaiters) {
+    hasIntentWaiters = hasWaiters;
   }
 
   void addReader(KeyHolder reader) {

@@ -243,11 +243,13 @@ public final class Validator {
       }
     }
 
+    /** Returns whether another attempt has the intent, or waits for it. */
     private boolean isClaimedByOther(KeyState state) {
       IntentLease lease = state.getIntentLease();
-      return lease != null
-          && lease.getOwnerId() != request.intentOwnerId()
-          && !lease.isExpired(eventLoop.getMonotonicNanos());
+      return state.hasIntentWaiters()
+          || (lease != null
+              && lease.getOwnerId() != request.intentOwnerId()
+              && !lease.isExpired(eventLoop.getMonotonicNanos()));
     }
 
     private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {

@@ -19,6 +19,11 @@ final class IntentQueue {
   /** The sustained hold time needs about 70 slow handovers to grow from 1 ms to 75 ms. */
   private static final int MAX_GROWTH_DIVISOR = 16;
 
+  private static final int MAX_TENTATIVE_WAITER_COUNT = 2;
+
+  /** Readers stop passing a long wait once it has used this fraction of its time. */
+  private static final int STARVATION_DIVISOR = 4;
+
   /** A read that acquires the intents of its keys one after the other, and has had to queue. */
   static final class Acquisition {
     final Request.Read request;
@@ -44,6 +49,12 @@ final class IntentQueue {
     /** Whether it got an intent from a queue while the key had an undecided writer. */
     boolean isBehindWriter;
 
+    /** Logged when the request first queued; null unless it reads the latest rows. */
+    @Nullable ReadBarrier barrier;
+
+    /** When the request stops waiting for any of its tentative intents. */
+    long tentativeDeadlineNanos;
+
     Acquisition(
         Request.Read request,
         Responder responder,
@@ -57,6 +68,19 @@ final class IntentQueue {
       this.maxWaitNanos = TimeUnit.MICROSECONDS.toNanos(claim.maxWaitMicros());
       this.orderMicros = owner.getStartMicros() + claim.queueDelayMicros();
       this.firstStateIndex = firstStateIndex;
+    }
+
+    IntentClaim.Type getType() {
+      return claim.getType(keyIndex, request.claimedKeyCount());
+    }
+
+    boolean isTentative() {
+      return getType() == IntentClaim.Type.TENTATIVE;
+    }
+
+    /** Returns when the request leaves its queue, if it may be late by {@code graceNanos}. */
+    long getDeadlineNanos(long graceNanos) {
+      return isTentative() ? tentativeDeadlineNanos : queuedAtNanos + maxWaitNanos + graceNanos;
     }
 
     boolean shouldRead() {
@@ -82,6 +106,24 @@ final class IntentQueue {
   IntentQueue(long nowNanos, long initialHoldNanos) {
     this.grantNanos = nowNanos;
     this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
+  }
+
+  /** Returns whether a tentative claim is likely to get its turn before its deadline. */
+  boolean admitsTentativeWaiter() {
+    return waiters.size() < MAX_TENTATIVE_WAITER_COUNT
+        && waiters.stream().allMatch(Acquisition::isTentative);
+  }
+
+  /**
+   * Returns whether {@code reader} could make an older transaction fail if it shared the intent.
+   */
+  boolean hasStarvingWaiter(IntentLease reader, long nowNanos) {
+    return waiters.stream()
+        .anyMatch(
+            waiter ->
+                waiter.claim.isLongWait()
+                    && waiter.owner.getStartMicros() < reader.getStartMicros()
+                    && nowNanos - waiter.queuedAtNanos > waiter.maxWaitNanos / STARVATION_DIVISOR);
   }
 
   /** Returns the index at which {@code acquisition} would queue. */
@@ -113,12 +155,16 @@ final class IntentQueue {
 
   /**
    * Returns the first waiter that is older than {@code holder} and may be in a deadlock with it, or
-   * null. A transaction with a long wait holds no intent.
+   * null. A transaction with a long wait holds no intent, and a tentative claim stops waiting by
+   * itself. Only a renewed claim takes over a shared intent: the refusal of another costs less than
+   * the aborts of the readers.
    */
-  @Nullable Acquisition findOlderIntentHolder(IntentLease holder) {
+  @Nullable Acquisition findOlderIntentHolder(IntentLease holder, boolean isShared) {
     for (Acquisition waiter : waiters) {
       if (waiter.owner.getStartMicros() < holder.getStartMicros()
           && !waiter.claim.isLongWait()
+          && !waiter.isTentative()
+          && (!isShared || waiter.claim.isRenewed())
           && !waiter.owner.isReleased) {
         return waiter;
       }
@@ -126,9 +172,9 @@ final class IntentQueue {
     return null;
   }
 
-  /** The refusal of a long wait fails a transaction, so its estimate is the optimistic one. */
-  long estimateWaitNanos(int turnCount, boolean isLongWait) {
-    return (turnCount + 1) * (isLongWait ? sustainedHoldNanos : holdNanos);
+  /** The refusal of a long wait fails a transaction, so that needs the optimistic estimate. */
+  long estimateWaitNanos(int turnCount, boolean isOptimistic) {
+    return (turnCount + 1) * (isOptimistic ? sustainedHoldNanos : holdNanos);
   }
 
   void setHoldTimes(long newHoldNanos, long newSustainedHoldNanos) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Write intents: advisory, expiring claims that make transactions take turns on a key instead of
@@ -71,6 +72,7 @@ final class IntentTable {
   /** Has no empty queue. Each waiter pins the state of its key. */
   private final Map<Key, IntentQueue> queues = new HashMap<>();
 
+  private final SharedIntents sharedIntents = new SharedIntents();
   private boolean isSweepScheduled;
 
   IntentTable(
@@ -95,16 +97,22 @@ final class IntentTable {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     owner.setTag(request.tag());
     int firstStateIndex = owner.getStateCount();
-    int keyIndex = acquireFreeIntents(owner, request, 0);
+    int keyIndex = acquireFreeIntents(owner, request, claim, 0);
     if (keyIndex == ALL_ACQUIRED) {
-      serveRead(request, owner, claim.readMode() != IntentClaim.ReadMode.NEVER, responder);
-    } else {
-      joinQueue(new Acquisition(request, responder, owner, claim, firstStateIndex), keyIndex);
+      serveRead(request, owner, claim.readMode() != IntentClaim.ReadMode.NEVER, responder, null);
+      return;
     }
+    Acquisition acquisition = new Acquisition(request, responder, owner, claim, firstStateIndex);
+    acquisition.tentativeDeadlineNanos = term.getMonotonicNanos() + getBaseLeaseNanos() / 2;
+    if (request.atVersion() == Request.Read.LATEST && acquisition.shouldRead()) {
+      acquisition.barrier = reads.logBarrier(request);
+    }
+    joinQueue(acquisition, keyIndex);
   }
 
   void claimRange(ScanRange range, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
+    owner.markDefinite();
     if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
       owner.ranges = SmallLists.appendElement(owner.ranges, range);
       ranges.addIntent(owner, range);
@@ -170,10 +178,16 @@ final class IntentTable {
   }
 
   private void continueAcquisition(Acquisition acquisition) {
-    int keyIndex = acquireFreeIntents(acquisition.owner, acquisition.request, acquisition.keyIndex);
+    int keyIndex =
+        acquireFreeIntents(
+            acquisition.owner, acquisition.request, acquisition.claim, acquisition.keyIndex);
     if (keyIndex == ALL_ACQUIRED) {
       serveRead(
-          acquisition.request, acquisition.owner, acquisition.shouldRead(), acquisition.responder);
+          acquisition.request,
+          acquisition.owner,
+          acquisition.shouldRead(),
+          acquisition.responder,
+          acquisition.barrier);
     } else {
       joinQueue(acquisition, keyIndex);
     }
@@ -184,33 +198,59 @@ final class IntentTable {
    *
    * @return the index of the first key for which the request must queue, or {@link #ALL_ACQUIRED}
    */
-  private int acquireFreeIntents(IntentOwner owner, Request.Read request, int startIndex) {
+  private int acquireFreeIntents(
+      IntentOwner owner, Request.Read request, IntentClaim claim, int startIndex) {
     for (int index = startIndex; index < request.claimedKeyCount() && !owner.isReleased; index++) {
-      KeyState state = keys.pinState(request.keys().get(index));
+      Key key = request.keys().get(index);
+      IntentClaim.Type type = claim.getType(index, request.claimedKeyCount());
+      KeyState state = keys.pinState(key);
       IntentLease holder = state.getIntentLease();
-      boolean isAvailable =
-          !queues.containsKey(state.getKey())
-              && (holder == null || holder.isExpired(term.getMonotonicNanos()));
-      if (!isAvailable && !owner.equals(holder)) {
-        keys.unpinState(state);
+      IntentQueue queue = findQueue(state);
+      if (owner.equals(holder)
+          || (queue == null && (holder == null || holder.isExpired(term.getMonotonicNanos())))) {
+        grantIntent(owner, state, type);
+        continue;
+      }
+      keys.unpinState(state);
+      if (type == IntentClaim.Type.SHARED
+          && sharedIntents.isShared(key)
+          && (queue == null || !queue.hasStarvingWaiter(owner, term.getMonotonicNanos()))) {
+        loopContext.countEvent("shared_intents");
+        sharedIntents.addReader(key, owner);
+      } else if (type != IntentClaim.Type.TENTATIVE
+          || queue == null
+          || queue.admitsTentativeWaiter()) {
         return index;
       }
-      grantIntent(owner, state);
     }
     return ALL_ACQUIRED;
   }
 
+  private @Nullable IntentQueue findQueue(KeyState state) {
+    return state.hasIntentWaiters() ? queues.get(state.getKey()) : null;
+  }
+
   private void serveRead(
-      Request.Read request, IntentOwner owner, boolean shouldRead, Responder responder) {
-    if (shouldRead) {
+      Request.Read request,
+      IntentOwner owner,
+      boolean shouldRead,
+      Responder responder,
+      @Nullable ReadBarrier barrier) {
+    if (!shouldRead) {
+      responder.sendReply(new Reply.ReadReply(List.of()));
+    } else if (barrier == null) {
       reads.readKeys(request, owner, responder);
     } else {
-      responder.sendReply(new Reply.ReadReply(List.of()));
+      reads.readKeysAfterWait(request, owner, responder, barrier);
     }
   }
 
   /** Takes over one pin of {@code state}. */
-  private void grantIntent(IntentOwner owner, KeyState state) {
+  private void grantIntent(IntentOwner owner, KeyState state, IntentClaim.Type type) {
+    if (type != IntentClaim.Type.TENTATIVE) {
+      owner.markDefinite();
+    }
+    sharedIntents.setShared(state.getKey(), type == IntentClaim.Type.SHARED);
     if (owner.equals(state.getIntentLease())) {
       keys.unpinState(state);
       return;
@@ -230,10 +270,14 @@ final class IntentTable {
     IntentQueue queue = getOrCreateQueue(state.getKey());
     int position = queue.findPosition(acquisition);
     int turnCount = queue.countTurns(position);
-    long waitNanos = queue.estimateWaitNanos(turnCount, acquisition.claim.isLongWait());
+    // A refusal would expose all reads of a renewed claim's attempt to writers.
+    long waitNanos =
+        queue.estimateWaitNanos(
+            turnCount, acquisition.claim.isLongWait() || acquisition.claim.isRenewed());
     // A client repeats all its reads after a grant elsewhere, which adds no turn to this queue.
     boolean isTooSlow =
-        (waitNanos > acquisition.maxWaitNanos || turnCount >= MAX_TURN_COUNT)
+        ((waitNanos > acquisition.maxWaitNanos && !acquisition.isTentative())
+                || turnCount >= MAX_TURN_COUNT)
             && !queue.hasWaiter(acquisition.owner, position);
     if (isTooSlow || queue.waiters.size() >= MAX_QUEUE_LENGTH) {
       refuseAcquisition(acquisition, state, waitNanos);
@@ -256,6 +300,7 @@ final class IntentTable {
   private void addWaiter(Acquisition acquisition, KeyState state, IntentQueue queue) {
     int position = queue.findPosition(acquisition);
     queues.put(state.getKey(), queue);
+    state.setHasIntentWaiters(true);
     acquisition.queuedAtNanos = term.getMonotonicNanos();
     IntentLease holder = state.getIntentLease();
     acquisition.blocker =
@@ -269,13 +314,23 @@ final class IntentTable {
       refuseAcquisition(
           last, state, queue.estimateWaitNanos(MAX_TURN_COUNT, last.claim.isLongWait()));
     }
-    if (position == 0) {
+    if (position == 0 || acquisition.isTentative()) {
       scheduleQueue(state, queue, 0);
     }
   }
 
-  /** Releases one pin of {@code state}, and the intents that the request has acquired. */
+  /**
+   * Releases one pin of {@code state}, and the intents that the request has acquired. A tentative
+   * claim instead continues with its next key.
+   */
   private void refuseAcquisition(Acquisition acquisition, KeyState state, long waitNanos) {
+    if (acquisition.isTentative()) {
+      loopContext.countEvent("tentative_wait_timeouts");
+      acquisition.keyIndex++;
+      continueAcquisition(acquisition);
+      keys.unpinState(state);
+      return;
+    }
     loopContext.countEvent("keys_overloaded");
     acquisition.responder.sendReply(
         new Reply.KeyOverloaded(
@@ -300,7 +355,7 @@ final class IntentTable {
         queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
     if (first != null && computeDueNanos(state, queue, nowNanos) <= nowNanos) {
       queue.recordGrant(nowNanos);
-      grantIntent(first.owner, keys.pinState(state.getKey()));
+      grantIntent(first.owner, keys.pinState(state.getKey()), first.getType());
     }
     // Older transactions and slow holders can make a wait longer than its estimate.
     long graceNanos = getBaseLeaseNanos();
@@ -308,12 +363,16 @@ final class IntentTable {
         waiter ->
             (waiter.owner.isReleased
                     || waiter.owner.equals(state.getIntentLease())
-                    || nowNanos > waiter.queuedAtNanos + waiter.maxWaitNanos + graceNanos)
+                    || nowNanos >= waiter.getDeadlineNanos(graceNanos))
                 && removedWaiters.add(waiter));
     if (queue.waiters.isEmpty()) {
       queues.remove(state.getKey());
+      state.setHasIntentWaiters(false);
     } else {
       long dueNanos = computeDueNanos(state, queue, nowNanos);
+      for (Acquisition waiter : queue.waiters) {
+        dueNanos = Math.min(dueNanos, waiter.getDeadlineNanos(graceNanos));
+      }
       scheduleQueue(state, queue, Math.clamp(dueNanos - nowNanos, 0, graceNanos));
     }
     for (Acquisition waiter : removedWaiters) {
@@ -336,7 +395,8 @@ final class IntentTable {
       return nowNanos;
     }
     long expiryNanos = holder.computeExpiryNanos(nowNanos);
-    Acquisition waiter = queue.findOlderIntentHolder(holder);
+    Acquisition waiter =
+        queue.findOlderIntentHolder(holder, sharedIntents.isShared(state.getKey()));
     if (waiter == null) {
       return expiryNanos;
     }
@@ -360,8 +420,12 @@ final class IntentTable {
       KeyState state = owner.removeLastState();
       if (owner.equals(state.getIntentLease())) {
         state.setIntentLease(null);
+        IntentOwner reader = sharedIntents.pollReader(state.getKey());
+        if (reader != null) {
+          grantIntent(reader, keys.pinState(state.getKey()), IntentClaim.Type.SHARED);
+        }
         state.wakeWaiters();
-        IntentQueue queue = queues.get(state.getKey());
+        IntentQueue queue = findQueue(state);
         if (queue != null) {
           scheduleQueue(state, queue, 0);
         }

@@ -73,6 +73,7 @@ final class LeaderStateTransfer {
   }
 
   private static LeaderState.Intents exportOwner(IntentOwner owner) {
+    List<Key> claimedKeys = owner.listClaimedKeys();
     return new LeaderState.Intents(
         new IntentClaim(
             owner.getOwnerId(),
@@ -81,8 +82,9 @@ final class LeaderStateTransfer {
             IntentClaim.ReadMode.NEVER,
             false,
             0,
-            0),
-        owner.listClaimedKeys(),
+            0,
+            owner.isTentative() || owner.isRenewed ? claimedKeys.size() : 0),
+        claimedKeys,
         owner.ranges);
   }
 
@@ -92,7 +94,7 @@ final class LeaderStateTransfer {
         queue.estimateWaitNanos(0, false),
         queue.estimateWaitNanos(0, true),
         queue.waiters.stream()
-            .filter(waiter -> !waiter.owner.isReleased)
+            .filter(waiter -> !waiter.owner.isReleased && !waiter.isTentative())
             .map(waiter -> removeRead(waiter.claim))
             .distinct()
             .toList());

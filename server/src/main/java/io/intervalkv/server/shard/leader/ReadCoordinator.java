@@ -41,7 +41,11 @@ final class ReadCoordinator {
 
   /** Returns whether a committed entry binds all later leaders to a promise of {@code version}. */
   boolean isCovered(long version) {
-    return version <= stateMachine.getMaxVersion();
+    return version <= getCoveredVersion();
+  }
+
+  long getCoveredVersion() {
+    return stateMachine.getMaxVersion();
   }
 
   /** The commit of the barrier proves leadership, and binds later leaders to the promise. */

@@ -61,10 +61,25 @@ abstract class ReadOperation implements Runnable {
   }
 
   final void startRound() {
+    runRound(null);
+  }
+
+  /** Starts a latest read that has logged {@code barrier} at its arrival, and then waited. */
+  final void startAfterWait(ReadBarrier barrier) {
+    // Writers that the read would have awaited at its arrival may have been decided since.
+    maxAwaitedCommitVersion = coordinator.selectVersion(0, Request.Read.LATEST);
+    version = Math.max(barrier.version(), coordinator.getCoveredVersion());
+    runRound(barrier);
+  }
+
+  private void runRound(@Nullable ReadBarrier loggedBarrier) {
     pendingStepCount = 1;
     isStarting = true;
     promiseVersion();
-    if ((isLatest && isFirstRound) || !coordinator.isCovered(version)) {
+    if (loggedBarrier != null) {
+      pendingStepCount++;
+      loggedBarrier.batch().runAfterApplied(this);
+    } else if ((isLatest && isFirstRound) || !coordinator.isCovered(version)) {
       pendingStepCount++;
       coordinator.waitForBarrier(version, this);
     }

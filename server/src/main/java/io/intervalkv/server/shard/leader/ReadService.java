@@ -47,10 +47,29 @@ final class ReadService {
    * read.
    */
   void readKeys(Request.Read request, @Nullable IntentLease intentLease, Responder responder) {
+    createRead(request, intentLease, responder).startRound();
+  }
+
+  /** Logs the barrier of a latest read that has to wait before {@link #readKeysAfterWait}. */
+  ReadBarrier logBarrier(Request.Read request) {
+    long version = bounds.computeFreshVersion(request.sessionVersion());
+    CommandLog.Batch batch = bounds.logBarrier(version);
+    // Only a batch with a callback starts a replication round at once.
+    batch.runAfterApplied(() -> {});
+    return new ReadBarrier(version, batch);
+  }
+
+  void readKeysAfterWait(
+      Request.Read request, IntentLease intentLease, Responder responder, ReadBarrier barrier) {
+    createRead(request, intentLease, responder).startAfterWait(barrier);
+  }
+
+  private PointRead createRead(
+      Request.Read request, @Nullable IntentLease intentLease, Responder responder) {
     if (intentLease != null) {
       intentLease.startRead();
     }
-    new PointRead(coordinator, term, store, keys, request, responder, intentLease).startRound();
+    return new PointRead(coordinator, term, store, keys, request, responder, intentLease);
   }
 
   void scanRange(Request.Scan request, Responder responder) {
