@@ -18,11 +18,12 @@ public record ReadResult(
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeNullableBytes(value);
-    encodeVersions(writer);
+    encodeVersions(writer, writeVersion, validFrom, validThrough);
   }
 
   /** Writes what follows the value. */
-  public void encodeVersions(BinaryWriter writer) {
+  public static void encodeVersions(
+      BinaryWriter writer, long writeVersion, long validFrom, long validThrough) {
     writer.writeLong(writeVersion);
     writer.writeVarLong(validFrom - writeVersion);
     writer.writeLong(validThrough);

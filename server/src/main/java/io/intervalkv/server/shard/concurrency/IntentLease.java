@@ -2,7 +2,6 @@ package io.intervalkv.server.shard.concurrency;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.TransactionTag;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 
 /** The identity, the priority and the expiry that all intents of one attempt on one shard share. */
@@ -82,10 +81,10 @@ public class IntentLease {
   }
 
   /** Returns whether a validation has to respect this owner's intents. */
-  boolean precedes(Request.Prepare request, EventLoop eventLoop) {
+  boolean precedes(long otherOwnerId, long otherStartMicros, EventLoop eventLoop) {
     return !isTentative
-        && ownerId != request.intentOwnerId()
-        && startMicros <= request.startMicros()
+        && ownerId != otherOwnerId
+        && startMicros <= otherStartMicros
         && !isExpired(eventLoop.getMonotonicNanos());
   }
 

@@ -19,6 +19,7 @@ import io.intervalkv.storage.state.ShardState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Validator {
   private final KeyTable keys;
   private final RangeTable ranges;
   private final EffectiveRoundTrip roundTrip;
+  private final Pass pass = new Pass();
 
   public Validator(
       LoopContext loopContext,
@@ -107,7 +109,9 @@ public final class Validator {
     for (KeyState state : validation.states) {
       keys.unpinState(state);
     }
-    validation.scanChecks.forEach(ScanCheck::close);
+    for (int index = 0; index < validation.scanChecks.size(); index++) {
+      validation.scanChecks.get(index).close();
+    }
   }
 
   /**
@@ -135,14 +139,15 @@ public final class Validator {
   }
 
   /**
-   * Evaluates the loaded {@code validation}.
+   * Evaluates the loaded {@code validation}. The result is valid until the next call.
    *
    * @param minVersion the vote must start above this version
    */
   public Pass runPass(Validation validation, long minVersion, boolean isTimedOut) {
-    Pass pass = new Pass(validation, isTimedOut);
+    pass.resetState(validation, isTimedOut);
     pass.requireAbove(minVersion);
-    pass.checkAccesses();
+    pass.checkAccesses(validation);
+    pass.candidate = null;
     return pass;
   }
 
@@ -151,16 +156,19 @@ public final class Validator {
    * the interval of versions at which the shard can commit the request.
    */
   public final class Pass {
-    private final Validation validation;
-    private final Request.Prepare request;
+    /** Null after the evaluation, so that the request's values can be collected. */
+    private WaitQueue.@Nullable Waiter candidate;
+
+    private long intentOwnerId;
+    private long startMicros;
 
     /**
      * After the timeout, a read goes below the undecided writers, and anything else is rejected.
      */
-    private final boolean isTimedOut;
+    private boolean isTimedOut;
 
     private long lower;
-    private long upper = Vote.UNBOUNDED;
+    private long upper;
     private @Nullable Key upperKey;
 
     /** Whether the request only reads a key that another transaction is about to write. */
@@ -169,13 +177,23 @@ public final class Validator {
     private @Nullable Aborted rejection;
     private @Nullable WaitReason waitReason;
 
-    private Pass(Validation validation, boolean isTimedOut) {
-      this.validation = validation;
-      this.request = validation.getRequest();
-      this.isTimedOut = isTimedOut;
+    private Pass() {}
+
+    private void resetState(Validation validation, boolean hasTimedOut) {
+      candidate = validation;
+      intentOwnerId = validation.getRequest().intentOwnerId();
+      startMicros = validation.getRequest().startMicros();
+      isTimedOut = hasTimedOut;
+      lower = 0;
+      upper = Vote.UNBOUNDED;
+      upperKey = null;
+      readsClaimedKey = false;
+      rejection = null;
+      waitReason = null;
     }
 
-    private void checkAccesses() {
+    private void checkAccesses(Validation validation) {
+      Request.Prepare request = validation.getRequest();
       requireAbove(Math.max(request.sessionVersion(), bounds.getVoteFloorVersion()));
       for (int index = 0; index < validation.states.length; index++) {
         KeyAccess access = request.accesses().get(index);
@@ -188,8 +206,8 @@ public final class Validator {
           checkModification(state, access, mode);
         }
       }
-      for (ScanCheck check : validation.scanChecks) {
-        checkScan(check);
+      for (int index = 0; index < validation.scanChecks.size(); index++) {
+        checkScan(validation.scanChecks.get(index));
       }
       if (lower > upper) {
         recordRejection(AbortReason.STALE_READ, upperKey);
@@ -248,18 +266,17 @@ public final class Validator {
       IntentLease lease = state.getIntentLease();
       return state.hasIntentWaiters()
           || (lease != null
-              && lease.getOwnerId() != request.intentOwnerId()
+              && lease.getOwnerId() != intentOwnerId
               && !lease.isExpired(eventLoop.getMonotonicNanos()));
     }
 
     private void checkModification(KeyState state, KeyAccess access, AccessMode mode) {
-      requireAbove(
-          Math.max(state.getWriteVersion(), state.getMaxReaderVersion(request.intentOwnerId())));
+      requireAbove(Math.max(state.getWriteVersion(), state.getMaxReaderVersion(intentOwnerId)));
       requireAbove(Math.max(ranges.getReadVersion(state.getKey()), bounds.getShardReadVersion()));
       KeyHolder holder = state.findConflictingHolder(mode);
       waitIfContended(state, mode, holder);
       IntentLease lease = state.getIntentLease();
-      if (lease != null && lease.precedes(request, eventLoop)) {
+      if (lease != null && lease.precedes(intentOwnerId, startMicros, eventLoop)) {
         if (access.isRead()) {
           // The owner is about to overwrite what this transaction has read.
           recordRejection(AbortReason.WRITE_CONFLICT, state.getKey());
@@ -296,7 +313,7 @@ public final class Validator {
 
       boolean isClaimed =
           partition.intents.findOwners(key).stream()
-              .anyMatch(lease -> lease.precedes(request, eventLoop));
+              .anyMatch(lease -> lease.precedes(intentOwnerId, startMicros, eventLoop));
       if (isClaimed
           || hasEarlierWaiter(
               partition.queue, waiter -> waiter.range() != null && waiter.range().contains(key))) {
@@ -338,7 +355,8 @@ public final class Validator {
 
     /** Keeps queues first-in first-out, so that a stream of sharing accesses starves no other. */
     private boolean hasEarlierWaiter(WaitQueue queue, Predicate<WaitReason> isConflicting) {
-      return !isTimedOut && queue.hasEarlierWaiter(validation, isConflicting);
+      return !isTimedOut
+          && queue.hasEarlierWaiter(Objects.requireNonNull(candidate), isConflicting);
     }
 
     private void waitForKey(KeyState state, AccessMode mode, @Nullable KeyHolder holder) {

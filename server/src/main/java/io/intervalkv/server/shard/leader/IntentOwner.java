@@ -2,7 +2,6 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
-import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyState;
 import java.util.ArrayList;
@@ -21,6 +20,9 @@ final class IntentOwner extends IntentLease {
 
   private @Nullable List<KeyState> laterStates;
 
+  /** The boxed owner id, by which the table finds this object. */
+  final Long tableKey;
+
   List<ScanRange> ranges = List.of();
   long connectionId;
 
@@ -30,8 +32,9 @@ final class IntentOwner extends IntentLease {
   boolean isRenewed;
   boolean isReleased;
 
-  IntentOwner(IntentClaim claim) {
-    super(claim.ownerId(), claim.startMicros());
+  IntentOwner(Long ownerId, long startMicros) {
+    super(ownerId, startMicros);
+    this.tableKey = ownerId;
   }
 
   int getStateCount() {

@@ -160,10 +160,11 @@ final class IntentTable {
   }
 
   private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
-    IntentOwner owner = owners.getValue(claim.ownerId());
+    Long ownerId = claim.ownerId();
+    IntentOwner owner = owners.getValue(ownerId);
     if (owner == null) {
-      owner = new IntentOwner(claim);
-      owners.addEntry(claim.ownerId(), owner);
+      owner = new IntentOwner(ownerId, claim.startMicros());
+      owners.addEntry(ownerId, owner);
     }
     owner.connectionId = responder.getConnectionId();
     owner.isRenewed = claim.isRenewed();
@@ -407,7 +408,7 @@ final class IntentTable {
   }
 
   private void releaseOwner(IntentOwner owner) {
-    owners.removeEntry(owner.getOwnerId());
+    owners.removeEntry(owner.tableKey);
     owner.isReleased = true;
     releaseKeys(owner, 0);
     for (int index = 0; index < owner.ranges.size(); index++) {

@@ -129,7 +129,13 @@ final class PointRead extends ReadOperation implements Encodable {
     Reply.ReadReply.encodeHeader(writer, states.length);
     for (KeyState state : states) {
       keys.getCache().encodeValue(state, writer);
-      createResult(state.toStoredRow()).encodeVersions(writer);
+      long version = state.getVersion();
+      boolean isAbsent = state.isAbsent();
+      ReadResult.encodeVersions(
+          writer,
+          getWriteVersion(version, isAbsent),
+          getValidFrom(version, isAbsent),
+          getValidThrough(version));
     }
   }
 
@@ -193,15 +199,25 @@ final class PointRead extends ReadOperation implements Encodable {
   }
 
   private ReadResult createResult(StoredRow row) {
-    // A collectable tombstone gives the same result as after its deletion.
-    boolean isCollectable = row.isAbsent() && row.version() <= coordinator.getGcVersion();
-    long writeVersion = isCollectable ? 0 : row.version();
-    // A row above the barrier is valid at its own version, whatever follows it.
     return new ReadResult(
         row.value(),
-        writeVersion,
-        isCollectable ? coordinator.getGcVersion() : writeVersion,
-        Math.max(writeVersion, getVersion()));
+        getWriteVersion(row.version(), row.isAbsent()),
+        getValidFrom(row.version(), row.isAbsent()),
+        getValidThrough(row.version()));
+  }
+
+  /** A collectable tombstone gives the same result as after its deletion. */
+  private long getWriteVersion(long rowVersion, boolean isAbsent) {
+    return isAbsent && rowVersion <= coordinator.getGcVersion() ? 0 : rowVersion;
+  }
+
+  private long getValidFrom(long rowVersion, boolean isAbsent) {
+    return isAbsent ? Math.max(rowVersion, coordinator.getGcVersion()) : rowVersion;
+  }
+
+  /** A row above the barrier is valid at its own version, whatever follows it. */
+  private long getValidThrough(long rowVersion) {
+    return Math.max(rowVersion, getVersion());
   }
 
   /** Replaces the rows that memory cannot supply: superseded ones, and those with large values. */
