@@ -210,12 +210,17 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void keepsLeadersIfAllDisksAreSlow() {
-    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLeadersIfAllDisksAreSlow(boolean hasProductionLeadership) {
+    ClusterConfiguration configuration =
+        hasProductionLeadership
+            ? ClusterConfiguration.DEFAULT.withProductionLeadership()
+            : ClusterConfiguration.DEFAULT;
+    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP, configuration.tuning());
     long electionCount = run.getElectionCount();
     run.cluster.getNodes().forEach(node -> injectFault(run.cluster, node, Fault.SLOW_DISK));
-    run.advanceTime(Duration.ofSeconds(20));
+    assertThat(run.measureMaxLatencyMillis(Duration.ofSeconds(20))).isLessThan(4000);
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
   }
 

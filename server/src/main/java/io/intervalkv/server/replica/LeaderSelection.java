@@ -22,12 +22,13 @@ final class LeaderSelection {
    * Returns one of {@code candidateIds}.
    *
    * @param candidateIds the present leader, and then the replicas that could take over
+   * @param isTransferExpensive whether better health alone is no reason for a transfer
    */
   static int selectLeader(
       ClusterMap map,
       ShardInfo shard,
       List<Integer> candidateIds,
-      boolean isSendingSnapshot,
+      boolean isTransferExpensive,
       IntFunction<NodeHealth> healthByEndpoint,
       FailureDetectionSettings.Leadership settings) {
     int leaderId = candidateIds.getFirst();
@@ -47,9 +48,7 @@ final class LeaderSelection {
     if (!isConcentrated && candidateIds.contains(preferredId)) {
       return preferredId;
     }
-    // A new leader would start the copy of a replica again.
-    boolean isCopying = isSendingSnapshot || shard.move() != null;
-    return (isConcentrated && !isCopying) || rankOrder.compare(bestId, leaderId) < 0
+    return (isConcentrated && !isTransferExpensive) || rankOrder.compare(bestId, leaderId) < 0
         ? bestId
         : leaderId;
   }

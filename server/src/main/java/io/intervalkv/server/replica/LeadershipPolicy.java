@@ -38,6 +38,12 @@ final class LeadershipPolicy {
   /** Bounds the time for which failing transfers block the shard. */
   private final Probation urgentRetry;
 
+  /**
+   * A transfer blocks the shard for two syncs, each of about twice the mean storage delay. Above
+   * this delay, they exceed an election timeout.
+   */
+  private final long maxStorageDelayNanos;
+
   private HealthMonitor.View view;
   private int selectedId = Endpoints.NONE;
   private long lastTickCommitIndex;
@@ -57,6 +63,7 @@ final class LeadershipPolicy {
     this.loopHealth = environment.getPeerMonitor().getHealth();
     this.healthMonitor = environment.getPeerMonitor().getHealthMonitor();
     this.urgentRetry = new Probation(settings.minElectionTimeout());
+    this.maxStorageDelayNanos = settings.minElectionTimeout().toNanos() / 4;
     this.view = healthMonitor.getView();
   }
 
@@ -111,12 +118,14 @@ final class LeadershipPolicy {
         candidateIds.add(memberId);
       }
     }
+    // A new leader would start the copy of a replica again.
+    boolean isCopying = isSendingSnapshot || shard.move() != null;
     int leaderId =
         LeaderSelection.selectLeader(
             environment.getClusterMap(),
             shard,
             candidateIds,
-            isSendingSnapshot,
+            isCopying || loopHealth.getMeanStorageNanos() > maxStorageDelayNanos,
             endpoint ->
                 Objects.requireNonNull(view.healthByNodeId().get(Endpoints.getNodeId(endpoint))),
             settings);
