@@ -24,10 +24,10 @@ Simulated, with 1,000 transactions a second and a round trip of 2 ms (`TransferL
 | Those of ranges | 18 | `scan` |
 | That of the shard | 0 | `enumerate` |
 | A handover is used again in later terms | 6 | Not run |
-| A handover is not bound to its term and index | Not run | `LATE` |
+| A handover is not bound to its term and index | 0 | `LATE` |
 | A stopped leader leaves unapplied rows in the cache | 85 | Not run |
 | A standby ignores deletes | 101 | Not run |
-| A standby keeps a prefetched row that was overwritten meanwhile | 0 | Not run |
+| A standby keeps a prefetched row that was overwritten meanwhile | 0 | None; `ReplicaCacheTest` fails |
 
 The first mutation failed only 2 of 400 seeds until `PromiseChecker` examined votes instead of commits.
 
