@@ -70,6 +70,8 @@ public final class ServerCommand implements Callable<Integer> {
           listenAddress.port(),
           tls == null ? null : tls.getPath());
     }
+    // The first two pauses under load would otherwise each copy all objects of the startup.
+    System.gc();
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     try (MonitoringServer _ =
         options.monitoringOptions.startServer(listenAddress, server, dataDirectory, tls)) {
