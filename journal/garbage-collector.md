@@ -76,3 +76,28 @@ has to supply the pages (not traced), which would explain why the failure was ra
 The default heap is now at most 2 GiB per core, which changes nothing up to 8 GiB of memory per core. `--memory-mib` is not limited.
 `server --check` and `--help` map nothing. Limiting only the initial heap was rejected without a run, because the heap would then
 grow inside pauses again. The launcher counts the cores of its CPU affinity, and ignores a container's CPU quota.
+
+## What the pauses consist of
+
+The limit is 10 ms. With 3 nodes of 5 loops on 16 cores at 50,000/s, one node's pauses were 55, 27, 11, 12, 7 and 7 ms, with 257, 72, 62, 39, 32 and 32 MB of new survivors.
+
+| Cause | Change | Evidence, from single runs |
+|---|---|---|
+| Slabs of the row cache and the write buffers were copied twice while those grew | Arrays of one 4 MiB region, which G1 never copies | With the next row: from 18 to 29 MB of survivors to 1 to 9, with one loop. Not separated |
+| Each replica retained 1 MiB of applied entries | 256 KiB | 15 of 18 MB, by arithmetic |
+| The objects of the startup were copied twice | One full collection before the node starts | The first two pauses: 27 and 19 ms against 7 and 6, in one run |
+| Each phase waits for all collector threads, whose cores other nodes use | A local node has one thread per loop, and at least 2 | An empty phase once took 9 ms. The longest pauses with 13, 4 and 2 threads were 13.5, 11.9 and 17.6 ms |
+| A marking cycle on a nearly empty heap, probably started by the metaspace or the code cache | Higher thresholds for both | Not isolated |
+
+Afterwards, one loop at 12,000/s on an 8-core virtual machine had median pauses of 7.0, 5.4 and 4.8 ms with 1, 2 and 4 threads, and longest ones of 14.2, 12.0 and 9.7 ms. Copying is still over half of a pause.
+**G1 does not guarantee the limit.**
+
+| Alternative, beside G1 in [one run](warm-up.md#method) | A loop's CPU | Pauses |
+|---|---|---|
+| ZGC | +5% with 5 loops; +10% and +13% with one | 0.1 ms |
+| The parallel collector | -3.5% | 6 ms, but it collects the old generation in one pause |
+| A young generation of 12 MiB, to stay in the cache | Unchanged, and 6 µs more per commit in the collector | 113 in 17 s, of up to 14 ms |
+
+G1 stays because throughput matters more. `INTERVALKV_JAVA_OPTIONS='-XX:-UseG1GC -XX:+UseZGC'` selects the other trade-off.
+
+The nodes of `cluster start` now pre-touch 1 GiB per loop, and together at most a twelfth of the memory. Below 512 MiB each, as on a laptop with 16 GiB, they keep the growing heap.

@@ -36,3 +36,11 @@ Lowering the count is not built.
 
 `LoopGrowthTest` cuts the power of 1, 2 and 3 nodes at each step, and loses each of three nodes at each step. Of the simulator's seeds 8600000 to 8602999, 499 raised a loop count, 29 adopted one
 from the map, and none failed.
+
+Three nodes of `5712d50` with 1.5 million keys were killed, and restarted with two loops on one 8-core virtual machine. The first and the last move ended 11 s apart. A load of 1,000/s that began meanwhile, on cold JVMs,
+had 27% aborts and about 870 failures in its first 4 s, then none, and no violation. In another run, 4-core nodes without `--loops` grew to two loops, and 12 of 12 status samples tolerated one failure.
+
+## The default
+
+One loop per 2 cores. Each further loop adds its own syncs and replication packets, and a count that is too low can be raised. On separate servers, a node that led all shards had loops that were about 50% busy
+at 7,500/s on 4 cores, and 55% at 15,000/s on 8. Higher counts were not compared.
