@@ -14,12 +14,18 @@ from 200 sessions committed 40, 17, 0, 1 and 2 transactions in its seconds, and 
   over 100 ms made the controller oscillate: 6,395 to 8,091 commits/s on faster simulated nodes, against 8,003 to 9,396 with 30 ms.
 - **The integral term uses the logarithm of the delay.** With the linear error, the threshold overshot and fell slowly: 699 commits in the
   first second of a burst, against 1,444.
+- **Throttling starts after two samples above 8 ms or one above 12,** and at twice that in a session. The figures below are from one sample above 5 ms, with which 70,000/s on 32 cores
+  had an end-to-end p99 of 444 ms although a fifth of the servers' cores was idle.
+- **A new leader inherits the threshold in each session.** Deleting that rule was a wrong guess: one flooded shard then committed 449 to 4,186 over 6 seeds,
+  and 3,895 to 4,186 with it. Requiring two samples in all cases still collapsed in one seed.
+- **The log's target is 48 ms, and Little's law counts up to 4 times the measured delay.** With 60 ms and twice, 3 of 6 seeds with slow links still refused
+  transactions in the third second after the burst. Now none does, but two have latencies of 106 and 154 ms, above the limit of `OverloadTest`.
 - **Prepares are never refused by priority.** A safe refusal is a logged rejection, which costs as much as a vote.
 - **A full queue refuses one request, not its transaction.** Restarting the transaction was tried: a read that fills a queue by itself then never
   completed, which the simulator's seeds with small bounds showed.
 - **Large commits reserve first.** A rate cannot control 3 transactions per second, and a refused prepare has already cost its transfer.
 
-Deleted together, and not measured one by one: the congestion detectors with their baselines, the windows and their permits, the silence rule, the inherited limit, the saturation
+Deleted together, and not measured one by one: the congestion detectors with their baselines, the windows and their permits, the silence rule, the saturation
 flag, the newest-first queue, the window of bytes and the prediction of value sizes. The tests of `OverloadTest` and `LargeValueFloodTest` keep their limits.
 
 ## Each rule, disabled
@@ -42,7 +48,7 @@ The comparison for aging was dominated by elections. The retry budget, the slice
 ## Costs
 
 - One session's burst commits 1,700/s instead of 1,900, because shorter queues mean smaller batches.
-- With slow links, leaderships move 13 to 16 times, and one of the two seeds had not recovered after 3 s.
+- With slow links, leaderships move 13 to 16 times.
 - 2,000 writes without reads that start at one instant stall the simulated loops before any reply reports a threshold. Some runs then had
   over 10 elections and a third of the goodput or less.
 

@@ -118,7 +118,8 @@ final class Admission {
       waitStartNanos = session.getLoop().getMonotonicNanos();
     }
     long remainingNanos = deadlineNanos - waitStartNanos;
-    long minRunNanos = Math.min(2 * SETTINGS.logDelayNanos(), remainingNanos - remainingNanos / 4);
+    long minRunNanos =
+        Math.min(SETTINGS.maxBackoffNanos() / 2, remainingNanos - remainingNanos / 4);
     return deadlineNanos - Math.max(remainingNanos / 4, minRunNanos);
   }
 

@@ -24,7 +24,7 @@ final class SessionLoad {
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
   private final DelayController controller =
-      new DelayController(FlowControlSettings.DEFAULT.loopDelayNanos());
+      new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
   private final IterationSampler sampler;
   final Priorities priorities = new Priorities();
 

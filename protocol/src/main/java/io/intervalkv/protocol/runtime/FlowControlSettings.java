@@ -6,7 +6,8 @@ package io.intervalkv.protocol.runtime;
  * @param maxRoundIntervalNanos the longest time between two replication rounds of a busy node
  * @param maxWriteIntervalNanos the longest time between two socket writes of a busy session
  * @param pollIntervalNanos the longest pause of a paced loop
- * @param loopDelayNanos the target for the time that input waits for an event loop
+ * @param loopDelayNanos the target for the time that input waits for an event loop of a node; a
+ *     session allows twice that
  * @param logDelayNanos the target for the time that prepares queue for replication
  * @param sampleIntervalNanos how often a busy loop updates its admission threshold
  * @param minRequestCount fewer requests in a sample interval are not the cause of a delay
@@ -33,8 +34,8 @@ public record FlowControlSettings(
           /* maxRoundIntervalNanos= */ 4_000_000,
           /* maxWriteIntervalNanos= */ 8_000_000,
           /* pollIntervalNanos= */ 750_000,
-          /* loopDelayNanos= */ 5_000_000,
-          /* logDelayNanos= */ 60_000_000,
+          /* loopDelayNanos= */ 8_000_000,
+          /* logDelayNanos= */ 48_000_000,
           /* sampleIntervalNanos= */ 10_000_000,
           /* minRequestCount= */ 8,
           /* minBackoffNanos= */ 10_000_000,

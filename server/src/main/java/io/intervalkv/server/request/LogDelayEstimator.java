@@ -57,7 +57,7 @@ final class LogDelayEstimator {
     long measuredNanos = Math.max(medianNanos, nanosSinceSample) - toleratedNanos;
     raiseUnloadedLatency(elapsedNanos, medianNanos, runningCount, isThrottling);
     nanosSinceSample += elapsedNanos;
-    return Math.min((long) predictedNanos, 2 * measuredNanos);
+    return Math.min((long) predictedNanos, 4 * measuredNanos);
   }
 
   /** A latency that remains when throttling has halved the running requests is no queue. */

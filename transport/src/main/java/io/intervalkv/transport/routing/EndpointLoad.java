@@ -14,16 +14,29 @@ public final class EndpointLoad {
   private boolean hasLargeBacklog;
   private long reportNanos;
 
+  /** The time at which the inherited threshold has fallen to 0. */
+  private long inheritedEndNanos;
+
+  private long inheritanceNanos;
+
   void recordReply(ReplyFrame frame, long nowNanos) {
     admissionThreshold = frame.admissionThreshold();
     hasLargeBacklog = frame.hasLargeBacklog();
     reportNanos = nowNanos;
+    if (nowNanos - inheritanceNanos > FlowControlSettings.DEFAULT.maxBackoffNanos()) {
+      inheritedEndNanos = 0; // The endpoint has had the time to measure the new load.
+    }
+  }
+
+  /** The load moves with a leadership, and would flood the successor before it has a threshold. */
+  void inheritThreshold(EndpointLoad predecessor, long nowNanos) {
+    inheritanceNanos = nowNanos;
+    inheritedEndNanos = nowNanos + predecessor.getAdmissionThreshold(nowNanos) * DECAY_NANOS;
   }
 
   public int getAdmissionThreshold(long nowNanos) {
-    return admissionThreshold == 0
-        ? 0
-        : (int) Math.max(0, admissionThreshold - (nowNanos - reportNanos) / DECAY_NANOS);
+    long endNanos = Math.max(inheritedEndNanos, reportNanos + admissionThreshold * DECAY_NANOS);
+    return endNanos <= nowNanos ? 0 : (int) ((endNanos - nowNanos - 1) / DECAY_NANOS) + 1;
   }
 
   /** See {@link ReplyFrame#hasLargeBacklog}. */

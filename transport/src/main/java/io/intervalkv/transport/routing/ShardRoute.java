@@ -336,6 +336,7 @@ final class ShardRoute {
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
     if (newLeader != lastLeader) {
+      newLeader.getLoad().inheritThreshold(lastLeader.getLoad(), nowNanos);
       lastLeader = newLeader;
       // A lost decision would block its keys until the new leader's recovery resolves the vote.
       oneWayRequests.visitRequests(request -> transmitOneWay(request, nowNanos));
