@@ -60,7 +60,10 @@ final class LogDelayEstimator {
     return Math.min((long) predictedNanos, 4 * measuredNanos);
   }
 
-  /** A latency that remains when throttling has halved the running requests is no queue. */
+  /**
+   * A latency that remains when throttling has left a quarter of the running requests is no queue.
+   * At half, the peak of a real queue still passed this check.
+   */
   private void raiseUnloadedLatency(
       long elapsedNanos, long medianNanos, int runningCount, boolean isThrottling) {
     steadyNanos += elapsedNanos;
@@ -74,7 +77,7 @@ final class LogDelayEstimator {
     maxSteadyRunningCount = Math.max(maxSteadyRunningCount, runningCount);
     if (steadyNanos > STEADY_LATENCY_COUNT * medianNanos
         && runningCount
-            <= maxSteadyRunningCount / 2 + FlowControlSettings.DEFAULT.minRequestCount()) {
+            <= maxSteadyRunningCount / 4 + FlowControlSettings.DEFAULT.minRequestCount()) {
       unloadedLatencyNanos = medianNanos;
     }
   }
