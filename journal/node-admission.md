@@ -65,4 +65,7 @@ An 8-core virtual machine, 3 nodes, single runs. "Before" is `b3cc265`.
 | 30,000/s from 4 sessions on 5 cores, nodes on 3: commits by second | | 3,007, 11,968, 17,125, 23,853, 26,921; no election, within the limits at once |
 | 7,500/s from 100 sessions, likewise | | 2,958, 3,327, 5,936, 7,548, 5,986; 4 elections or transfers, within the limits after 1 s |
 
+With `50d687a8`, which also searches less for leaders, the 800 sessions with separate cores had 2,711 commits, 2 unknown outcomes and about 12 elections or transfers.
+The burst from 4 sessions, on another machine, committed 8,826/s with 14 of them, and recovered in 1 s. Whether the later throttling caused those is not known.
+
 The cause of the slow first seconds was not traced. A load of 10 GB into one node was refused after waits of 7.5 s, presumably for write stalls of RocksDB.
