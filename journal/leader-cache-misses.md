@@ -52,5 +52,6 @@ With maps in insertion order and a large row cache in both, 60 simulator seeds h
 | Idea | Reason |
 |---|---|
 | One lookup per key and request | The second lookup is in the cache, and has under 0.5% of the profile. |
+| An array instead of a hash map of shard ids, and an explicit `hashCode` for attempt ids | Tried: together they fell from 0.5% to 0.2% of the profile, which no run could confirm. |
 | Pooled or merged operation objects | They would save about 1 KB per reservation, but by the unit costs only 0.05 µs. |
 | A filter of all keys, so that an insert needs no lookup in RocksDB | It would save 2 to 5 µs. But it needs a complete scan of the shard, again whenever it fills, and an omission would be a wrong answer. |

@@ -164,7 +164,7 @@ class IntentTest extends ScriptedSessionFixture {
 
     Transaction reader = database.beginTransaction();
     var values = reader.getAllForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
-    assertThat(getClaim(answerRead(1, createRead(1, 9))).queueDelayMicros()).isEqualTo(270_000);
+    assertThat(getClaim(answerRead(1, createRead(1, 9))).queueDelayMicros()).isEqualTo(2_700_000);
     answerRead(2, createRead(1, 9));
     getResult(values);
     var value = reader.getForUpdateAsync(OTHER_KEY_1);
@@ -256,6 +256,37 @@ class IntentTest extends ScriptedSessionFixture {
     assertRenewalCount(1);
     assertThat(scanFirstRow(third).claim()).isNull();
     assertRenewalCount(0);
+    assertThat(result).isNotDone();
+  }
+
+  @Test
+  void renewsIntentsForAsLongAsClaimMayBeQueued() {
+    var result =
+        database.runTransactionAsync(
+            attempt ->
+                attempt
+                    .getAsync(KEY_1)
+                    .thenRun(() -> attempt.put(OTHER_KEY_1, VALUE))
+                    .thenCompose(unused -> attempt.getAsync(KEY_2)));
+    for (int conflictCount = 0; conflictCount < 3; conflictCount++) {
+      answerRead(1, createRead(1, 9));
+      answerRead(2, createRead(1, 9));
+      answerState(Prepare.class, 1, CONFLICT);
+      answerState(Prepare.class, 2, CONFLICT);
+      loop.advanceMillis(3);
+    }
+    answerRead(1, createRead(1, 9));
+    IntentClaim claim = getClaim((Read) takeCall(Read.class, 2).getRequest());
+    assertThat(claim.maxWaitMicros()).isEqualTo(160_000);
+
+    loop.advanceMillis(1000);
+
+    assertThat(cluster.getCalls(UpdateIntents.class))
+        .filteredOn(
+            call ->
+                call.getShardId() == 1
+                    && call.getRequest().equals(new UpdateIntents(claim.ownerId(), false)))
+        .hasSize(3);
     assertThat(result).isNotDone();
   }
 

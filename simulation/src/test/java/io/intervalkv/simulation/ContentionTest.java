@@ -6,6 +6,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.TransactionResult;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
@@ -13,9 +14,11 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Open loads on contended keys, with a round trip of 2 ms. All times are simulated. */
@@ -23,7 +26,11 @@ class ContentionTest {
   private static final int LOAD_SECONDS = 3;
   private static final Key HOT_KEY = Key.of("hot");
 
-  private record Accesses(List<Key> writtenKeys, List<Key> plainKeys) {}
+  private record Accesses(List<Key> writtenKeys, List<Key> plainKeys) {
+    List<Key> listAllKeys() {
+      return Stream.concat(writtenKeys.stream(), plainKeys.stream()).toList();
+    }
+  }
 
   /** The results of one class of transactions. */
   private static final class Results {
@@ -39,6 +46,9 @@ class ContentionTest {
   private final RandomGenerator random = cluster.getScheduler().createRandom();
   private int runningCount;
 
+  /** Whether the written keys are read for update. */
+  private boolean hasHints = true;
+
   @Test
   void abortsFewTransactionsThatReadKeysWhichOthersWrite() {
     Results results =
@@ -53,6 +63,48 @@ class ContentionTest {
     int committedCount = results.latenciesMillis.size();
     assertThat(committedCount).isEqualTo(600 * LOAD_SECONDS);
     assertThat(results.attemptCount - committedCount).isLessThan(committedCount * 15 / 1000);
+  }
+
+  @Test
+  void abortsFewTransactionsThatWriteKeysAfterPlainReads() {
+    hasHints = false;
+    Results results =
+        scheduleLoad(
+            600,
+            () -> {
+              List<Key> keys = drawKeys(4, 240);
+              return new Accesses(keys.subList(0, 2), keys.subList(2, 4));
+            });
+    waitForResults();
+
+    int committedCount = results.latenciesMillis.size();
+    assertThat(committedCount).isEqualTo(600 * LOAD_SECONDS);
+    assertThat(results.attemptCount - committedCount).isLessThan(committedCount * 2 / 100);
+  }
+
+  @Test
+  void finishesConcurrentLongTransactionsThatReadContendedKeys() {
+    scheduleLoad(300, () -> new Accesses(drawKeys(1, 100), List.of()));
+    List<CompletableFuture<TransactionResult<Void>>> futures = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Key writtenKey = Key.of("sum" + index);
+      List<Key> keys = drawKeys(60, 100);
+      futures.add(
+          database.runTransactionForResultAsync(
+              TransactionOptions.DEFAULT,
+              transaction -> {
+                CompletableFuture<?> reads = CompletableFuture.completedFuture(null);
+                for (Key key : keys) {
+                  reads = reads.thenCompose(_ -> transaction.getAsync(key));
+                }
+                return reads.thenRun(() -> transaction.put(writtenKey, new byte[1]));
+              }));
+    }
+    waitForResults();
+
+    for (CompletableFuture<TransactionResult<Void>> future : futures) {
+      assertThat(cluster.waitForResult(future).attemptCount()).isLessThanOrEqualTo(3);
+    }
   }
 
   @Test
@@ -156,7 +208,9 @@ class ContentionTest {
             transaction -> {
               results.attemptCount++;
               return transaction
-                  .getAllForUpdateAsync(accesses.writtenKeys, accesses.plainKeys)
+                  .getAllForUpdateAsync(
+                      hasHints ? accesses.writtenKeys : List.of(),
+                      hasHints ? accesses.plainKeys : accesses.listAllKeys())
                   .thenRun(
                       () -> accesses.writtenKeys.forEach(key -> transaction.put(key, new byte[1])));
             })

@@ -69,6 +69,8 @@ class SimulationTest {
                 "reply.Scan.partial",
                 "server.idempotency_expiries",
                 "server.intent_takeovers",
+                "server.shared_intents",
+                "server.tentative_wait_timeouts",
                 "server.keys_overloaded",
                 "server.reads_with_second_round",
                 "server.scan_checks_from_store",

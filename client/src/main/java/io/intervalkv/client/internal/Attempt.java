@@ -254,8 +254,9 @@ final class Attempt implements Transaction {
     resultListener = Objects.requireNonNull(listener, "listener");
   }
 
-  /** Passes {@code result} to the listener, and returns it. */
+  /** Passes {@code result} to the listener, and returns it. Must be called on the loop. */
   CommitResult reportResult(CommitResult result) {
+    intents.recordResult(result, /* isBodyComplete= */ reader.getFailure() == null);
     Consumer<CommitResult> listener = resultListener;
     try {
       if (listener != null) {

@@ -18,7 +18,11 @@ final class AttemptContext {
   private final boolean hasRunner;
   private final TransactionOptions options;
 
+  /** Set before the first attempt. */
+  private @Nullable Class<?> bodyClass;
+
   // Confined to the event loop.
+
   private long startMicros;
   private int conflictCount;
   private Set<Key> writtenKeys = Set.of();
@@ -39,6 +43,15 @@ final class AttemptContext {
 
   TransactionOptions getOptions() {
     return options;
+  }
+
+  /** Keeps the first value, which is the application's body if the library wraps that. */
+  void setBodyClass(Class<?> newBodyClass) {
+    bodyClass = bodyClass == null ? newBodyClass : bodyClass;
+  }
+
+  WritePredictor.TransactionKind getKind() {
+    return new WritePredictor.TransactionKind(bodyClass, options.tag());
   }
 
   boolean hasRunner() {

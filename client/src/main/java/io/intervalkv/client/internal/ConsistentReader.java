@@ -94,11 +94,12 @@ final class ConsistentReader {
     if (!tryAddCall(call, deadlineNanos)) {
       return;
     }
+    intents.startReadCall(call);
     for (int index = 0; index < call.entries.length; index++) {
       KeyEntry entry = call.entries[index];
       if (!entry.isRequested && call.isStoredValueNeeded(index)) {
         entry.isRequested = true;
-        entry.isClaimed = intents.shouldClaimKey(entry.key, index < call.updateKeyCount);
+        intents.selectClaim(call, index);
         unsentEntries.add(entry);
       }
     }
@@ -251,7 +252,7 @@ final class ConsistentReader {
     queuedEntry = entry;
     queueStartNanos = session.getLoop().getMonotonicNanos();
     intents.updateQueueDelay(sentEntries, unsentEntries, entry, scope.deadlineNanos);
-    new GrantRequest(scope, entry.key, this::handleGrant).sendClaim(intents);
+    new GrantRequest(scope, entry, this::handleGrant).sendClaim(intents);
   }
 
   private void handleGrant() {
@@ -283,7 +284,11 @@ final class ConsistentReader {
     IntentClaim claim =
         atVersion == Request.Read.LATEST && !scan.isRepetition && intents.shouldClaimRanges()
             ? intents.createClaim(
-                read.shardId, /* isLongWait= */ false, ReadMode.ALWAYS, scope.deadlineNanos)
+                read.shardId,
+                List.of(),
+                /* isLongWait= */ false,
+                ReadMode.ALWAYS,
+                scope.deadlineNanos)
             : null;
     read.startRead(
         claim,
@@ -461,7 +466,9 @@ final class ConsistentReader {
       IntentClaim claim = null;
       if (claimedKeyCount > 0 && failure == null) {
         entries.sort(KeyEntry.CLAIM_ORDER);
-        claim = intents.createClaim(shardId, queuedEntry != null, readMode, scope.deadlineNanos);
+        claim =
+            intents.createClaim(
+                shardId, entries, queuedEntry != null, readMode, scope.deadlineNanos);
       }
       List<Key> keys = new ArrayList<>(entries.size());
       for (KeyEntry entry : entries) {

@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.Reply;
@@ -13,23 +12,24 @@ import java.util.List;
  * nearly double the time for which the attempt holds the key.
  */
 final class GrantRequest extends ReadScope.ShardRead {
-  private final Key key;
+  private final KeyEntry entry;
   private final Runnable grantHandler;
 
-  GrantRequest(ReadScope scope, Key key, Runnable grantHandler) {
-    super(scope, scope.session.findShardId(key.getHashPosition()));
-    this.key = key;
+  GrantRequest(ReadScope scope, KeyEntry entry, Runnable grantHandler) {
+    super(scope, scope.session.findShardId(entry.key.getHashPosition()));
+    this.entry = entry;
     this.grantHandler = grantHandler;
   }
 
   void sendClaim(IntentSet intents) {
     IntentClaim claim =
-        intents.createClaim(shardId, /* isLongWait= */ true, ReadMode.NEVER, scope.deadlineNanos);
+        intents.createClaim(
+            shardId, List.of(entry), /* isLongWait= */ true, ReadMode.NEVER, scope.deadlineNanos);
     sendRequest(
         new Request.Read(
             scope.getSessionVersion(),
             Request.Read.LATEST,
-            List.of(key),
+            List.of(entry.key),
             claim,
             1,
             scope.options.tag()));

@@ -45,6 +45,7 @@ final class IdempotentCall<T extends @Nullable Object> {
   }
 
   TransactionResult<T> runBlocking(Function<Transaction, T> body) {
+    runner.setApplicationBody(body);
     return convertResult(
         Futures.awaitResult(
             runner
@@ -53,6 +54,7 @@ final class IdempotentCall<T extends @Nullable Object> {
   }
 
   CompletableFuture<TransactionResult<T>> runAsync(Function<Transaction, CompletionStage<T>> body) {
+    runner.setApplicationBody(body);
     return runner
         .runAsync(attempt -> runAttemptAsync(attempt, body))
         .exceptionallyCompose(this::fenceEarlierAttempts)

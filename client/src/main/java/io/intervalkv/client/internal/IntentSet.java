@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.IntentClaim.ReadMode;
@@ -31,7 +33,10 @@ final class IntentSet {
   private static final int RESERVED_TIMEOUT_DIVISOR = 8;
 
   /** The queue delay as a multiple of the longest known wait for another key. */
-  private static final int QUEUE_DELAY_FACTOR = 3;
+  private static final int QUEUE_DELAY_FACTOR = 30;
+
+  /** A tentative claim can wait for 150 ms, and then still needs a read and a commit. */
+  private static final long MIN_TENTATIVE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final Session session;
   private final AttemptContext context;
@@ -44,6 +49,14 @@ final class IntentSet {
   private long queueDelayNanos;
   private boolean isEnded;
   private int claimCount;
+  private int readCallCount;
+  private @Nullable ReadCall lastReadCall;
+
+  /** Until then, the last claim may be waiting in a queue. */
+  private long claimDeadlineNanos;
+
+  /** Null without a read, and if the transaction's kind has had no recent conflict. */
+  private WritePredictor.@Nullable WriteHistory writeHistory;
 
   /** The sum of {@code claimCount} and {@link AccessSet#countSteps} at the last renewal. */
   private int renewedStepCount;
@@ -62,8 +75,61 @@ final class IntentSet {
     return ownerId;
   }
 
-  boolean shouldClaimKey(Key key, boolean isForUpdate) {
-    return !isEnded && (isForUpdate || context.isProtected() || context.wasWritten(key));
+  /** Must precede the calls of {@link #selectClaim} for {@code call}. */
+  void startReadCall(ReadCall call) {
+    lastReadCall = call;
+    if (readCallCount++ == 0) {
+      writeHistory =
+          session.getWritePredictor().findHistory(context.getKind(), context.getStartNanos());
+    }
+  }
+
+  /** Decides how the first read of the entry at {@code index} of {@code call} claims its key. */
+  void selectClaim(ReadCall call, int index) {
+    KeyEntry entry = call.entries[index];
+    entry.plainCallIndex = call.updateKeyCount == 0 ? readCallCount - 1 : KeyEntry.NO_CALL;
+    entry.isExclusive = index < call.updateKeyCount || context.wasWritten(entry.key);
+    entry.isClaimed =
+        !isEnded && (entry.isExclusive || context.isProtected() || isWriteLikely(entry));
+  }
+
+  /** A retry needs no prediction, because it knows what the previous attempt wrote. */
+  private boolean isWriteLikely(KeyEntry entry) {
+    return writeHistory != null
+        && entry.plainCallIndex != KeyEntry.NO_CALL
+        && context.getConflictCount() == 0
+        && session.getTimeoutNanos(context.getOptions()) >= MIN_TENTATIVE_TIMEOUT_NANOS
+        && writeHistory.isWriteLikely(entry.plainCallIndex)
+        && !isLeaderOverloaded(entry.key);
+  }
+
+  /** The releases after refusals and timeouts would add to such a leader's load. */
+  private boolean isLeaderOverloaded(Key key) {
+    int shardId = session.findShardId(key.getHashPosition());
+    return session
+            .getRouter()
+            .getLeaderLoad(shardId)
+            .getAdmissionThreshold(session.getLoop().getMonotonicNanos())
+        > 0;
+  }
+
+  /**
+   * Records which plain reads the attempt has followed with writes, and whether it had a conflict.
+   */
+  void recordResult(CommitResult result, boolean isBodyComplete) {
+    if (result instanceof CommitResult.Aborted aborted && isConflict(aborted.reason())) {
+      writeHistory =
+          session
+              .getWritePredictor()
+              .recordConflict(context.getKind(), session.getLoop().getMonotonicNanos());
+    }
+    if (writeHistory != null && isBodyComplete) {
+      writeHistory.recordAttempt(accesses.getEntries());
+    }
+  }
+
+  private static boolean isConflict(AbortReason reason) {
+    return reason == AbortReason.STALE_READ || reason == AbortReason.WRITE_CONFLICT;
   }
 
   boolean shouldClaimRanges() {
@@ -80,19 +146,23 @@ final class IntentSet {
       return null;
     }
     if (claimedEntries.size() == 1) {
-      return claimedEntries.get(0);
+      return isTentative(claimedEntries.get(0)) ? null : claimedEntries.get(0);
     }
     long nowNanos = session.getLoop().getMonotonicNanos();
     KeyEntry selected = null;
     long maxWaitNanos = 0;
     for (KeyEntry entry : claimedEntries) {
       long waitNanos = session.getHotKeys().getWaitNanos(entry.key, nowNanos);
-      if (waitNanos > maxWaitNanos) {
+      if (waitNanos > maxWaitNanos && !isTentative(entry)) {
         maxWaitNanos = waitNanos;
         selected = entry;
       }
     }
     return selected;
+  }
+
+  private boolean isTentative(KeyEntry claimedEntry) {
+    return !claimedEntry.isExclusive && !context.isProtected();
   }
 
   /**
@@ -166,8 +236,20 @@ final class IntentSet {
     return waitNanos << Math.min(doublingCount, MAX_SHORT_WAIT_DOUBLING_COUNT);
   }
 
-  /** Returns the claim for a request to {@code shardId}, whose intents must end later. */
-  IntentClaim createClaim(int shardId, boolean isLongWait, ReadMode readMode, long deadlineNanos) {
+  /**
+   * Returns the claim for a request of {@code entries} to {@code shardId}, whose intents must end
+   * later.
+   */
+  IntentClaim createClaim(
+      int shardId,
+      List<KeyEntry> entries,
+      boolean isLongWait,
+      ReadMode readMode,
+      long deadlineNanos) {
+    int plainKeyCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      plainKeyCount += entries.get(index).isClaimed && !entries.get(index).isExclusive ? 1 : 0;
+    }
     while (ownerId == IntentClaim.NO_OWNER) {
       ownerId = session.getLoop().getRandom().nextLong();
     }
@@ -178,6 +260,9 @@ final class IntentSet {
     }
     long longWaitNanos = computeLongWaitNanos(deadlineNanos);
     long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
+    if (context.isProtected()) {
+      claimDeadlineNanos = session.getLoop().getMonotonicNanos() + waitNanos;
+    }
     return new IntentClaim(
         ownerId,
         context.getStartMicros(),
@@ -185,7 +270,8 @@ final class IntentSet {
         readMode,
         isLongWait,
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
-        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)));
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)),
+        plainKeyCount);
   }
 
   /** Releases all intents. Later claims get a new owner, which no late message can affect. */
@@ -224,7 +310,10 @@ final class IntentSet {
     renewalTimer = session.schedule(IntentClaim.RENEWAL_INTERVAL_NANOS, this::renewAfterProgress);
   }
 
-  /** Renews only if the attempt has made progress, so that the leases of a blocked body expire. */
+  /**
+   * Renews only if the attempt has made progress or waits for its turn, so that the leases of a
+   * blocked body expire.
+   */
   private void renewAfterProgress() {
     long endNanos = Math.min(expiryNanos, context.getDeadlineNanos());
     if (session.isClosed() || session.getLoop().getMonotonicNanos() >= endNanos) {
@@ -232,7 +321,11 @@ final class IntentSet {
       return;
     }
     int stepCount = claimCount + accesses.countSteps();
-    if (stepCount != renewedStepCount) {
+    boolean isQueued =
+        lastReadCall != null
+            && !lastReadCall.result.isDone()
+            && session.getLoop().getMonotonicNanos() < claimDeadlineNanos;
+    if (stepCount != renewedStepCount || isQueued) {
       renewedStepCount = stepCount;
       sendUpdates(/* isRelease= */ false);
     }

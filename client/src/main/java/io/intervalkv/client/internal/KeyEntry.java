@@ -13,7 +13,10 @@ final class KeyEntry {
   /** A common order of acquisition prevents deadlocks within a shard. */
   static final Comparator<KeyEntry> CLAIM_ORDER =
       Comparator.<KeyEntry, Boolean>comparing(entry -> !entry.isClaimed)
+          .thenComparing(entry -> !entry.isExclusive)
           .thenComparing(entry -> entry.key);
+
+  static final int NO_CALL = -1;
 
   final Key key;
 
@@ -26,6 +29,12 @@ final class KeyEntry {
 
   /** Whether the first read of the key asks for its intent. */
   boolean isClaimed;
+
+  /** Whether it does so because the attempt is known to write the key. */
+  boolean isExclusive;
+
+  /** The index of the call that first read the key, if that call read no key for update. */
+  int plainCallIndex = NO_CALL;
 
   /** Whether the application has seen {@code read}, so that the commit must validate it. */
   boolean isObserved;

@@ -35,6 +35,7 @@ final class Session {
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
+  private final WritePredictor writePredictor = new WritePredictor();
   private final OpenCalls asyncCalls = new OpenCalls();
   private final OpenCalls blockingCalls = new OpenCalls();
 
@@ -114,6 +115,10 @@ final class Session {
               tag,
               key == null ? null : new Blocker(key, null, TransactionTag.NONE)));
     }
+  }
+
+  WritePredictor getWritePredictor() {
+    return writePredictor;
   }
 
   HotKeys getHotKeys() {

@@ -52,6 +52,11 @@ final class TransactionRunner<T extends @Nullable Object> {
     this.context = new AttemptContext(session, options, true);
   }
 
+  /** Identifies the application's {@code body}, if the caller runs a wrapper of it. */
+  void setApplicationBody(Object body) {
+    context.setBodyClass(body.getClass());
+  }
+
   CommitGate getCommitGate() {
     return gate;
   }
@@ -68,6 +73,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   /** Runs {@code body} on the calling thread. The returned future is complete. */
   CompletableFuture<TransactionResult<T>> runBlocking(Function<? super Attempt, T> body) {
+    context.setBodyClass(body.getClass());
     if (session.isClosed()) {
       result.completeExceptionally(session.createClosedException());
     }
@@ -94,6 +100,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   CompletableFuture<TransactionResult<T>> runAsync(
       Function<? super Attempt, CompletionStage<T>> body) {
+    context.setBodyClass(body.getClass());
     session.submitOperation(result, () -> startAttempt(body));
     return result;
   }

@@ -246,6 +246,7 @@ public final class FrameGenerator {
         READ_MODES.get(random.nextInt(READ_MODES.size())),
         random.nextBoolean(),
         generateInt(),
+        generateInt(),
         generateInt());
   }
 

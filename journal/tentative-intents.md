@@ -1,0 +1,104 @@
+# Intents without hints
+
+## Problem
+
+Applications read with `get` and then `put`. Two such transactions that overlap on a key read the same version, and one aborts. A
+temporary driver ran the reservation workload on the production classes in the simulator: 3 nodes, 24 shards, 8 sessions, a fixed hot set
+and 3.5 measured seconds. All times here are simulated. Differences of 10% in a p99 are noise.
+
+The uniform load is 2,000/s on 40,000 keys, 20 times the average contention, with a commit p50 of 12 ms. It had 19.4% aborts and an
+end-to-end p99 of 115 ms without hints, 2.1% and 85 ms with them, and 42 ms without contention.
+
+Which of its keys a reservation writes is random, so nothing can predict that. A session can only know that about half will be written.
+
+## Options
+
+Each option claims all keys of the first attempt. Uniform load, seed 1:
+
+| Option | Aborts, % | p99, ms |
+|---|---:|---:|
+| Take a free intent, but never wait | 15.9 | 114 |
+| Wait if nobody else waits | 6.6 | 139 |
+| The same, and the holder rejects younger writes, as with hints | 9.2 | 150 |
+| Wait behind up to two others | 8.2 | 245 |
+| Wait if nobody else waits, with H: a holder that only reads votes an `upper` if the key has a waiter | 5.2 | 124 |
+| The same with I instead: a waiting read logs its barrier at its arrival | 5.6 | 129 |
+| With H and I | 3.9 | 105 |
+| With I, and every holder that only reads votes an `upper` | 5.2 | 124 |
+| With H and I, but a waiter behind a writer gets its value instead of reading all keys again | 6.9 | 155 |
+| With H and I, behind at most one other | 2.9 | 142 |
+
+H and I make the handover from a holder that did not write nearly free: the next read has its barrier already, and the next prepare
+waits for no decision. Unbounded waits form convoys, because a waiter holds its other keys. Bounds, with H and I and seed 2:
+
+| Bound | Aborts, % | p99, ms |
+|---|---:|---:|
+| No other waiter | 4.5 | 109 |
+| One other waiter, 20 ms | 4.4 | 105 |
+| **One other waiter, 30 ms** (half a lease) | 2.6 | 100 |
+| Eight other waiters, 25 ms | 3.1 | 104 |
+| One other waiter, which takes the intent over after 20 ms | 3.6 | 99 |
+
+A tentative claim also never queues behind a definite one. That took the p99 from 129 and 118 ms to 119 and 107, for two seeds.
+
+## Result
+
+| Load without hints | Aborts before and after, % | p99 before and after, ms |
+|---|---|---|
+| Uniform | 19.4; 3.6 and 2.6 | 115; 119 and 107 |
+| Skew 0.99 at 4,000/s, requests that avoid keys over 40 writes/s | 11.3; 5.4 and 6.0 | 114; 131 and 142 |
+| Full scale, only the requests that access the 60 hottest keys (prototype) | 21.2; 10.0 | 883; 861 |
+
+Aborts fall, but **the p99 does not**: a wait behind a writer takes about as long as an abort and its retry, and half of the waits are needless.
+On an overloaded key, the first attempt still aborts, and the retry queues. One budget for all waits of an attempt gained nothing, and retries
+that take a tentative intent over at once added 2 points of aborts. With a commit p50 of 10 ms, the uniform load keeps the limits: 1.0 to 1.3% and 63 to 73 ms for three seeds.
+
+Real processes agree. On an 8-core virtual machine that lost 16 to 20 core-seconds per run to its host,
+`bench reservation --no-hints --skew 0 --rate 3000 --keys 60000 --round-trip-ms 3.5` had 20.0% aborts and a p99 of 128 ms before. After, it had
+2.4% and 3.5%, and 108 and 130 ms, with a commit p50 of 13 to 14 ms.
+
+The session enables the claims for a body that has had a conflict in the last minute, and only for its read calls of which a third of
+the keys were written. Other transactions behave as before. The shard needs no list of contended keys, because a free intent delays nobody.
+
+A leader that limits admission gets no tentative claims. At three times the peak rate with timeouts of 150 ms, ten seeds had a goodput of 1,409 to 1,682/s without any such claims,
+704 to 1,685 with them, and 1,385 to 1,718 with this exception. After throttling began later (`ff5e479b`), the mean was 1,355 without claims and 1,261 with them, even when
+they paused for 1 s after each sign of overload. So a transaction whose timeout is below 300 ms, twice the longest tentative wait, makes none.
+
+## Long transactions
+
+After two conflicts an attempt claims all that it reads. Those claims were exclusive, so long transactions that only read a key queued for
+each other, were refused, released everything and went stale. They now share the intent. Eight transactions of 400 reads and one write,
+0.5 s apart, beside the uniform load with hints:
+
+| Keys per call; choice | Attempts before | Attempts after |
+|---|---|---|
+| 2; uniform | 3 to 6, up to 7.1 s | 3, up to 3.2 s |
+| 10; half from the hot set | 3 to 7, up to 4.0 s | 3 to 4, up to 1.4 s |
+| 2; half from the hot set | 3 of 8 time out | 3 to 6, up to 8.5 s; none of 32 times out with four seeds |
+
+In the last load, four such transactions overlap, and each reads a quarter of the hot keys. Sharing alone did not fix it:
+
+| Cause | Change |
+|---|---|
+| Older short transactions took shared intents over | Only a renewed claim does. That took the second load from up to 12 attempts to 4. |
+| One hold of 2 s inflated the estimated wait, and the refusal released everything | A renewed claim gets the optimistic estimate. |
+| Up to 450 intents per run expired while their holder waited at another key | An attempt also renews while a claim may be queued. |
+
+The last two together took the timeouts from 6 of 24 to none. A wrong guess from single runs was that they gain nothing; counting
+the takeovers and refusals showed the causes. Writers still wait for as long as a long transaction holds their key: in the last load, a third of the others took over 100 ms.
+
+## The hottest key
+
+At 10,000/s and skew 0.99 with hints, the requests that avoid overloaded keys had a p99 of 74 ms, but the hottest key committed only 28 times a
+second. Its queue fills within 0.2 s, when the known waits for other keys are still short, so the queue delay did not
+sort out the transactions that need two overloaded keys.
+
+| Policy | Commits/s of the hottest key |
+|---|---:|
+| A queue delay of 3 times the known wait | 28 |
+| **30 times** | 33 |
+| 100 times | 32 |
+| 30 times, up to the whole remaining wait instead of half | 35 |
+| 30 times, and queue again if the delay has doubled after 250 ms | 36 |
+
+The fourth lets a transaction starve, and the fifth adds a mechanism. **None reaches the target of 40** at a commit p50 of 12 ms.
