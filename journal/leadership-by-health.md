@@ -35,7 +35,7 @@ The first mutation failed only 2 of 400 seeds until `PromiseChecker` examined vo
 
 - **The signal** is the wake-up delay of a thread that only sleeps. On 4 cores of a virtual machine it was 0.11 ms at 10 to 50% load, and 0.21 ms at 100%. A loop's own lateness follows its load.
 - **No agreement protocol.** Each shard takes its best node, and a node's margin shrinks with its share of the leaderships. That one term gathers the shards and is the hysteresis.
-- **Saturation** is projected from a loop's busy time and its share. The follower's cost of 0.3 in that projection is an estimate; with 0.2, a simulated group did not concentrate again after a burst.
+- **Saturation** is projected from a loop's busy time and its share. The first version took 30% of a leader's load as fixed. On 30 separate servers at 50,000/s, a node reported saturation 2 s after its first takeover, and its group then stayed spread, partly on a node with a scheduling delay of 1.5 ms: commit p99 60 to 70 ms instead of 23. Its loops were evidently over 45% busy with a third of the shards, although other groups' leaders of all shards were 45 to 56% busy. The fixed part is now 60%, the average covers 2 s instead of 0.4 s, and spreading skips unhealthy nodes. In return, a group whose loops are 40 to 62% busy may overload one node for a few seconds at each trial.
 - **One machine** is recognized by the addresses in the map, which `node wait` can evaluate too. Restored virtual machines could share a boot id.
 
 Three processes on an 8-core virtual machine, 1,500 reservations a second for 45 s, one run each. One node after the other was stopped for 20% of 15 s, in stalls of up to 20 ms.

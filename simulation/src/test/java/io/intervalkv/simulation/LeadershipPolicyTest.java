@@ -121,10 +121,11 @@ class LeadershipPolicyTest {
 
     load.setRate(900);
     load.measurePeriod(Duration.ofSeconds(4));
+    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
     LongSummaryStatistics transferNanos = observeTransfers();
     ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(12));
-    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
-    assertThat(transferNanos.getCount()).isZero();
+    // One trial gathers 8 shards, and spreads them again.
+    assertThat(transferNanos.getCount()).isLessThanOrEqualTo(16);
     assertThat(results.failedCount).isZero();
 
     load.setRate(100);

@@ -6,13 +6,14 @@ import io.intervalkv.protocol.runtime.EventLoop;
 public final class LoopSampler {
   private static final int WINDOWS_PER_DECISION = 4;
 
-  /** The weights of one window in the moving averages. */
-  private static final double DELAY_WEIGHT = 0.125;
+  /** The weight of one window in the moving averages. They outlast the burst after a takeover. */
+  private static final double WINDOW_WEIGHT = 0.125;
 
-  private static final double LOAD_WEIGHT = 0.5;
-
-  /** The CPU time of a follower, as a fraction of its leader's. */
-  private static final double FOLLOWER_COST = 0.3;
+  /**
+   * The part of a loop's load that does not depend on its leaderships. Between machines, packets
+   * and rounds dominate it. See journal/leadership-by-health.md.
+   */
+  private static final double FIXED_COST = 0.6;
 
   /** From a smaller share of the leaderships, fixed costs would dominate the projected load. */
   private static final double MIN_PROJECTED_SHARE = 1.0 / 3;
@@ -54,10 +55,10 @@ public final class LoopSampler {
       return;
     }
 
-    storageNanos += DELAY_WEIGHT * (peerMonitor.getHealth().getMeanStorageNanos() - storageNanos);
+    storageNanos += WINDOW_WEIGHT * (peerMonitor.getHealth().getMeanStorageNanos() - storageNanos);
     if (minRoundTripNanos != Long.MAX_VALUE) {
       roundTripNanos +=
-          (roundTripNanos == 0 ? 1 : DELAY_WEIGHT) * (minRoundTripNanos - roundTripNanos);
+          (roundTripNanos == 0 ? 1 : WINDOW_WEIGHT) * (minRoundTripNanos - roundTripNanos);
     }
     long busyNanos = loop.getBusyNanos();
     updateSaturation(100.0 * (busyNanos - windowStartBusyNanos) / windowNanos, nowNanos);
@@ -80,8 +81,8 @@ public final class LoopSampler {
 
   private void updateSaturation(double busyPercent, long nowNanos) {
     double costShare =
-        FOLLOWER_COST + (1 - FOLLOWER_COST) * Math.max(maxLeaderShare, MIN_PROJECTED_SHARE);
-    projectedBusyPercent += LOAD_WEIGHT * (busyPercent / costShare - projectedBusyPercent);
+        FIXED_COST + (1 - FIXED_COST) * Math.max(maxLeaderShare, MIN_PROJECTED_SHARE);
+    projectedBusyPercent += WINDOW_WEIGHT * (busyPercent / costShare - projectedBusyPercent);
     if (projectedBusyPercent >= settings.maxBusyPercent()) {
       saturation.recordFailure(nowNanos);
     } else if (maxLeaderShare < 1 && saturation.hasEnded(nowNanos)) {

@@ -41,23 +41,50 @@ final class LeaderSelection {
                 .thenComparingLong(id -> computeCostMicros(healthByEndpoint.apply(id), settings))
                 .thenComparing(Comparator.naturalOrder()));
 
-    boolean isConcentrated =
-        shard.shardId() != ClusterMap.METADATA_SHARD_ID
-            && map.hasSeparateMachines(shard)
-            && !healthByEndpoint.apply(bestId).isSaturated();
-    if (!isConcentrated && candidateIds.contains(preferredId)) {
+    boolean isRankTooHigh = rankOrder.compare(bestId, leaderId) < 0;
+    if (shard.shardId() == ClusterMap.METADATA_SHARD_ID
+        || !map.hasSeparateMachines(shard)
+        || settings.maxBusyPercent() == 0) {
+      if (candidateIds.contains(preferredId)) {
+        return preferredId;
+      }
+      return isRankTooHigh ? bestId : leaderId;
+    }
+    if (isTransferExpensive && !isRankTooHigh) {
+      return leaderId;
+    }
+    NodeHealth best = healthByEndpoint.apply(bestId);
+    // The nodes that are about as healthy as the best one. The leader has twice the margin.
+    List<Integer> healthyIds =
+        candidateIds.stream()
+            .filter(id -> rankOrder.compare(id, bestId) == 0)
+            .filter(
+                id ->
+                    healthByEndpoint.apply(id).getDelayMicros()
+                        <= best.getDelayMicros()
+                            + (id == leaderId ? 2 : 1) * computeMarginMicros(best, settings))
+            .sorted()
+            .toList();
+    if (healthyIds.stream().noneMatch(id -> healthByEndpoint.apply(id).isSaturated())) {
+      return bestId;
+    }
+    if (healthyIds.contains(preferredId)) {
       return preferredId;
     }
-    return (isConcentrated && !isTransferExpensive) || rankOrder.compare(bestId, leaderId) < 0
-        ? bestId
-        : leaderId;
+    return healthyIds.contains(leaderId)
+        ? leaderId
+        : healthyIds.get(shard.shardId() % healthyIds.size());
   }
 
   private static long computeCostMicros(
       NodeHealth health, FailureDetectionSettings.Leadership settings) {
-    long marginMicros =
-        TimeUnit.MICROSECONDS.convert(settings.switchMargin())
-            + health.getDelayMicros() * settings.switchPercent() / 100;
-    return health.getDelayMicros() + marginMicros * (100 - health.leaderPercent()) / 100;
+    return health.getDelayMicros()
+        + computeMarginMicros(health, settings) * (100 - health.leaderPercent()) / 100;
+  }
+
+  private static long computeMarginMicros(
+      NodeHealth health, FailureDetectionSettings.Leadership settings) {
+    return TimeUnit.MICROSECONDS.convert(settings.switchMargin())
+        + health.getDelayMicros() * settings.switchPercent() / 100;
   }
 }

@@ -40,10 +40,13 @@ class LeaderSelectionTest {
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
   }
 
-  @Test
-  void selectsPreferredLeaderIfHealthiestNodeWouldSaturate() {
+  @ParameterizedTest
+  @CsvSource({"2200, 3, 1", "2300, 3, 3", "3500, 1, 1", "3600, 1, 3"})
+  void spreadsFromSaturatedNodeOnlyToHealthyPreferredLeader(
+      int preferredDelayMicros, int leaderNodeId, int expectedNodeId) {
+    health[0] = createHealth(preferredDelayMicros, 33);
     health[2] = new NodeHealth(0, 0, 1000, 33, true);
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(1);
+    assertThat(selectNodeId(leaderNodeId, 4 - leaderNodeId)).isEqualTo(expectedNodeId);
   }
 
   @ParameterizedTest
