@@ -108,7 +108,8 @@ class TransferLoadTest {
     assertThat(isInjected).isTrue();
     assertThat(results.failedCount).isZero();
     assertThat(results.computeLatencyMillis(1)).isLessThanOrEqualTo(150);
-    // Long after a fault too, about one period in 60 has a transaction of 30 ms or more.
+    assertThat(load.measurePeriod(PERIOD).computeLatencyMillis(1)).isLessThan(30);
+    // Five more periods. About one in 60 has a transaction of 30 ms or more without any fault.
     long[] maxMillis =
         LongStream.generate(() -> load.measurePeriod(PERIOD).computeLatencyMillis(1))
             .limit(5)
