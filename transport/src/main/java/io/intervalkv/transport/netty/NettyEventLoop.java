@@ -54,7 +54,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
   final ChunkHandoff handoff = new ChunkHandoff(this);
-  final RequestPoller poller = new RequestPoller(this);
+  final RequestPoller poller = new RequestPoller(this, this::pollRequestsIfDue);
   final LoopGroup group;
   final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
@@ -303,6 +303,14 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     }
   }
 
+  private void pollRequestsIfDue() {
+    if (poller.tryStartPoll()) {
+      handoff.deliverInboundChunks();
+      // The other loops poll at the same time, and have read their sockets by now.
+      handoff.deliverInboundChunks();
+    }
+  }
+
   private void runGuardedTask(Runnable task) {
     try {
       task.run();
@@ -350,11 +358,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       handoff.notifyTargets();
       // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
       long startNanos = ticker().nanoTime();
-      if (poller.tryStartPoll()) {
-        handoff.deliverInboundChunks();
-        // The other loops poll at the same time, and have read their sockets by now.
-        handoff.deliverInboundChunks();
-      }
+      pollRequestsIfDue();
       for (Runnable timer; (timer = pollScheduledTask(startNanos)) != null; ) {
         timer.run();
       }

@@ -14,6 +14,7 @@ final class RequestPoller {
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
   private final EventLoop loop;
+  private final Runnable timerTask;
 
   /** Cleared before the last poll, so a chunk is either seen by that poll or wakes the loop. */
   private volatile boolean isDeferring;
@@ -21,8 +22,13 @@ final class RequestPoller {
   private long deadlineNanos;
   private long nextPollNanos;
 
-  RequestPoller(EventLoop loop) {
+  /**
+   * @param timerTask must call {@link #tryStartPoll} too, because Netty runs an overdue timer of an
+   *     inline task from its task queue, after the iteration's own call
+   */
+  RequestPoller(EventLoop loop, Runnable timerTask) {
     this.loop = loop;
+    this.timerTask = timerTask;
   }
 
   boolean isDeferring() {
@@ -58,6 +64,6 @@ final class RequestPoller {
   private void schedulePoll(long nowNanos) {
     long intervalCount = Math.max(0, deadlineNanos - nowNanos - MIN_DELAY_NANOS) / INTERVAL_NANOS;
     nextPollNanos = deadlineNanos - intervalCount * INTERVAL_NANOS;
-    loop.schedule(nextPollNanos - nowNanos, () -> {});
+    loop.schedule(nextPollNanos - nowNanos, timerTask);
   }
 }

@@ -70,6 +70,21 @@ class InlineTaskTest {
   }
 
   @Test
+  void endsADeferralWhoseTimerExpiresInTheTaskQueue() {
+    long delayNanos = RequestPoller.INTERVAL_NANOS;
+    for (int index = 0; index < 100; index++) {
+      CompletableFuture<Boolean> isDeferring = new CompletableFuture<>();
+      runInline(
+          () -> {
+            loop.execute(() -> spinForNanos(2 * delayNanos));
+            loop.deferRequests(loop.getMonotonicNanos() + delayNanos);
+            loop.schedule(delayNanos, () -> isDeferring.complete(loop.poller.isDeferring()));
+          });
+      assertThat(isDeferring.join()).isFalse();
+    }
+  }
+
+  @Test
   void reportsAnExceptionAsAFatalError() throws InterruptedException {
     IllegalStateException exception = new IllegalStateException();
     runInline(
@@ -124,10 +139,14 @@ class InlineTaskTest {
     if (isLoopStateInUse.getAndSet(true)) {
       fatalErrors.add(new AssertionError("two threads use the state of the loop"));
     }
-    for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < 50_000; ) {
+    spinForNanos(50_000);
+    isLoopStateInUse.set(false);
+  }
+
+  private static void spinForNanos(long durationNanos) {
+    for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < durationNanos; ) {
       Thread.onSpinWait();
     }
-    isLoopStateInUse.set(false);
   }
 
   private void runInline(Runnable task) {
