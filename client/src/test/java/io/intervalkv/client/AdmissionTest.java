@@ -10,15 +10,23 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
   private static final TransactionOptions SHORT_TIMEOUT =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(30));
+
+  private final List<Throwable> errors = new ArrayList<>();
+  private int completedCount;
 
   @BeforeEach
   void reportOverload() {
@@ -105,6 +113,109 @@ class AdmissionTest extends ScriptedSessionFixture {
     loop.advanceMillis(0);
 
     assertThat(commit).isCompletedWithValueMatching(CommitResult.Aborted.class::isInstance);
+  }
+
+  @Test
+  void reservesLargeCommitLongAfterADeferredRead() {
+    Transaction transaction =
+        database.beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)));
+    CompletableFuture<?> read = transaction.getAsync(KEY_2);
+    takeCall(Request.Read.class, 2).sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    loop.advanceMillis(17);
+    answerRead(2, createRead(1, 1));
+    getResult(read);
+    loop.advanceMillis(4000);
+
+    transaction.put(KEY_2, new byte[300 << 10]);
+    CompletableFuture<CommitResult> commit = transaction.commitAsync();
+    loop.advanceMillis(10);
+    assertThat(commit).isNotDone();
+    takeCall(Request.Reserve.class, 2).sendReply(new Reply.ReadReply(List.of()));
+    answerState(Request.Prepare.class, 2, createVote(2));
+
+    assertThat(getResult(commit)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "8192, true", "100, false"})
+  void refusesNothingOfClosedLoop(int concurrency, boolean isRolledBack) {
+    limitReadRate();
+    for (int index = 0; index < concurrency; index++) {
+      readRepeatedly(isRolledBack);
+    }
+    loop.advanceMillis(3000);
+
+    assertThat(errors).isEmpty();
+    assertThat(completedCount).isGreaterThan(500);
+  }
+
+  @Test
+  void refusesGrowingBacklogAfterOneSecond() {
+    limitReadRate();
+    offerReads(1200, 1000);
+    assertThat(errors).isEmpty();
+
+    offerReads(1200, 1000);
+    assertThat(errors.size()).isGreaterThan(500);
+  }
+
+  @Test
+  void boundsFastGrowingBacklogWithinHalfASecond() {
+    limitReadRate();
+    offerReads(20_000, 500);
+
+    assertThat(10_000 - completedCount - errors.size()).isLessThanOrEqualTo(2048 + 400);
+  }
+
+  private void offerReads(int readsPerSecond, int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 10) {
+      for (int index = 0; index < readsPerSecond / 100; index++) {
+        startRead(Transaction::rollback);
+      }
+      loop.advanceMillis(10);
+    }
+  }
+
+  /** Lets the leaders serve 400 reads per second, and refuse the others. */
+  private void limitReadRate() {
+    long startNanos = loop.getMonotonicNanos();
+    AtomicInteger servedCount = new AtomicInteger();
+    cluster.script =
+        call -> {
+          cluster.calls.clear();
+          if (servedCount.get() < (loop.getMonotonicNanos() - startNanos) / 2_500_000) {
+            servedCount.incrementAndGet();
+            call.sendReply(new Reply.ReadReply(List.of(createRead(1, 1))));
+          } else {
+            call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+          }
+        };
+  }
+
+  private void readRepeatedly(boolean isRolledBack) {
+    startRead(
+        transaction -> {
+          if (isRolledBack) {
+            transaction.rollback();
+          }
+          readRepeatedly(isRolledBack);
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback records each result.
+  private void startRead(Consumer<Transaction> successHandler) {
+    Transaction transaction = database.beginTransaction();
+    transaction
+        .getAsync(KEY_2)
+        .whenComplete(
+            (value, error) -> {
+              if (error == null) {
+                completedCount++;
+                successHandler.accept(transaction);
+              } else {
+                errors.add(error);
+              }
+            });
   }
 
   private void moveShard2ToNode2() {

@@ -12,22 +12,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits one attempt or snapshot as a whole, at its first read or else at its commit. It draws a
- * priority, and repeats that with backoff until one reaches the thresholds of all its endpoints.
- * Confined to the session's loop. See docs/flow-control.md.
+ * Admits one attempt as a whole, at its first read or else at its commit. It draws a priority, and
+ * repeats that with backoff until one reaches the thresholds of all its endpoints. Confined to the
+ * session's loop. See docs/flow-control.md.
  */
-final class Admission {
+final class Admission extends SessionLoad.BacklogEntry {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
 
   private final Session session;
   private boolean isAdmitted;
-  private boolean isInBacklog;
   private int priority = RequestFrame.ADMITTED;
 
   /** The time of the first deferral, or 0. */
   private long waitStartNanos;
 
   private EventLoop.@Nullable Timer timer;
+  private Runnable backoffEndTask = () -> {};
 
   /**
    * @param isRetry a retry is always admitted, because its transaction was
@@ -54,14 +54,11 @@ final class Admission {
   /** Returns false if the caller must call {@link #deferAttempt} instead of accessing the keys. */
   <T> boolean tryAdmit(Collection<T> accesses, Function<T, Key> keyGetter) {
     SessionLoad load = session.getLoad();
-    if (!isInBacklog) {
-      isInBacklog = true;
-      load.addAttempt();
-    }
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    load.markRunning(this, nowNanos);
     if (isAdmitted || session.isClosed()) {
       return true;
     }
-    long nowNanos = session.getLoop().getMonotonicNanos();
     int threshold = load.getAdmissionThreshold();
     for (T access : accesses) {
       int shardId = session.findShardId(keyGetter.apply(access).getHashPosition());
@@ -96,17 +93,27 @@ final class Admission {
             SETTINGS.maxBackoffNanos());
     long delayNanos = backoffNanos / 2 + session.getLoop().getRandom().nextLong(backoffNanos);
     boolean isLast = nowNanos + delayNanos >= refusalNanos;
+    backoffEndTask =
+        () -> {
+          timer = null;
+          leaveBacklog();
+          if ((isLast || session.getLoad().isShedding()) && !session.isClosed()) {
+            refusalHandler.accept(createRefusal());
+          } else {
+            retry.run();
+          }
+        };
     timer =
         session.schedule(
-            isLast ? Math.max(0, refusalNanos - nowNanos) : delayNanos,
-            () -> {
-              timer = null;
-              if ((isLast || session.getLoad().isShedding()) && !session.isClosed()) {
-                refusalHandler.accept(createRefusal());
-              } else {
-                retry.run();
-              }
-            });
+            isLast ? Math.max(0, refusalNanos - nowNanos) : delayNanos, backoffEndTask);
+  }
+
+  @Override
+  void skipBackoff() {
+    if (timer != null) {
+      timer.cancel();
+      timer = session.schedule(0, backoffEndTask);
+    }
   }
 
   /**
@@ -114,7 +121,9 @@ final class Admission {
    * deadlineNanos} would waste its work, and could end with an unknown outcome.
    */
   long startWait(long deadlineNanos) {
-    if (waitStartNanos == 0) {
+    session.getLoad().markWaiting(this);
+    // The wait of finished reads is no part of a later one, such as for a reservation.
+    if (waitStartNanos == 0 || (isAdmitted && priority == RequestFrame.ADMITTED)) {
       waitStartNanos = session.getLoop().getMonotonicNanos();
     }
     long remainingNanos = deadlineNanos - waitStartNanos;
@@ -136,15 +145,13 @@ final class Admission {
     if (timer != null) {
       timer.cancel();
       timer = null;
+      leaveBacklog();
     }
   }
 
-  /** Reports the end of the attempt. May be called repeatedly. */
+  /** Reports the end of the attempt or of its wait. May be called repeatedly. */
   void leaveBacklog() {
-    if (isInBacklog) {
-      isInBacklog = false;
-      session.getLoad().removeAttempt();
-    }
+    removeFromList();
   }
 
   private long getWaitNanos(long nowNanos) {

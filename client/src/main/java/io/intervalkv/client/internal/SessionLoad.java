@@ -5,6 +5,7 @@ import io.intervalkv.protocol.flow.IterationSampler;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,13 +24,25 @@ final class SessionLoad {
   /** A step in the concurrency can span two periods. */
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
+  /** An admitted attempt counts only this long, because the application need not end it. */
+  private static final long MAX_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** One attempt in the backlog, which it leaves with {@link #removeFromList}. */
+  abstract static class BacklogEntry extends IntrusiveList.Node<BacklogEntry> {
+    private long admissionNanos;
+
+    /** Ends the attempt's backoff, if it has one, in the loop's next iteration. */
+    abstract void skipBackoff();
+  }
+
   private final DelayController controller =
       new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
   private final IterationSampler sampler;
   final Priorities priorities = new Priorities();
 
-  /** The waiting and the running attempts. A fixed concurrency bounds their sum. */
-  private int backlogCount;
+  // The backlog. A fixed concurrency bounds the sum of these sizes.
+  private final IntrusiveList<BacklogEntry> waitingAttempts = new IntrusiveList<>();
+  private final IntrusiveList<BacklogEntry> runningAttempts = new IntrusiveList<>();
 
   private int maxBacklogCount;
   private int previousMaxBacklogCount;
@@ -51,12 +64,29 @@ final class SessionLoad {
     return controller.getThreshold();
   }
 
-  void addAttempt() {
-    maxBacklogCount = Math.max(maxBacklogCount, ++backlogCount);
+  void markWaiting(BacklogEntry entry) {
+    moveEntry(entry, waitingAttempts);
   }
 
-  void removeAttempt() {
-    backlogCount--;
+  void markRunning(BacklogEntry entry, long nowNanos) {
+    for (BacklogEntry oldest : runningAttempts) {
+      if (nowNanos - oldest.admissionNanos < MAX_RUNNING_NANOS) {
+        break;
+      }
+      oldest.removeFromList();
+    }
+    entry.admissionNanos = nowNanos;
+    moveEntry(entry, runningAttempts);
+  }
+
+  private void moveEntry(BacklogEntry entry, IntrusiveList<BacklogEntry> target) {
+    entry.removeFromList();
+    target.addLast(entry);
+    maxBacklogCount = Math.max(maxBacklogCount, getBacklogCount());
+  }
+
+  private int getBacklogCount() {
+    return waitingAttempts.getSize() + runningAttempts.getSize();
   }
 
   void recordAdmission(int priority) {
@@ -68,21 +98,35 @@ final class SessionLoad {
     if (nowNanos < periodEndNanos) {
       return;
     }
+    int backlogCount = getBacklogCount();
     if (periodEndNanos == 0 || nowNanos >= periodEndNanos + PERIOD_NANOS) {
       isShedding = false;
       growthPeriodCount = 0;
       maxBacklogCount = backlogCount;
     } else {
       growthPeriodCount = maxBacklogCount > previousMaxBacklogCount ? growthPeriodCount + 1 : 0;
-      isShedding |=
-          growthPeriodCount
-              >= (backlogCount > LARGE_BACKLOG_COUNT
-                  ? MIN_LARGE_GROWTH_PERIOD_COUNT
-                  : MIN_GROWTH_PERIOD_COUNT);
+      int minPeriodCount =
+          backlogCount > LARGE_BACKLOG_COUNT
+              ? MIN_LARGE_GROWTH_PERIOD_COUNT
+              : MIN_GROWTH_PERIOD_COUNT;
+      if (!isShedding && growthPeriodCount >= minPeriodCount) {
+        startShedding();
+      }
     }
     previousMaxBacklogCount = maxBacklogCount;
     periodEndNanos =
         nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
+  }
+
+  private void startShedding() {
+    isShedding = true;
+    int excessCount = waitingAttempts.getSize() - LARGE_BACKLOG_COUNT;
+    for (BacklogEntry entry : waitingAttempts) {
+      if (excessCount-- <= 0) {
+        break;
+      }
+      entry.skipBackoff();
+    }
   }
 
   /** Returns whether delays have not slowed the arrivals, so that the excess must be refused. */
