@@ -36,7 +36,7 @@ class TransferLoadTest {
   @ValueSource(ints = {1, 2, 3, 4})
   void addsUnderTenMillisecondsWithoutAbortOrRefusal(int seed) {
     startLoad(seed);
-    long usualMillis = load.measurePeriod(PERIOD).computeLatencyMillis(1);
+    long usualMillis = load.measurePeriod(PERIOD).computeLatencyMillis(0.99);
     long refusalCount = cluster.getServerEventCount("keys_overloaded");
     SimulatedNode source = cluster.findLeader(seed).orElseThrow();
     LongSummaryStatistics transferNanos = new LongSummaryStatistics();
@@ -53,7 +53,7 @@ class TransferLoadTest {
     ReservationLoad.Results results = load.measurePeriod(PERIOD);
 
     System.out.println(
-        "Slowest transaction before "
+        "Usual p99 "
             + usualMillis
             + " ms, slowest during the transfer "
             + results.computeLatencyMillis(1)
