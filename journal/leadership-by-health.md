@@ -67,3 +67,23 @@ for 340 ms, so followers now hold its search while their leader's round trip is 
 
 - The source checked the target again after its last proposal, which could exceed the window in every attempt. A leaving leader then never finished its move.
 - When the target died, the third replica refused the source's pre-vote, because it still took the source for its live leader: 197 ms instead of 56.
+
+## 30 servers
+
+30 servers and 8 clients of 4 cores, 100 shards, 20 million keys, 50,000/s for 90 s after a warm-up of 50 s. One run each, on the same machines within 20 minutes.
+The floor of these machines was not measured.
+
+| Build | Commit p50 / p99, ms | End-to-end p99, ms | Failures | Elections and transfers |
+|---|---|---|---|---|
+| `1c0a4ca` | 16.9 / 70.7 | 166 | 0.23% | 37 |
+| `5712d50` | 22.7 / 83.5 | 1,016 | 2.1% | 25 |
+| `fc23a9e` | 15.6 / 41.0 | 105 | 0.20% | 46 |
+
+In the first run, most groups gathered on a node with little steal, and the commit p99 was 23 ms at the full rate. Then one group took itself for saturated, and gave
+shards to a node that lost 229 s to steal. The p99 stayed above 47 ms in every second. `fc23a9e` skips such a node. In its run, most seconds had 28 to 45 ms, and one
+had 182 ms, which was not traced.
+
+## All disks slow
+
+With syncs of 400 ms on every disk, the first policy moved leaders without end. The simulator's default
+settings keep preferred leaders, which hid it. Since `671ef28`, health moves no leader whose syncs exceed about 35 ms. With 25 to 100 ms on all disks, leaders still change up to three times in 30 s.

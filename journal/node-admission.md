@@ -69,3 +69,11 @@ With `50d687a8`, which also searches less for leaders, the 800 sessions with sep
 The burst from 4 sessions, on another machine, committed 8,826/s with 14 of them, and recovered in 1 s. Whether the later throttling caused those is not known.
 
 The cause of the slow first seconds was not traced. A load of 10 GB into one node was refused after waits of 7.5 s, presumably for write stalls of RocksDB.
+
+## Faults found by a second reading
+
+`664df06` fixes three. Transactions that the application never ended counted as a growing backlog, so an admitted attempt now counts for 500 ms. The wait of an earlier
+read counted against a large commit's reservation, so an idle cluster refused it. And a fast-growing backlog reached 2,876 instead of at most 2,448.
+
+Open: a refused `Reserve` is repeated without a backoff. On `8cb1ac7`, before the last three changes, 800 blocking sessions whose burst saturated their own machine collapsed to 7,457 commits/s, and did not recover
+within 7 s. The slow-links and short-timeout cases of `OverloadTest` pass on their seeds, but failed on up to half of the others that were tried.

@@ -71,3 +71,48 @@ used 209 to 229 µs at 48,000/s, against 211 to 249 before them on other machine
 |---|---|---|
 | `f69987e` | 32,701, 39,405, 40,075 | 2 s, and twice not within the remaining 7 s |
 | `0ab1cfc` | 51,064, 61,950, 56,593 | 2 s each |
+
+## After request polling, prefetching, shared syncs and node admission
+
+`request-polling.md`, `leader-cache-misses.md` and `replica-path.md` give each change's own gain, on 8-core machines and mostly from single pairs.
+These are all runs on 32 cores: 3 nodes with 5 loops on 16 of them, 15 shards, 1M keys and `--skew 0`, for 10 to 20 s unless stated.
+Steal is the CPU time that the host withheld during a whole run of 45 to 115 s. The machines differ between rows, unless stated.
+
+| Build | Offered | Commits/s | Server / client CPU, µs | End-to-end p99, ms | Steal, s |
+|---|---|---|---|---|---|
+| `b3cc265` | 55,000 | 55,000 | 211 / 86 | 56 | Not recorded |
+| `b3cc265` | 80,000 | 58,471, 34% aborts | Not recorded | 4,194 | Not recorded |
+| `5712d50`; `e9ca831` | 40,000 | 40,000 | 248 / 92; 234 / 81 | 73; 115 | 2; 140 |
+| `e9ca831` | 72,000 | 53,261, 38% aborts | 250 / 163 | 3,080 | 0 |
+| About `87d7d77`; `3baa2f6` | 60,000 | 45,853; 31,474 | 275 / 154; 285 / 177 | 1,573; 1,024 | 74; 722 |
+| The same | 24,000, 320 blocking sessions | 9,911; 3,926 | 1,114 / 1,273; 2,030 / 3,096 | Over 8,000 | 153; 533 |
+| The same | 30,000, 400 through the proxy | 7,086; 7,090 | 1,134 / 2,135; 961 / 1,441 | Over 10,000 | 29; 805 |
+| `de78d26`, with node admission and shared syncs | 70,000 | 69,562, 5.9% aborts | 180 / 86 | 444 | 7 |
+| `de78d26` | 30,000, 400 through the proxy | 30,013 | 224 / 347 | 38 | 1 |
+| `de78d26` | 24,000, 320 blocking sessions | 24,015 | 483 / 442 | 115 | 2 |
+| `5712d50`, alternating with the next row | 40,000 | 39,991, 35,502, 39,947 | 255, 265, 244 / 93, 119, 94 | 88, 1,090, 84 | 88, 121, 70 |
+| `1c0a4ca` | 40,000 | 40,000 | 185, 184, 177 / 66, 68, 67 | 148, 40, 48 | 66, 122, 49 |
+| `8cb1ac7` | 60,000 for 60 s | 59,537 | 182 / 74 | 196 | 14 |
+| `8cb1ac7` | 36,000, 480 through the proxy | 36,002 | 219 / 345 | 53 | 4 |
+| `fc23a9e` | 55,000 for 60 s | 55,000 | 183, 175, 174 / 71, 72, 69 | 109, 110, 92 | 3, 1, 1 |
+
+`docs/performance.md` has the alternating runs with skewed keys, and the bursts.
+
+| Per reservation | Limit | `5712d50` | Now |
+|---|---|---|---|
+| Server CPU | 70 µs | 245 | 175 to 187 |
+| Client CPU | 30 µs | 89 | 67 |
+| Packets | One per pair of loops and round | 2.25 | 0.8 |
+| Syncs | One per loop and round: 0.09 at 40,000/s | 0.24 | 0.10 |
+| Allocation on servers | 6 KB | 85 KB, from the collector's log | 19.6 KB |
+
+Packets and syncs are at their limits for rounds of 4 ms. Log threads, state writers and RocksDB's own threads take about 35 µs, of which the limit above
+omits the flushes and compactions. The rest is on the loops.
+
+- **Wrong guess:** that the handoff between loops caused the 16% that shared sockets had cost. It showed with one loop per node too. A client's pass was
+  proportional to its socket writes, so a fifth of the sockets made it write five times as often.
+- **At 55,000/s the limit is not CPU:** the nodes use 10 of their 16 cores. Most 2 s windows have an end-to-end p99 of 35 to 45 ms, and a few have 100 to 450.
+  In all four runs of 60 s, the worst came 58 to 76 s after the load began. The cause was not traced; flushes, version collection and collector pauses are candidates.
+- Most busy runs on 32 cores stall for about a second, 6 to 8 s into its warm-up. That was not traced either.
+- Many blocking sessions collapsed until admission was in the nodes, the compiler's inlining limits were lower, and the benchmark's warm-up was gentler.
+  The host's steal fell at the same time, so the shares are unknown.

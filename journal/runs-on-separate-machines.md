@@ -168,3 +168,6 @@ sessions that were connected to it. `disk-identity.md` has the design. A new run
 | `b515e2a` without `241592f` | 1,300,001 to 1,400,000 | 1300531: the placement does not converge. 1362603: **replicas differ** (`damaged-replicas.md`) |
 | `dfd8cb6` | 1,400,001 to 1,410,000 | 1405357: a client never commits. It contacts only the three initial nodes, which are all lost or removed, while every shard has a leader on the later nodes (`map-refresh.md`) |
 | `a547e42` | 1,500,001 to 1,600,000 | 1556447: after a short forward jump of two clocks, one node had logged the later time and another learned it 1 s later. Until then, each attempt that read from both aborted at once, and so did its retries. Such a read now waits, like a snapshot read |
+| `3baa2f6` | 1,600,001 to 1,630,000 | None. The sweep was stopped to free the machine |
+| `1c0a4ca` | 1,700,001 to 1,800,000 | None. Outside it, seed 8851059 of a nearby build lost two of three voters, an error of the injector (`7b3efd9`) |
+| `1b2867f` | 1,800,001 to 1,900,000 | None |

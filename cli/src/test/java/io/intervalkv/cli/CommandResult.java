@@ -17,6 +17,12 @@ public record CommandResult(int exitCode, byte[] stdoutBytes, String stderr) {
     return getStdout();
   }
 
+  /** Asserts the exit code 0, and that stderr has only the progress lines of a slow transfer. */
+  public void assertTransferSuccess() {
+    assertThat(stderr.lines()).allMatch(line -> line.endsWith(" MiB/s)"));
+    assertThat(exitCode).isEqualTo(ExitCode.SUCCESS);
+  }
+
   /** Asserts an empty stdout and exactly one line on stderr. */
   public void assertError(int expectedExitCode, String... expectedTexts) {
     assertThat(stderr).startsWith("intervalkv: ").hasLineCount(1).contains(expectedTexts);

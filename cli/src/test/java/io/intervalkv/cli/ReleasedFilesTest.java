@@ -102,7 +102,7 @@ class ReleasedFilesTest {
         Database database = cluster.connect()) {
       Commands.runClient(
               cluster.getConnectString(), "restore", directory.resolve("backup").toString())
-          .assertSuccess();
+          .assertTransferSuccess();
       verifyIdempotencyRows(database);
       verifyRows(database);
     }
@@ -119,7 +119,7 @@ class ReleasedFilesTest {
               "import",
               directory.resolve("export.jsonl").toString(),
               "--tls-directory=" + directory.resolve("tls/client"))
-          .assertSuccess();
+          .assertTransferSuccess();
       Commands.runClient(
               cluster.getConnectString(),
               "undecided",
