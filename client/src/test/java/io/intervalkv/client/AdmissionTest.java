@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -147,6 +148,32 @@ class AdmissionTest extends ScriptedSessionFixture {
 
     assertThat(errors).isEmpty();
     assertThat(completedCount).isGreaterThan(500);
+  }
+
+  /** A starved transaction would be refused before its timeout of 10 s. */
+  @Test
+  void starvesNoTransactionOfClosedLoop() {
+    for (int index = 0; index < 1000; index++) {
+      readRepeatedly(/* isRolledBack= */ true);
+    }
+
+    for (int step = 0; step < 1200; step++) {
+      loop.advanceMillis(10);
+      List<ScriptedCluster.Call> reads = new ArrayList<>(cluster.getCalls(Request.Read.class));
+      cluster.calls.clear();
+      reads.sort(Comparator.comparingInt(call -> -call.frame().priority()));
+      for (int index = 0; index < reads.size(); index++) {
+        reads
+            .get(index)
+            .sendReply(
+                index < 4
+                    ? new Reply.ReadReply(List.of(createRead(1, 1)))
+                    : new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+      }
+    }
+
+    assertThat(errors).isEmpty();
+    assertThat(completedCount).isGreaterThan(4000);
   }
 
   @Test
