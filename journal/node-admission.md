@@ -77,3 +77,17 @@ read counted against a large commit's reservation, so an idle cluster refused it
 
 Open: a refused `Reserve` is repeated without a backoff. On `8cb1ac7`, before the last three changes, 800 blocking sessions whose burst saturated their own machine collapsed to 7,457 commits/s, and did not recover
 within 7 s. The slow-links and short-timeout cases of `OverloadTest` pass on their seeds, but failed on up to half of the others that were tried.
+
+## A stalled leader's threshold
+
+A leader with repeated stalls of 50 ms raised its threshold in one sample, and sessions applied it to the idle successor. Transactions after the failover then
+took over 500 ms. Simulated, with 16 and 8 seeds:
+
+| Variant | Slowest transaction after the failover, ms | Commits of one flooded shard |
+|---|---|---|
+| Before | 515 to 704 | 3,468 to 4,158 |
+| Inherit only a threshold that has lasted 125 ms | 22 to 32, and once 638 | 19 and 61 in two seeds |
+| The same with 250 ms | 22 to 32 | 19 to 225 in three seeds |
+| **Ignore a period in which the loop did not run for 40 ms** | 24 to 35 | As before |
+
+Shorter stalls still raise the threshold.

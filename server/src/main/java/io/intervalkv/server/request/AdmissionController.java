@@ -24,6 +24,12 @@ final class AdmissionController {
   /** The log's controller sees only the delay above this, so that it reacts within its target. */
   private static final long IGNORED_LOG_DELAY_NANOS = SETTINGS.logDelayNanos() * 2 / 3;
 
+  /**
+   * A period in which the thread did not run for this long shows a stall, and not the load.
+   * Throttling cannot shorten a stall, and sessions would apply its threshold to the next leader.
+   */
+  private static final long MIN_STALL_NANOS = 4 * SETTINGS.sampleIntervalNanos();
+
   /** The queues of the loop. */
   interface Backlog {
     /** Returns for how long the oldest request has waited for a slice. */
@@ -33,6 +39,7 @@ final class AdmissionController {
     int getRunningCount();
   }
 
+  private final EventLoop loop;
   private final Backlog backlog;
   private final int targetRunningCount;
   private final IterationSampler sampler;
@@ -42,12 +49,14 @@ final class AdmissionController {
   private final LogDelayEstimator logDelay = new LogDelayEstimator();
   private int admittedCount;
   private int threshold;
+  private long lastCpuNanos;
 
   /**
    * @param targetRunningCount limits the waits that no latency of a prepare shows: for a stalled
    *     log, and for reads of the disk
    */
   AdmissionController(EventLoop loop, Backlog backlog, int targetRunningCount) {
+    this.loop = loop;
     this.backlog = backlog;
     this.targetRunningCount = Math.max(targetRunningCount, SETTINGS.minRequestCount());
     this.sampler = new IterationSampler(loop, this::updateThreshold);
@@ -80,8 +89,6 @@ final class AdmissionController {
   }
 
   private boolean updateThreshold(long iterationNanos, long elapsedNanos, int minPriority) {
-    loopController.addSample(
-        iterationNanos + backlog.getQueueDelayNanos(), elapsedNanos, minPriority);
     int runningCount = backlog.getRunningCount();
     long logDelayNanos =
         Math.max(
@@ -89,6 +96,14 @@ final class AdmissionController {
                 elapsedNanos, admittedCount, runningCount, logController.getThreshold() > 0),
             SETTINGS.logDelayNanos() * runningCount / targetRunningCount);
     admittedCount = 0;
+    long cpuNanos = loop.getCpuNanos();
+    long offCpuNanos = elapsedNanos - (cpuNanos - lastCpuNanos);
+    lastCpuNanos = cpuNanos;
+    if (offCpuNanos >= MIN_STALL_NANOS) {
+      return threshold > 0;
+    }
+    loopController.addSample(
+        iterationNanos + backlog.getQueueDelayNanos(), elapsedNanos, minPriority);
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS), elapsedNanos, minPriority);
     threshold = Math.max(loopController.getThreshold(), logController.getThreshold());
