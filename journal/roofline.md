@@ -96,7 +96,7 @@ Steal is the CPU time that the host withheld during a whole run of 45 to 115 s. 
 | `8cb1ac7` | 36,000, 480 through the proxy | 36,002 | 219 / 345 | 53 | 4 |
 | `fc23a9e` | 55,000 for 60 s | 55,000 | 183, 175, 174 / 71, 72, 69 | 109, 110, 92 | 3, 1, 1 |
 
-`docs/performance.md` has the alternating runs with skewed keys, and the bursts.
+`docs/performance.md` has the alternating runs with skewed keys, and the bursts of `4987da7`. On `de78d26`, with a loop target of 5 ms, 8 sessions committed 60,928/s in a burst of 200,000/s.
 
 | Per reservation | Limit | `5712d50` | Now |
 |---|---|---|---|

@@ -171,3 +171,6 @@ sessions that were connected to it. `disk-identity.md` has the design. A new run
 | `3baa2f6` | 1,600,001 to 1,630,000 | None. The sweep was stopped to free the machine |
 | `1c0a4ca` | 1,700,001 to 1,800,000 | None. Outside it, seed 8851059 of a nearby build lost two of three voters, an error of the injector (`7b3efd9`) |
 | `1b2867f` | 1,800,001 to 1,900,000 | None |
+
+`verify` passed again on `1b2867f`, with planned transfers, leadership by health and node admission; `docs/verification.md` has its counts. Netty reported one leaked
+read buffer on the thread of the check's own gRPC client, which was not traced.
