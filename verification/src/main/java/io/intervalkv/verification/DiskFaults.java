@@ -34,7 +34,7 @@ final class DiskFaults {
     DataFiles.copyInPlace(node.getDataDirectory(), getSavedDirectory(node));
     node.start();
     operator.waitUntilRepaired();
-    sleepMillis(500, 1500);
+    Threads.sleepRandomMillis(random, 500, 1500);
     restartWithSavedDirectory(node);
   }
 
@@ -44,7 +44,7 @@ final class DiskFaults {
   void eraseDiskBesideLaggingReplica(
       NodeProcess erased, NodeProcess lagging, NodeProcess complete) {
     lagging.kill();
-    sleepMillis(1500, 2500);
+    Threads.sleepRandomMillis(random, 1500, 2500);
     complete.kill();
     erased.wipeDisk();
     startCompleteNodeLast(erased, lagging, complete);
@@ -56,7 +56,7 @@ final class DiskFaults {
     lagging.kill();
     pauseAndCopyFiles(rolledBack, getSavedDirectory(rolledBack));
     rolledBack.resume();
-    sleepMillis(2500, 4000);
+    Threads.sleepRandomMillis(random, 2500, 4000);
     complete.kill();
     rolledBack.kill();
     DataFiles.copyInPlace(getSavedDirectory(rolledBack), rolledBack.getDataDirectory());
@@ -68,7 +68,7 @@ final class DiskFaults {
       NodeProcess damaged, NodeProcess lagging, NodeProcess complete) {
     damaged.start();
     lagging.start();
-    sleepMillis(4000, 6000);
+    Threads.sleepRandomMillis(random, 4000, 6000);
     complete.start();
   }
 
@@ -77,7 +77,7 @@ final class DiskFaults {
     members.parallelStream().forEach(NodeProcess::kill);
     members.stream().filter(node -> !node.equals(absentNode)).forEach(NodeProcess::start);
     operator.confirmDisksUntilServing();
-    sleepMillis(1000, 3000);
+    Threads.sleepRandomMillis(random, 1000, 3000);
     absentNode.start();
   }
 
@@ -88,7 +88,7 @@ final class DiskFaults {
       DataFiles.moveDirectory(node.getDataDirectory(), getSavedDirectory(node));
       node.start();
     }
-    sleepMillis(3000, 10_000);
+    Threads.sleepRandomMillis(random, 3000, 10_000);
     nodes.forEach(this::restartWithSavedDirectory);
   }
 
@@ -128,7 +128,7 @@ final class DiskFaults {
     pausedNodes.forEach(NodeProcess::tryPause);
     cluster.routeConnectionsTo(resumedNodes.getFirst());
     resumedNodes.forEach(NodeProcess::tryResume);
-    sleepMillis(2000, 4000);
+    Threads.sleepRandomMillis(random, 2000, 4000);
   }
 
   /** Returns whether {@code node} has flushed any state, which {@link #damageStates} requires. */
@@ -168,15 +168,11 @@ final class DiskFaults {
   private void pauseAndCopyFiles(NodeProcess node, Path target) {
     node.pause();
     // A thread stops only after its current system call.
-    sleepMillis(300, 500);
+    Threads.sleepRandomMillis(random, 300, 500);
     DataFiles.copyInPlace(node.getDataDirectory(), target);
   }
 
   private static Path getSavedDirectory(NodeProcess node) {
     return node.getDataDirectory().resolveSibling("saved");
-  }
-
-  private void sleepMillis(long minMillis, long maxMillis) {
-    Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
   }
 }

@@ -91,7 +91,9 @@ final class FaultInjector {
   boolean injectFaultsUntil(long endNanos) {
     return runRecordingFailure(
         () -> {
-          for (sleepMillis(1000, 2000); recorder.getNanos() < endNanos; sleepMillis(1000, 2000)) {
+          for (Threads.sleepRandomMillis(random, 1000, 2000);
+              recorder.getNanos() < endNanos;
+              Threads.sleepRandomMillis(random, 1000, 2000)) {
             if (remainingKinds.isEmpty()) {
               remainingKinds.addAll(List.of(FaultKind.values()));
               Collections.shuffle(remainingKinds, random);
@@ -152,7 +154,7 @@ final class FaultInjector {
       case BLOCK_OUTBOUND -> blockLinks(map, List.of(node), cluster.getNetwork()::blockOutbound);
       case DELAY_FROM_PEERS -> {
         cluster.getNetwork().setDelayFromPeers(node.getNumber(), ASYMMETRIC_DELAY);
-        sleepMillis(5000, 10_000);
+        Threads.sleepRandomMillis(random, 5000, 10_000);
         cluster.getNetwork().healLinks();
       }
       case SLOW_DISK ->
@@ -225,9 +227,5 @@ final class FaultInjector {
         .map(Endpoints::getNodeId)
         .map(nodeId -> cluster.getNode(map.getNode(nodeId).address()))
         .toList();
-  }
-
-  private void sleepMillis(long minMillis, long maxMillis) {
-    Threads.sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
   }
 }

@@ -2,6 +2,7 @@ package io.intervalkv.verification.load;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Starts and awaits the threads of a run. Nothing interrupts them. */
 public final class Threads {
@@ -15,6 +16,10 @@ public final class Threads {
     } catch (InterruptedException exception) {
       throw convertInterrupt(exception);
     }
+  }
+
+  public static void sleepRandomMillis(RandomGenerator random, long minMillis, long maxMillis) {
+    sleep(Duration.ofMillis(random.nextLong(minMillis, maxMillis)));
   }
 
   /**
