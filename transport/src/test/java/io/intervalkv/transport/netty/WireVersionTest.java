@@ -25,13 +25,24 @@ class WireVersionTest {
   }
 
   @Test
-  void sendsVersionRangeThatExcludesVersion1() {
+  void refusesHandshakeOfVersion2() {
+    byte[] handshake =
+        HexFormat.of().parseHex("49564b56" + "00000002" + "00000002" + "00".repeat(17));
+    BinaryReader reader = new BinaryReader(handshake, 0, handshake.length);
+
+    assertThatThrownBy(() -> WireFormat.decodeHandshake(reader))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("protocol versions 2 to 2 are not supported");
+  }
+
+  @Test
+  void sendsVersionRangeThatExcludesVersions1And2() {
     ByteBuf handshake =
         WireFormat.encodeHandshake(new Handshake(Handshake.Purpose.REQUESTS, 0, 0, 0));
 
     // A node of version 1 checks the range only after it has received a whole handshake.
     assertThat(handshake.readableBytes()).isGreaterThanOrEqualTo(VERSION_1_HANDSHAKE.length);
     assertThat(handshake.readInt()).isEqualTo(WireFormat.MAGIC);
-    assertThat(handshake.readInt()).isGreaterThan(1);
+    assertThat(handshake.readInt()).isGreaterThan(2);
   }
 }
