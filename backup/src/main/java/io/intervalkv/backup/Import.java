@@ -84,15 +84,19 @@ public final class Import {
         Retries.runTransaction(database, settings, view -> WriteJob.readJob(view, key))
             .orElseThrow(
                 () -> new TransferException("the cluster has no " + template.describeJob()));
-    Retries.runTransaction(
-        database,
-        settings,
-        transaction -> {
-          if (WriteJob.readJob(transaction, key).equals(Optional.of(job))) {
-            transaction.restoreRow(key, null);
-          }
-          return true;
-        });
+    try {
+      Retries.runTransaction(
+          database,
+          settings,
+          transaction -> {
+            if (WriteJob.readJob(transaction, key).equals(Optional.of(job))) {
+              transaction.restoreRow(key, null);
+            }
+            return true;
+          });
+    } catch (DatabaseException exception) {
+      throw TransferException.createIncompleteAbandonment("import", exception);
+    }
     new BatchWriter(database, settings, job.runId()).deleteProgress();
   }
 

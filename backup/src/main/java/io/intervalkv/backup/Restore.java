@@ -2,6 +2,7 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -46,6 +47,8 @@ public final class Restore {
       } catch (IOException | DatabaseException exception) {
         throw TransferException.createInterruption("restore", exception);
       }
+    } catch (TransferException exception) {
+      throw convertLockRefusal(exception);
     }
     return reader.getManifest().createResult();
   }
@@ -56,7 +59,7 @@ public final class Restore {
     try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       RestoreRecord record = Retries.awaitWithRetries(settings, run::beginDeleting);
       if (record.phase() == Phase.DELETING) {
-        RowDeletion.deleteAllRows(database, settings);
+        RowDeletion.deleteAllRows(database, run, settings);
         Retries.awaitWithRetries(settings, run::unlockCluster);
       }
       createWriter(database, settings, record).deleteProgress();
@@ -65,7 +68,20 @@ public final class Restore {
         throw new TransferException(
             "the cluster has no incomplete restore, and no row was deleted");
       }
+    } catch (DatabaseException exception) {
+      throw TransferException.createIncompleteAbandonment("restore", exception);
+    } catch (TransferException exception) {
+      throw convertLockRefusal(exception);
     }
+  }
+
+  /** A shard refuses a restore only if another run owns its lock, or has removed it. */
+  private static TransferException convertLockRefusal(TransferException exception) {
+    return exception.getCause() instanceof RestoreInProgressException
+        ? new TransferException(
+            "another process has started, continued, finished or abandoned a restore of this cluster",
+            exception)
+        : exception;
   }
 
   static BatchWriter createWriter(

@@ -22,6 +22,14 @@ public final class TransferException extends RuntimeException {
         cause);
   }
 
+  /** Describes a failure of {@code --abandon}, whose earlier writes may have committed. */
+  static TransferException createIncompleteAbandonment(String operation, Exception cause) {
+    return new TransferException(
+        "the %s may be only partly abandoned: %s; repeat the command with --abandon"
+            .formatted(operation, cause.getMessage()),
+        cause);
+  }
+
   static TransferException createUnfinishedRefusal(String description) {
     return new TransferException(
         description + "; continue it with --resume, or discard its progress with --abandon");

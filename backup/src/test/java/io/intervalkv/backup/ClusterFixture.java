@@ -10,11 +10,14 @@ import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -75,6 +78,24 @@ abstract class ClusterFixture {
         }
       }
     }
+  }
+
+  /** Returns a view of {@code session} that calls {@code hook} before each transaction. */
+  static Database interceptTransactions(Database session, Runnable hook) {
+    return (Database)
+        Proxy.newProxyInstance(
+            Database.class.getClassLoader(),
+            new Class<?>[] {Database.class},
+            (_, method, arguments) -> {
+              if (method.getName().startsWith("runTransaction")) {
+                hook.run();
+              }
+              try {
+                return method.invoke(session, arguments);
+              } catch (InvocationTargetException exception) {
+                throw Objects.requireNonNull(exception.getCause());
+              }
+            });
   }
 
   private static Map<Key, Long> readRows(Database session, Function<VersionedValue, Long> getter) {

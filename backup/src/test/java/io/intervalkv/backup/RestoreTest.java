@@ -3,27 +3,35 @@ package io.intervalkv.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends ClusterFixture {
   private static final Map<Key, Long> ROWS =
@@ -133,6 +141,80 @@ class RestoreTest extends ClusterFixture {
     assertNoProgressRows();
     restoreBackup(backup, STARTING);
     assertThat(readCounters()).isEqualTo(ROWS);
+  }
+
+  /** A shard that rejects a waiting prepare request reports only the reason, without a detail. */
+  @Test
+  void reportsTakeoverDuringACommit() {
+    Database session =
+        interceptTransactions(
+            database,
+            () -> {
+              throw new RestoreInProgressException(
+                  new CommitResult.Aborted(AbortReason.RESTORE_IN_PROGRESS, null, ""));
+            });
+
+    assertThatThrownBy(() -> Restore.restoreBackup(session, backup, STARTING))
+        .hasMessageContaining("another process");
+    assertThatThrownBy(() -> Restore.abandonRestore(session, STARTING))
+        .hasMessageContaining("another process");
+  }
+
+  /** {@link DatabaseUnavailableException} would mean that nothing was written. */
+  @Test
+  void reportsOutageDuringAbandonmentAsInterruption() throws Exception {
+    writeFirstBlock();
+    AtomicInteger transactionCount = new AtomicInteger();
+    Database session =
+        interceptTransactions(
+            database,
+            () -> {
+              if (transactionCount.incrementAndGet() > 1) {
+                throw new DatabaseUnavailableException("shard 1 has no leader");
+              }
+            });
+
+    assertThatThrownBy(() -> Restore.abandonRestore(session, TestData.createSettings(_ -> {})))
+        .isInstanceOf(TransferException.class)
+        .hasMessageContainingAll("shard 1 has no leader", "--abandon");
+  }
+
+  /** A delayed attempt that has read the absent row stays invalid only while a row exists. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsFenceOfFailedRequestAfterAbandonment(boolean isOverwritten) throws Exception {
+    assertThatThrownBy(() -> bookSlot(database)).isInstanceOf(CounterException.class);
+    Key fenceKey = Objects.requireNonNull(ORDER.idempotencyKey()).getRowKey();
+    byte[] fence = database.beginTransaction().get(fenceKey).orElseThrow();
+    try (Database session = cluster.connect()) {
+      ToolAccess.getAccess(session).createRestoreRun().beginWriting("id", "/backup", false).join();
+      if (isOverwritten) {
+        writeCounters(session, Map.of(fenceKey, 1L));
+      }
+    }
+
+    Restore.abandonRestore(database, STARTING);
+
+    assertThat(database.beginTransaction().get(fenceKey)).hasValue(fence);
+  }
+
+  @Test
+  void limitsRowRateOfAbandonment() throws Exception {
+    restoreWithoutUnlocking();
+    long startNanos = System.nanoTime();
+
+    Restore.abandonRestore(database, new TransferSettings(4, 1000.0, 1e9, false, TIMEOUT, _ -> {}));
+
+    // The first page, of at most 1,000 rows, has no delay.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(ROWS.size() - 1000));
+  }
+
+  private void restoreWithoutUnlocking() {
+    try (Database session = cluster.connect()) {
+      ToolAccess.getAccess(session).createRestoreRun().beginWriting("id", "/backup", false).join();
+      writeCounters(session, ROWS);
+    }
   }
 
   /** Such a restore did not lock the cluster, so applications may have written its rows. */

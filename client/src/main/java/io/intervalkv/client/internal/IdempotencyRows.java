@@ -44,7 +44,7 @@ final class IdempotencyRows {
 
   static boolean isFence(VersionedValue row) {
     return row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
-        && Arrays.equals(row.value().orElse(null), new byte[] {FENCE});
+        && Arrays.equals(row.value().orElse(null), createFenceValue());
   }
 
   /** Returns the one of the rows of {@link #getKeys} that records a commit, or null. */
@@ -81,7 +81,11 @@ final class IdempotencyRows {
 
   /** A delete would not do: its tombstone is collected before a delayed prepare request expires. */
   void writeFence(Attempt attempt) {
-    attempt.putReserved(keys.get(0), new byte[] {FENCE});
+    attempt.putReserved(keys.get(0), createFenceValue());
+  }
+
+  static byte[] createFenceValue() {
+    return new byte[] {FENCE};
   }
 
   private static boolean hasPrefix(byte[] bytes, byte[] prefix) {

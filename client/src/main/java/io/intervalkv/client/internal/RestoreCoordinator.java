@@ -2,11 +2,16 @@ package io.intervalkv.client.internal;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.client.tooling.RestoreRefusedException;
 import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -15,6 +20,9 @@ import java.util.function.Function;
  * after the death of another.
  */
 final class RestoreCoordinator implements RestoreRun {
+  /** Several times the prepare horizon, after which a delayed attempt cannot commit. */
+  private static final long MAX_PREPARE_DELAY_MICROS = TimeUnit.MINUTES.toMicros(5);
+
   private final Session session;
 
   /** Drawn on the event loop, by the first step. */
@@ -53,6 +61,19 @@ final class RestoreCoordinator implements RestoreRun {
               case CHECKING -> changePhase(record, Phase.NONE, 0);
               case WRITING, DELETING -> changePhase(record, Phase.DELETING, 0);
             });
+  }
+
+  @Override
+  public void discardRow(Transaction transaction, VersionedValue row, long snapshotVersion) {
+    if (IdempotencyRows.isFence(row)) {
+      return;
+    }
+    // The restore may have replaced a fence with this result.
+    boolean needsFence =
+        row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
+            && snapshotVersion - row.writeVersion() < MAX_PREPARE_DELAY_MICROS;
+    transaction.restoreRow(
+        row.key(), needsFence ? new Value.Bytes(IdempotencyRows.createFenceValue()) : null);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.intervalkv.client.tooling;
 
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import java.util.concurrent.CompletableFuture;
@@ -31,10 +33,16 @@ public interface RestoreRun extends AutoCloseable {
   /**
    * Takes over an incomplete restore to abandon it.
    *
-   * @return a record in the phase {@code DELETING}, in which the caller must delete all rows. In
+   * @return a record in the phase {@code DELETING}, in which the caller must discard all rows. In
    *     any other phase, the cluster is unlocked and its rows belong to applications.
    */
   CompletableFuture<RestoreRecord> beginDeleting();
+
+  /**
+   * Discards {@code row}, which a snapshot at {@code snapshotVersion} has returned in the phase
+   * {@code DELETING}. It leaves a fence wherever a delayed attempt may depend on one.
+   */
+  void discardRow(Transaction transaction, VersionedValue row, long snapshotVersion);
 
   /** Returns the cluster to applications, after the caller has written or deleted all rows. */
   CompletableFuture<RestoreRecord> unlockCluster();
