@@ -11,6 +11,7 @@ import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.client.Value;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -189,7 +190,11 @@ class RestoreTest extends ClusterFixture {
     try (Database session = cluster.connect()) {
       ToolAccess.getAccess(session).createRestoreRun().beginWriting("id", "/backup", false).join();
       if (isOverwritten) {
-        writeCounters(session, Map.of(fenceKey, 1L));
+        session.runTransaction(
+            transaction -> {
+              transaction.restoreRow(fenceKey, new Value.Bytes(new byte[] {2, 0}));
+              return true;
+            });
       }
     }
 
