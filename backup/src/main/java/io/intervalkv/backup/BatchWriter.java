@@ -5,6 +5,7 @@ import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import java.util.List;
@@ -52,11 +53,28 @@ final class BatchWriter {
    */
   void writeBatch(Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter)
       throws InterruptedException {
-    throttle.waitForBatch(batch.rows().size(), Row.sumSizeBytes(batch.rows()));
+    long writtenBytes = Row.sumSizeBytes(batch.rows());
+    throttle.waitForBatch(batch.rows().size(), writtenBytes);
+    ReadMeter meter = new ReadMeter(batch);
+    try {
+      commitBatch(batch, prefetchedKeys, rowWriter, meter.createOptions());
+    } finally {
+      // The next batch waits for the bytes by which the existing values were larger.
+      throttle.reserveBatch(0, Math.max(0, meter.getByteCount() - writtenBytes), System.nanoTime());
+    }
+  }
+
+  private void commitBatch(
+      Batch batch,
+      List<Key> prefetchedKeys,
+      Consumer<Transaction> rowWriter,
+      TransactionOptions options)
+      throws InterruptedException {
     Key positionKey = createPositionKey(batch.sequenceIndex());
     Retries.runTransaction(
         database,
         settings,
+        options,
         transaction -> {
           var _ =
               transaction.getAllVersioned(

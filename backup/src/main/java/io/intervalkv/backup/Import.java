@@ -64,8 +64,12 @@ public final class Import {
         settings.log().accept("resuming the " + job.describeJob());
       }
       long[] positions = writer.readPositions(ImportBatcher.SEQUENCE_COUNT);
-      visitBatches(
-          "import", input, positions, new ImportWriter(writer, job, policy)::writeBatch, settings);
+      ImportWriter importWriter = new ImportWriter(writer, job, policy);
+      Retries.runTransaction(
+          database,
+          settings,
+          transaction -> importWriter.prepareResumption(transaction, positions));
+      visitBatches("import", input, positions, importWriter::writeBatch, settings);
       Retries.runTransaction(
           database, settings, transaction -> ImportJobs.completeJob(transaction, job));
     } catch (IOException | DatabaseException exception) {
@@ -105,18 +109,24 @@ public final class Import {
       Database database, CheckedFile input, TransferSettings settings)
       throws IOException, InterruptedException {
     Throttle throttle = Throttle.createForReads(database, settings);
-    ImportBatcher.BatchHandler handler =
+    ImportBatchRunner.BatchHandler handler =
         batch -> {
           throttle.waitForBatch(
               batch.rows().size(),
               batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
-          Retries.runTransaction(
-              database,
-              settings,
-              view -> {
-                ImportWriter.checkBatch(view, batch);
-                return true;
-              });
+          ReadMeter meter = new ReadMeter(batch);
+          try {
+            Retries.runTransaction(
+                database,
+                settings,
+                meter.createOptions(),
+                view -> {
+                  ImportWriter.checkBatch(view, batch);
+                  return true;
+                });
+          } finally {
+            throttle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
+          }
         };
     visitBatches("comparison", input, new long[ImportBatcher.SEQUENCE_COUNT], handler, settings);
   }
@@ -160,39 +170,56 @@ public final class Import {
       String phase,
       CheckedFile checkedFile,
       long[] positions,
-      ImportBatcher.BatchHandler handler,
+      ImportBatchRunner.BatchHandler handler,
       TransferSettings settings)
       throws IOException, InterruptedException {
-    Path file = checkedFile.file();
-    JsonLinesReader reader =
-        new JsonLinesReader(
-            file,
-            checksum -> {
-              if (!checkedFile.checksums().containsChecksum(checksum)) {
-                throw TransferException.createChangedInput(file);
-              }
-            });
+    JsonLinesReader reader = createVerifyingReader(checkedFile);
+    ImportBatchRunner runner =
+        new ImportBatchRunner(
+            handler,
+            new SupersededLines(
+                visitor ->
+                    visitRows(checkedFile, createVerifyingReader(checkedFile), visitor, settings),
+                SupersededLines.WINDOW_LINE_COUNT));
     try (Progress progress =
             createProgress(phase, reader, checkedFile.result().byteCount(), settings);
         ImportBatcher batcher =
-            new ImportBatcher(handler, positions, settings.parallelism(), progress)) {
-      JsonLinesReader.LineVisitor visitor =
-          new JsonLinesReader.LineVisitor() {
-            @Override
-            public void visitRow(long lineNumber, Row row)
-                throws IOException, InterruptedException {
-              batcher.addRow(lineNumber, row);
-            }
-
-            @Override
-            public void visitError(long lineNumber, String message) {
-              throw TransferException.createChangedInput(file);
-            }
-          };
-      if (!reader.visitLines(settings.parallelism(), visitor).equals(checkedFile.contentId())) {
-        throw TransferException.createChangedInput(file);
-      }
+            new ImportBatcher(runner, positions, settings.parallelism(), progress)) {
+      visitRows(checkedFile, reader, batcher::addRow, settings);
       batcher.flushRows();
+    }
+  }
+
+  private static JsonLinesReader createVerifyingReader(CheckedFile checkedFile) {
+    return new JsonLinesReader(
+        checkedFile.file(),
+        checksum -> {
+          if (!checkedFile.checksums().containsChecksum(checksum)) {
+            throw TransferException.createChangedInput(checkedFile.file());
+          }
+        });
+  }
+
+  private static void visitRows(
+      CheckedFile checkedFile,
+      JsonLinesReader reader,
+      SupersededLines.RowVisitor rowVisitor,
+      TransferSettings settings)
+      throws IOException, InterruptedException {
+    JsonLinesReader.LineVisitor visitor =
+        new JsonLinesReader.LineVisitor() {
+          @Override
+          public void visitRow(long lineNumber, Row row) throws IOException, InterruptedException {
+            rowVisitor.visitRow(lineNumber, row);
+          }
+
+          @Override
+          public void visitError(long lineNumber, String message) {
+            throw TransferException.createChangedInput(checkedFile.file());
+          }
+        };
+    if (!reader.visitLines(settings.parallelism(), visitor).equals(checkedFile.contentId())) {
+      throw TransferException.createChangedInput(checkedFile.file());
     }
   }
 

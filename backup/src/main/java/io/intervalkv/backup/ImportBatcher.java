@@ -25,13 +25,8 @@ final class ImportBatcher implements AutoCloseable {
 
   private static final int QUEUED_BATCH_COUNT = 8;
 
-  /** Called concurrently for different sequences. */
-  interface BatchHandler {
-    void handleBatch(Batch batch) throws InterruptedException;
-  }
-
   private static final class Sequence {
-    List<Row> rows = new ArrayList<>();
+    List<ImportBatch.Line> lines = new ArrayList<>();
     int byteCount;
 
     /** The size of the current batch, in {@link #SEQUENCE_COUNT}ths of the limits. */
@@ -42,7 +37,7 @@ final class ImportBatcher implements AutoCloseable {
     Future<Boolean> pendingBatch = CompletableFuture.completedFuture(true);
   }
 
-  private final BatchHandler handler;
+  private final ImportBatchRunner runner;
   private final Progress progress;
   private final List<Sequence> sequences = new ArrayList<>();
   private final Semaphore batchPermits;
@@ -51,8 +46,8 @@ final class ImportBatcher implements AutoCloseable {
   /**
    * @param positions the last line of each sequence that an earlier run has handled
    */
-  ImportBatcher(BatchHandler handler, long[] positions, int parallelism, Progress progress) {
-    this.handler = handler;
+  ImportBatcher(ImportBatchRunner runner, long[] positions, int parallelism, Progress progress) {
+    this.runner = runner;
     this.progress = progress;
     for (long position : positions) {
       Sequence sequence = new Sequence();
@@ -74,10 +69,10 @@ final class ImportBatcher implements AutoCloseable {
     int sequenceIndex = getSequenceIndex(row.key());
     Sequence sequence = sequences.get(sequenceIndex);
     if (lineNumber > sequence.submittedLineNumber) {
-      sequence.rows.add(row);
+      sequence.lines.add(new ImportBatch.Line(lineNumber, row));
       sequence.byteCount += row.getSizeBytes();
       sequence.lastLineNumber = lineNumber;
-      if (sequence.rows.size() >= BATCH_ROW_COUNT * sequence.sizeShare / SEQUENCE_COUNT
+      if (sequence.lines.size() >= BATCH_ROW_COUNT * sequence.sizeShare / SEQUENCE_COUNT
           || sequence.byteCount >= BATCH_BYTES * sequence.sizeShare / SEQUENCE_COUNT) {
         submitBatch(sequenceIndex);
       }
@@ -87,7 +82,7 @@ final class ImportBatcher implements AutoCloseable {
   /** Returns when all rows were handled. */
   void flushRows() throws IOException, InterruptedException {
     for (int sequenceIndex = 0; sequenceIndex < sequences.size(); sequenceIndex++) {
-      if (!sequences.get(sequenceIndex).rows.isEmpty()) {
+      if (!sequences.get(sequenceIndex).lines.isEmpty()) {
         submitBatch(sequenceIndex);
       }
     }
@@ -105,24 +100,25 @@ final class ImportBatcher implements AutoCloseable {
         WorkerPool.awaitResult(other.pendingBatch);
       }
     }
-    List<Row> rows = sequence.rows;
-    long start = sequence.submittedLineNumber;
-    long end = sequence.lastLineNumber;
+    ImportBatch batch =
+        new ImportBatch(
+            sequenceIndex, sequence.submittedLineNumber, sequence.lastLineNumber, sequence.lines);
+    int byteCount = sequence.byteCount;
     sequence.pendingBatch =
         pool.submitCall(
             () -> {
               try {
-                handler.handleBatch(new Batch(sequenceIndex, start, end, rows));
-                progress.addWork(rows.size(), Row.sumSizeBytes(rows));
+                runner.runBatch(batch);
+                progress.addWork(batch.lines().size(), byteCount);
                 return true;
               } finally {
                 batchPermits.release();
               }
             });
-    sequence.rows = new ArrayList<>();
+    sequence.lines = new ArrayList<>();
     sequence.byteCount = 0;
     sequence.sizeShare = SEQUENCE_COUNT;
-    sequence.submittedLineNumber = end;
+    sequence.submittedLineNumber = batch.end();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -25,6 +26,13 @@ import java.util.zip.CRC32C;
  * transactions can commit at the same one.
  */
 final class ImportWriter {
+  /** A key has another value in the cluster than in a batch, of which nothing was written. */
+  static final class ConflictException extends RuntimeException {
+    private ConflictException(String message) {
+      super(message);
+    }
+  }
+
   private final BatchWriter writer;
   private final WriteJob job;
   private final ExistingRowPolicy policy;
@@ -43,8 +51,33 @@ final class ImportWriter {
     }
   }
 
+  /**
+   * Throws unless the policy can continue the job from {@code positions}. Release 0.1.0 stored no
+   * key lists, so its rows cannot be told from those of applications.
+   */
+  boolean prepareResumption(Transaction transaction, long[] positions) {
+    ImportJobs.checkIncomplete(transaction, job);
+    Key markerKey = writer.createProgressKey("incomplete-key-lists");
+    List<Key> listKeys =
+        IntStream.range(0, positions.length)
+            .filter(index -> positions[index] > 0)
+            .mapToObj(this::createListKey)
+            .toList();
+    if (transaction.get(markerKey).isPresent()
+        || transaction.getAll(listKeys).stream().anyMatch(Optional::isEmpty)) {
+      if (policy != ExistingRowPolicy.OVERWRITE) {
+        throw new TransferException(
+            "release 0.1.0 started the %s; it overwrote existing values, and did not record which rows it wrote; continue it with --resume --overwrite, or discard its progress with --abandon"
+                .formatted(job.describeJob()));
+      }
+      // The key lists of the following batches must not hide that from a later run.
+      transaction.restoreRow(markerKey, new Value.Bytes(new byte[0]));
+    }
+    return true;
+  }
+
   void writeBatch(Batch batch) throws InterruptedException {
-    Key listKey = writer.createProgressKey("keys/" + batch.sequenceIndex());
+    Key listKey = createListKey(batch.sequenceIndex());
     writer.writeBatch(
         batch,
         List.of(job.getKey(), listKey),
@@ -104,6 +137,10 @@ final class ImportWriter {
         .toList();
   }
 
+  private Key createListKey(int sequenceIndex) {
+    return writer.createProgressKey("keys/" + sequenceIndex);
+  }
+
   /** Returns the location of the key list that has the write version of {@code row}. */
   private Key createArchiveKey(Batch batch, VersionedValue row) {
     return writer.createProgressKey("keys/" + batch.sequenceIndex() + "/" + row.writeVersion());
@@ -127,8 +164,8 @@ final class ImportWriter {
     return (int) checksum.getValue();
   }
 
-  private static TransferException createConflict(Key key, String consequence) {
-    return new TransferException(
+  private static ConflictException createConflict(Key key, String consequence) {
+    return new ConflictException(
         "the key %s has another value in the cluster than in the file, and %s --skip-existing or --overwrite"
             .formatted(PrintableText.abbreviateKey(key), consequence));
   }

@@ -7,6 +7,7 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.tooling.RestoreRefusedException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,16 @@ final class Retries {
   static <T> T runTransaction(
       Database database, TransferSettings settings, Function<Transaction, T> body)
       throws InterruptedException {
-    return callWithRetries(settings, () -> database.runTransaction(body));
+    return runTransaction(database, settings, TransactionOptions.DEFAULT, body);
+  }
+
+  static <T> T runTransaction(
+      Database database,
+      TransferSettings settings,
+      TransactionOptions options,
+      Function<Transaction, T> body)
+      throws InterruptedException {
+    return callWithRetries(settings, () -> database.runTransaction(options, body));
   }
 
   static <T> T awaitWithRetries(TransferSettings settings, Supplier<CompletableFuture<T>> call)

@@ -145,7 +145,8 @@ final class SnapshotCopy {
       TransferSettings settings)
       throws IOException, InterruptedException {
     PinnedSnapshot snapshot =
-        Retries.callWithRetries(settings, () -> database.pinSnapshot(pinDuration));
+        Retries.callWithRetries(
+            settings, () -> database.pinSnapshot(PinRenewal.computePinDuration(pinDuration)));
     try {
       for (WriteJob job : Retries.callWithRetries(settings, () -> WriteJob.listJobs(snapshot))) {
         if (job.isRestore()) {

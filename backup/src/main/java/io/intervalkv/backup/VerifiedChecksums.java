@@ -5,14 +5,14 @@ import java.util.Arrays;
 /**
  * The checksums of the parts of one file, from its verification. The writing pass reads the file
  * again, and must not write a row of a part that has changed since. Each checksum covers all
- * earlier parts too, so it identifies its offset. Not thread-safe.
+ * earlier parts too, so it identifies its offset. Thread-safe.
  */
 final class VerifiedChecksums {
   private int[] checksums = new int[16];
   private int checksumCount;
   private boolean isSorted;
 
-  void addChecksum(long checksum) {
+  synchronized void addChecksum(long checksum) {
     if (checksumCount == checksums.length) {
       checksums = Arrays.copyOf(checksums, 2 * checksumCount);
     }
@@ -20,7 +20,7 @@ final class VerifiedChecksums {
     isSorted = false;
   }
 
-  boolean containsChecksum(long checksum) {
+  synchronized boolean containsChecksum(long checksum) {
     if (!isSorted) {
       Arrays.sort(checksums, 0, checksumCount);
       isSorted = true;

@@ -1,6 +1,7 @@
 package io.intervalkv.backup;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A fixed number of threads. Closing it interrupts its tasks, and waits for their end. */
 final class WorkerPool implements AutoCloseable {
-  private static final long TICK_SECONDS = 2;
+  static final Duration TICK_INTERVAL = Duration.ofSeconds(2);
 
   /** A sequence of steps that must not run concurrently. */
   interface StepSequence {
@@ -46,10 +47,12 @@ final class WorkerPool implements AutoCloseable {
       for (int index = 0; index < threadCount; index++) {
         var _ = workers.submit(() -> drainQueue(queue));
       }
+      long tickNanos = System.nanoTime() + TICK_INTERVAL.toNanos();
       for (int runningCount = threadCount; runningCount > 0; ) {
-        Future<Boolean> worker = workers.poll(TICK_SECONDS, TimeUnit.SECONDS);
+        Future<Boolean> worker = workers.poll(tickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         if (worker == null) {
           periodicTask.runTask();
+          tickNanos = System.nanoTime() + TICK_INTERVAL.toNanos();
         } else {
           var _ = awaitResult(worker);
           runningCount--;

@@ -11,6 +11,7 @@ import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,20 +83,33 @@ abstract class ClusterFixture {
 
   /** Returns a view of {@code session} that calls {@code hook} before each transaction. */
   static Database interceptTransactions(Database session, Runnable hook) {
-    return (Database)
+    return createProxy(
+        Database.class,
+        (method, arguments) -> {
+          if (method.getName().startsWith("runTransaction")) {
+            hook.run();
+          }
+          return method.invoke(session, arguments);
+        });
+  }
+
+  interface CallInterceptor {
+    Object interceptCall(Method method, Object[] arguments) throws ReflectiveOperationException;
+  }
+
+  /** The proxy throws the exceptions of the methods that {@code interceptor} invokes. */
+  static <T> T createProxy(Class<T> type, CallInterceptor interceptor) {
+    return type.cast(
         Proxy.newProxyInstance(
-            Database.class.getClassLoader(),
-            new Class<?>[] {Database.class},
+            type.getClassLoader(),
+            new Class<?>[] {type},
             (_, method, arguments) -> {
-              if (method.getName().startsWith("runTransaction")) {
-                hook.run();
-              }
               try {
-                return method.invoke(session, arguments);
+                return interceptor.interceptCall(method, arguments);
               } catch (InvocationTargetException exception) {
                 throw Objects.requireNonNull(exception.getCause());
               }
-            });
+            }));
   }
 
   private static Map<Key, Long> readRows(Database session, Function<VersionedValue, Long> getter) {

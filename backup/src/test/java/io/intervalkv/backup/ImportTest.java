@@ -6,17 +6,26 @@ import static io.intervalkv.backup.ExistingRowPolicy.SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -124,6 +133,141 @@ class ImportTest extends ClusterFixture {
     assertThat(readVersions(database)).isEqualTo(versions);
   }
 
+  @Test
+  void comparesOnlyTheLastLineOfAKey() throws Exception {
+    List<Row> rows =
+        IntStream.range(0, 3000).mapToObj(index -> createRow(index % 2000, index)).toList();
+    Path file = writeFile(rows);
+    Import.importRows(database, file, REFUSE, STARTING);
+    Map<Key, Long> versions = readVersions(database);
+
+    Import.importRows(database, file, REFUSE, STARTING);
+    assertThat(readVersions(database)).isEqualTo(versions);
+
+    writeCounters(database, collectCounters(List.of(rows.get(777))));
+    assertThatThrownBy(() -> Import.importRows(database, file, REFUSE, STARTING))
+        .hasMessageContainingAll("777", "nothing was written");
+  }
+
+  @Test
+  void continuesImportWithoutKeyListsOnlyByOverwriting() throws Exception {
+    // The first 500 lines are superseded in the last batch.
+    List<Row> rows =
+        IntStream.range(0, 3000).mapToObj(index -> createRow(index % 2500, index)).toList();
+    Path file = writeFile(rows);
+    // Release 0.1.0 stored only the position with a batch.
+    new BatchWriter(database, STARTING, startJob(file).runId())
+        .writeBatch(
+            createFirstBatch(rows),
+            List.of(),
+            transaction ->
+                rows.subList(0, 1000)
+                    .forEach(row -> transaction.restoreRow(row.key(), row.value())));
+    assertOnlyOverwritingResumes(file);
+
+    Database interruptedSession =
+        interceptTransactions(
+            database,
+            () -> {
+              if (readCounters().size() > 1000) {
+                throw new DatabaseException("injected failure");
+              }
+            });
+    assertThatThrownBy(() -> Import.importRows(interruptedSession, file, OVERWRITE, RESUMING))
+        .hasMessageContaining("injected failure");
+    assertOnlyOverwritingResumes(file);
+
+    Import.importRows(database, file, OVERWRITE, RESUMING);
+    assertThat(readCounters()).isEqualTo(collectCounters(rows));
+    assertNoProgressRows();
+  }
+
+  @Test
+  void boundsTheExistingValuesThatOneTransactionReads() throws Exception {
+    List<Row> rows = ROWS.subList(0, 100);
+    List<Row> existingRows = writeValues(rows.subList(40, 80), 1 << 20);
+    AtomicLong maxReadBytes = new AtomicLong();
+
+    Import.importRows(observeReads(maxReadBytes), writeFile(rows), SKIP, STARTING);
+
+    assertThat(maxReadBytes.get()).isBetween(1L << 20, 16L << 20);
+    assertThat(readVersions(database)).hasSize(rows.size());
+    for (Row row : existingRows) {
+      assertThat(database.beginTransaction().get(row.key()).orElseThrow()).hasSize(1 << 20);
+    }
+    assertNoProgressRows();
+  }
+
+  @Test
+  void limitsByteRateOfTheComparison() throws Exception {
+    // Each row is a batch. The last one differs, so only the comparison runs.
+    List<Row> rows = new ArrayList<>(writeValues(ROWS.subList(0, 7), 1 << 19));
+    rows.set(6, ROWS.get(6));
+    Path file = writeFile(rows);
+    TransferSettings settings = new TransferSettings(4, 1e9, 1.0, false, TIMEOUT, _ -> {});
+    long startNanos = System.nanoTime();
+
+    assertThatThrownBy(() -> Import.importRows(database, file, REFUSE, settings))
+        .hasMessageContaining("nothing was written");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(2500));
+  }
+
+  private void assertOnlyOverwritingResumes(Path file) {
+    Map<Key, Long> versions = readVersions(database);
+    for (ExistingRowPolicy policy : List.of(REFUSE, SKIP)) {
+      assertThatThrownBy(() -> Import.importRows(database, file, policy, RESUMING))
+          .hasMessageContainingAll("0.1.0", "--resume --overwrite");
+    }
+    assertThat(readVersions(database)).isEqualTo(versions);
+  }
+
+  /** Gives the keys of {@code rows} values of {@code valueBytes}, and returns the new rows. */
+  private List<Row> writeValues(List<Row> rows, int valueBytes) {
+    Value value = new Value.Bytes(new byte[valueBytes]);
+    for (Row row : rows) {
+      database.runTransaction(
+          transaction -> {
+            transaction.restoreRow(row.key(), value);
+            return true;
+          });
+    }
+    return rows.stream().map(row -> new Row(row.key(), value)).toList();
+  }
+
+  /** Returns a session that records the greatest size of the values that one read returns. */
+  private Database observeReads(AtomicLong maxReadBytes) {
+    UnaryOperator<Object> sizeRecorder =
+        result -> {
+          if (result instanceof List<?> rows) {
+            long readBytes =
+                rows.stream()
+                    .map(row -> ((VersionedValue) row).typedValue())
+                    .mapToLong(value -> value instanceof Value.Bytes(byte[] data) ? data.length : 0)
+                    .sum();
+            maxReadBytes.accumulateAndGet(readBytes, Math::max);
+          }
+          return result;
+        };
+    return createProxy(
+        Database.class,
+        (method, arguments) -> {
+          if (method.getName().equals("runTransaction")) {
+            @SuppressWarnings("unchecked")
+            var body = (Function<Transaction, Object>) arguments[arguments.length - 1];
+            Function<Transaction, Object> observedBody =
+                transaction ->
+                    body.apply(
+                        createProxy(
+                            Transaction.class,
+                            (read, keys) -> sizeRecorder.apply(read.invoke(transaction, keys))));
+            arguments[arguments.length - 1] = observedBody;
+          }
+          return method.invoke(database, arguments);
+        });
+  }
+
   private static Row createRow(int keyIndex, long value) {
     return new Row(Key.of("partition", Integer.toString(keyIndex)), new Value.Counter(value));
   }
@@ -141,14 +285,21 @@ class ImportTest extends ClusterFixture {
 
   /** Leaves the state of an import that was killed after one batch. */
   private void writeFirstBatch(Path file, List<Row> rows) throws Exception {
+    WriteJob job = startJob(file);
+    new ImportWriter(new BatchWriter(database, STARTING, job.runId()), job, REFUSE)
+        .writeBatch(createFirstBatch(rows));
+  }
+
+  private static Batch createFirstBatch(List<Row> rows) {
+    return new Batch(ImportBatcher.getSequenceIndex(LAST_KEY), 0, 1000, rows.subList(0, 1000));
+  }
+
+  private WriteJob startJob(Path file) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update(Files.readAllBytes(file));
     WriteJob job =
         WriteJob.createImport(
             file, "%d bytes with CRC-32C %08x".formatted(Files.size(file), checksum.getValue()));
-    database.runTransaction(transaction -> ImportJobs.startJob(transaction, job));
-    new ImportWriter(new BatchWriter(database, STARTING, job.runId()), job, REFUSE)
-        .writeBatch(
-            new Batch(ImportBatcher.getSequenceIndex(LAST_KEY), 0, 1000, rows.subList(0, 1000)));
+    return database.runTransaction(transaction -> ImportJobs.startJob(transaction, job));
   }
 }
