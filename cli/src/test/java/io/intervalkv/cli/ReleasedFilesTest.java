@@ -18,11 +18,17 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.formation.ClusterSource;
+import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeRemovedException;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.runtime.NodeServer;
 import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.storage.file.AtomicFile;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
+import io.intervalkv.storage.file.local.LocalDirectory;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
@@ -32,29 +38,43 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens what release 0.1.0 has stored. The README beside the archive describes its content. */
+/** Opens what earlier releases have stored. The README beside each archive describes it. */
+@ParameterizedClass
+@CsvSource({"release-0.1.0,8290,0", "state-format-4,2290,1"})
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> PHASES = List.of("flushed", "logged");
-  private static final List<NodeAddress> INITIAL_NODES =
-      List.of(getAddress(1), getAddress(2), getAddress(3));
+  private static final int NODE_RECORD_MAGIC = 0x494B564E;
 
-  @TempDir static Path directory;
+  @Parameter(0)
+  String fixtureName;
+
+  @Parameter(1)
+  int port;
+
+  @Parameter(2)
+  int queueRowCount;
+
+  @TempDir Path directory;
 
   private final List<NodeServer> servers = new ArrayList<>();
 
-  @BeforeAll
-  static void extractArchive() {
-    String archive = "src/test/resources/release-0.1.0/files.tar.gz";
+  @BeforeEach
+  void extractArchive() {
+    String archive = "src/test/resources/" + fixtureName + "/files.tar.gz";
     Commands.runProcess(new ProcessBuilder("tar", "-xmzf", archive, "-C", directory.toString()))
         .assertSuccess();
   }
@@ -75,7 +95,7 @@ class ReleasedFilesTest {
       }
       try (Database database =
           Database.connect(
-              new ConnectString(INITIAL_NODES).toString(),
+              new ConnectString(listInitialNodes()).toString(),
               DatabaseOptions.DEFAULT.withConnectTimeout(TIMEOUT))) {
         Conditions.waitUntil(TIMEOUT, () -> countUsedLoops(database) == 3L * loopCount);
         Conditions.waitUntil(TIMEOUT, () -> database.getClusterStatus().isHealthy());
@@ -88,6 +108,24 @@ class ReleasedFilesTest {
         assertThat(incrementCounter(database)).isEqualTo(startCount);
       }
       stopNodes();
+    }
+  }
+
+  /** Both earlier releases read the node record first, and accept only its version 2. */
+  @Test
+  void makesEarlierReleasesRefuseTheDirectoryBeforeItWritesItsLog() throws Exception {
+    StorageDirectory nodeDirectory = LocalDirectory.openDirectory(directory.resolve("node2"));
+    Path logManifest = directory.resolve("node2/loop-0/log/manifest");
+    byte[] oldLogManifest = Files.readAllBytes(logManifest);
+
+    servers.add(startNode(2, 1));
+    Conditions.waitUntil(
+        TIMEOUT, () -> !Arrays.equals(oldLogManifest, Files.readAllBytes(logManifest)));
+
+    for (String name : List.of(NodeRecordFile.FILE_NAME, NodeRecordFile.COPY_NAME)) {
+      AtomicFile file = new AtomicFile(nodeDirectory, name, new FileFormat(NODE_RECORD_MAGIC, 2));
+      assertThatThrownBy(() -> file.readContent(reader -> reader), name)
+          .isInstanceOf(UnknownFormatVersionException.class);
     }
   }
 
@@ -136,7 +174,7 @@ class ReleasedFilesTest {
         .count();
   }
 
-  private static void verifyRows(Database database) {
+  private void verifyRows(Database database) {
     ReadView view = database.beginSnapshotTransaction();
     for (String phase : PHASES) {
       verifyValues(view, phase, 40);
@@ -151,6 +189,7 @@ class ReleasedFilesTest {
       assertThat(view.getCounter(Key.of(phase + "/counter"))).hasValue(90);
     }
     assertThat(view.get(Key.of("filler"))).isEmpty();
+    assertThat(view.scan(ScanQuery.of(Key.of("queue"))).rows()).hasSize(queueRowCount);
   }
 
   private static void verifyValues(ReadView view, String phase, int rowCount) {
@@ -172,7 +211,7 @@ class ReleasedFilesTest {
     }
   }
 
-  private static void verifyOutcomes(Database database) throws IOException {
+  private void verifyOutcomes(Database database) throws IOException {
     verifyValues(database.beginSnapshotTransaction(), "undecided", 12);
     Properties ids = new Properties();
     try (Reader reader = Files.newBufferedReader(directory.resolve("ids.properties"))) {
@@ -203,20 +242,23 @@ class ReleasedFilesTest {
         });
   }
 
-  private static NodeAddress getAddress(int nodeId) {
-    return new NodeAddress("node" + nodeId + ".loopback.test", 8290);
+  private List<NodeAddress> listInitialNodes() {
+    return List.of(getAddress(1), getAddress(2), getAddress(3));
+  }
+
+  private NodeAddress getAddress(int nodeId) {
+    return new NodeAddress("node" + nodeId + ".loopback.test", port);
   }
 
   /** Uses the node's original flags, apart from the loop count, which was 1. */
-  private static NodeServer startNode(int nodeId, int loopCount)
-      throws ReflectiveOperationException {
+  private NodeServer startNode(int nodeId, int loopCount) throws ReflectiveOperationException {
     NodeConfig config =
         new NodeConfig(
             getAddress(nodeId),
             "zone" + (nodeId == 4 ? 1 : nodeId),
             nodeId == 4
-                ? new ClusterSource.Join(INITIAL_NODES)
-                : new ClusterSettings(INITIAL_NODES, 3, 3),
+                ? new ClusterSource.Join(listInitialNodes())
+                : new ClusterSettings(listInitialNodes(), 3, 3),
             loopCount,
             64 << 20,
             createTuningWithoutExpiry());

@@ -5,6 +5,7 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.MirroredFile;
 import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,7 +21,14 @@ public final class NodeRecordFile implements NodeRecordStore {
   private static final String UNCONFIRMED_NAME = "node-id.unconfirmed";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecordFile.class);
-  private static final FileFormat FORMAT = new FileFormat(0x494B564E, 2); // "IKVN"
+  private static final int MAGIC = 0x494B564E; // "IKVN"
+
+  /**
+   * Every release reads this file first, so its version guards the whole data directory. Raise it
+   * with any change to another file that earlier releases cannot read.
+   */
+  private static final FileFormat FORMAT =
+      new FileFormat(MAGIC, /* minVersion= */ 2, /* version= */ 3);
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
 
@@ -112,16 +120,30 @@ public final class NodeRecordFile implements NodeRecordStore {
           // A crashed process may have renamed the file without making the rename durable.
           directory.syncDirectory();
           Optional<NodeRecord> record = readRecord(directory);
-          MirroredFile file = new MirroredFile(directory, FILE_NAME, FORMAT);
-          if (record.isPresent() && !file.hasEqualCopies(NodeRecord::decode)) {
-            LOGGER.warn(
-                "One copy of {} is missing, old or damaged, and is written again",
-                directory.describeFile(FILE_NAME));
-            file.writeContent(record.get());
-          }
+          record.ifPresent(this::rewriteOutdatedCopies);
           return record;
         },
         callback);
+  }
+
+  /** Precedes the opening of logs and state stores, which earlier releases then never reach. */
+  private void rewriteOutdatedCopies(NodeRecord record) {
+    try {
+      FileFormat currentFormat = new FileFormat(MAGIC, FORMAT.version());
+      if (new MirroredFile(directory, FILE_NAME, currentFormat)
+          .hasEqualCopies(NodeRecord::decode)) {
+        return;
+      }
+      LOGGER.warn(
+          "One copy of {} is missing, old or damaged, and is written again",
+          directory.describeFile(FILE_NAME));
+    } catch (UnknownFormatVersionException _) {
+      LOGGER.info(
+          "{} is upgraded to format version {}. Earlier releases refuse this data directory",
+          directory.describeFile(FILE_NAME),
+          FORMAT.version());
+    }
+    new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(record);
   }
 
   @Override

@@ -11,10 +11,16 @@ import java.util.function.Function;
  * keep this envelope, so that a damaged version field is not mistaken for an unknown version.
  *
  * @param magic identifies the kind of file
+ * @param minVersion the oldest version that is read
+ * @param version the version that is written
  */
-public record FileFormat(int magic, int version) {
+public record FileFormat(int magic, int minVersion, int version) {
   /** The size of the envelope without its body. */
   public static final int ENVELOPE_BYTES = 3 * Integer.BYTES;
+
+  public FileFormat(int magic, int version) {
+    this(magic, version, version);
+  }
 
   public byte[] encodeEnvelope(Encodable body) {
     BinaryWriter writer = new BinaryWriter();
@@ -47,7 +53,7 @@ public record FileFormat(int magic, int version) {
           path, "magic number is %08x, expected %08x".formatted(foundMagic, magic));
     }
     int foundVersion = reader.readInt();
-    if (foundVersion != version) {
+    if (foundVersion < minVersion || foundVersion > version) {
       throw new UnknownFormatVersionException(path, foundVersion, version);
     }
     try {
