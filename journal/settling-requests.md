@@ -19,7 +19,7 @@ without a fence became `UnsettledRequestException`, a subclass of `OutcomeUnknow
 but applications read that as "not booked". The cost is that a refusal under overload is now a cause instead of the exception. It gets no fence, which would
 add load. The exception's id is a placeholder for which `getOutcome` fails: any real id would be answered with "aborted".
 
-A fence stops attempts, not calls. A call that is still running retries, and is then the later repetition.
+`abandoned-idempotent-calls.md` describes how a fence also stops calls that are still running.
 
 ## Scopes
 
@@ -80,8 +80,3 @@ committed. The gate now refuses later attempts.
 
 `OVERLOADED` for a repetition read as "not booked". An error without a fence is now `OUTCOME_UNKNOWN`, so a refused stream waits for its first request. That wait must be bounded,
 or refused streams would hold 20 MiB each. For the remaining streams, and for invalid keys, `Error.settled` is false, its default.
-
-## Calls that outlive a fence
-
-A call could stop when it sees a fence that is newer than its first read. But a call whose first read follows the fence looks like a later repetition, so that closes
-only part of the gap. And the fence of an abandoned stream would fail the live repetition that replaced it. We kept the retry, and the manual states when a failure is final.

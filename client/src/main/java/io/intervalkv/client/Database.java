@@ -114,7 +114,7 @@ public interface Database extends AutoCloseable {
    * Like {@link #runTransaction(Function)}, but commits once per idempotency key, if {@code
    * options} has one. For 24 hours after the commit, a repetition from any process returns the
    * first result without running {@code body}. An exception is not a result: a repetition runs the
-   * body again. After any exception but {@link OutcomeUnknownException}, no earlier attempt of the
+   * body again. After any exception but {@link OutcomeUnknownException}, no earlier call of the
    * request can commit.
    *
    * @throws UnsettledRequestException if this call wrote nothing, but an earlier one may commit

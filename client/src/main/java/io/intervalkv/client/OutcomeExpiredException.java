@@ -7,7 +7,7 @@ public final class OutcomeExpiredException extends DatabaseException {
         transactionId.isPlaceholder()
             ? "the id "
                 + transactionId
-                + " stands for an idempotent request; repeat the request to get its outcome"
+                + " names no single transaction; with an idempotency key, repeat the request to get its outcome"
             : "the outcome of transaction " + transactionId + " is past its retention period");
   }
 }

@@ -11,7 +11,7 @@ public sealed class OutcomeUnknownException extends DatabaseException
   public OutcomeUnknownException(TransactionId transactionId, String detail) {
     super(
         transactionId.isPlaceholder()
-            ? "the outcome of the idempotent request is unknown until it is repeated: " + detail
+            ? "the outcome is unknown; repeat the request if it has an idempotency key: " + detail
             : "the outcome of transaction " + transactionId + " is unknown: " + detail);
     this.transactionId = transactionId;
   }

@@ -7,9 +7,14 @@ package io.intervalkv.client;
  */
 public final class UnsettledRequestException extends OutcomeUnknownException {
   public UnsettledRequestException(long clusterId, Throwable failure) {
+    this(clusterId, failure, describeFailure(failure));
+  }
+
+  /** The {@code description} of {@code failure} becomes part of the message. */
+  public UnsettledRequestException(long clusterId, Throwable failure, String description) {
     super(
         TransactionId.createPlaceholder(clusterId),
-        "this call wrote nothing, because it failed with " + describeFailure(failure));
+        "this call wrote nothing, because it failed with " + description);
     initCause(failure);
   }
 

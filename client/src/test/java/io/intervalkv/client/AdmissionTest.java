@@ -66,6 +66,21 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void completesNoDeferredReadThatTheCallbackOfALocalReadStarts() {
+    Transaction transaction = database.beginTransaction(SHORT_TIMEOUT);
+    transaction.put(KEY_2, VALUE);
+    transaction.add(KEY_1, 1, 0, 10);
+    // From another thread, the first read completes only after it has its callback.
+    List<CompletableFuture<?>> ownReads = new ArrayList<>();
+    CompletableFuture.runAsync(() -> ownReads.add(transaction.getAsync(KEY_2))).join();
+    var read = ownReads.get(0).thenCompose(value -> transaction.getCounterAsync(KEY_1));
+
+    loop.advanceMillis(60);
+
+    assertThatThrownBy(() -> getResult(read)).hasCauseInstanceOf(DatabaseOverloadedException.class);
+  }
+
+  @Test
   void startsTransactionOnOtherEndpointAtOnce() {
     CompletableFuture<?> read = database.beginTransaction().getAsync(KEY_2);
 

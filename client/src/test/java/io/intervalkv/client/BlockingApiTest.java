@@ -1,7 +1,9 @@
 package io.intervalkv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
@@ -27,8 +29,12 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -337,6 +343,150 @@ class BlockingApiTest {
               });
       assertThat(Thread.interrupted()).isTrue();
       assertThat(result).isEqualTo("committed");
+    }
+  }
+
+  @Test
+  void returnsTheCommitInAPoolThatCanStartNoThread() throws Exception {
+    ForkJoinPool pool =
+        new ForkJoinPool(
+            1,
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+            null,
+            false,
+            1,
+            1,
+            1,
+            null,
+            1,
+            TimeUnit.MINUTES);
+    try (Database database = Database.connect(address.toString())) {
+      List<Callable<Object>> calls =
+          List.of(
+              () -> database.runTransaction(transaction -> writeKey(transaction).join()),
+              () -> database.runTransactionAsync(BlockingApiTest::writeKey).join(),
+              () -> database.runTransactionAsync(BlockingApiTest::writeKey).get(),
+              () -> database.runTransactionAsync(BlockingApiTest::writeKey).get(1, TimeUnit.DAYS));
+      for (Callable<Object> call : calls) {
+        FutureTask<Object> task = new FutureTask<>(call);
+        pool.execute(task);
+        assertThat(task.get()).isEqualTo(true);
+      }
+    } finally {
+      pool.shutdown();
+    }
+  }
+
+  @Test
+  void survivesAStackOverflowOfABlockingCaller() {
+    try (Database database = Database.connect(address.toString())) {
+      Runnable read = () -> database.runTransaction(transaction -> transaction.get(KEY));
+      read.run(); // Initializes the classes, which an overflow would make unusable.
+
+      StackOverflows.runAtEachDepth(read);
+
+      assertThat(database.beginTransaction().get(KEY)).isEmpty();
+    }
+  }
+
+  @Test
+  void endsABlockingCommitThatRacesWithTheClose() {
+    for (int index = 0; index < 200; index++) {
+      Database database = Database.connect(address.toString());
+      Thread closer = new Thread(database::close);
+      int spinCount = index * 50;
+      Throwable error =
+          catchThrowable(
+              () ->
+                  database.runTransaction(
+                      transaction -> {
+                        transaction.setResultListener(result -> {});
+                        transaction.put(KEY, new byte[1]);
+                        if (closer.getState() == Thread.State.NEW) {
+                          closer.start();
+                          IntStream.range(0, spinCount).forEach(count -> Thread.onSpinWait());
+                        }
+                        return true;
+                      }));
+      assertThat(error)
+          .satisfiesAnyOf(
+              failure -> assertThat(failure).isNull(),
+              failure ->
+                  assertThat(failure)
+                      .isInstanceOfAny(IllegalStateException.class, OutcomeUnknownException.class));
+    }
+  }
+
+  @Test
+  void endsTheDeadlockOfTwoSessionsThatReadInEachOther() {
+    try (Database first = Database.connect(address.toString());
+        Database second = Database.connect(address.toString())) {
+      CountDownLatch bodyCount = new CountDownLatch(2);
+      List<CompletableFuture<Optional<byte[]>>> results =
+          List.of(readInBody(first, second, bodyCount), readInBody(second, first, bodyCount));
+
+      assertThatThrownBy(CompletableFuture.allOf(results.get(0), results.get(1))::join)
+          .hasMessageContainingAll(BLOCKED_LOOP_TEXT, "BlockingApiTest.java");
+    }
+  }
+
+  private static CompletableFuture<Optional<byte[]>> readInBody(
+      Database outer, Database inner, CountDownLatch bodyCount) {
+    return outer.runTransactionAsync(
+        transaction -> {
+          bodyCount.countDown();
+          assertThatCode(bodyCount::await).doesNotThrowAnyException();
+          return CompletableFuture.completedFuture(inner.beginTransaction().get(KEY));
+        });
+  }
+
+  @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The next stage waits for the nested future.
+  void endsAWaitInAMethodReference() {
+    try (Database database = Database.connect(address.toString())) {
+      var result =
+          database.runTransactionAsync(
+              transaction ->
+                  transaction
+                      .getAsync(KEY)
+                      .thenApply(
+                          value -> CompletableFuture.allOf(transaction.getAsync(Key.of("other"))))
+                      .thenAccept(CompletableFuture::join));
+
+      assertThatThrownBy(result::join).hasMessageContaining(BLOCKED_LOOP_TEXT);
+    }
+  }
+
+  @Test
+  void reportsARefusedIdempotentCallAsUnsettled() {
+    try (Database database = Database.connect(address.toString())) {
+      TransactionOptions options =
+          TransactionOptions.DEFAULT.withIdempotencyKey("scope", "name", new byte[0]);
+      TransactionOptions foreignOptions = options.withSessionToken(new SessionToken(2, 1));
+      List<Runnable> calls =
+          List.of(
+              () -> database.runTransaction(foreignOptions, ResultCodec.STRING, transaction -> ""),
+              () -> database.runTransaction(options, transaction -> ""),
+              () ->
+                  database
+                      .runTransactionAsync(
+                          foreignOptions,
+                          ResultCodec.STRING,
+                          transaction -> CompletableFuture.completedFuture(""))
+                      .join(),
+              () ->
+                  database
+                      .runTransactionAsync(
+                          outer ->
+                              CompletableFuture.completedFuture(
+                                  database.runTransaction(
+                                      options, ResultCodec.STRING, inner -> "")))
+                      .join());
+      for (Runnable call : calls) {
+        Throwable error = catchThrowable(call::run);
+        assertThat(error instanceof CompletionException ? error.getCause() : error)
+            .isInstanceOf(UnsettledRequestException.class);
+      }
     }
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.Request.Pin;
 import io.intervalkv.protocol.message.Request.Prepare;
 import io.intervalkv.protocol.message.Request.UpdateIntents;
@@ -152,6 +154,29 @@ class CancellationTest extends ScriptedSessionFixture {
     answerState(Prepare.class, 1, ParticipantState.Aborted.UNSPECIFIED);
     assertNoPrepareFollows();
     assertThat(bodyRunCount).isEqualTo(1);
+  }
+
+  @Test
+  void commitsNoAttemptOfAnIdempotentCallAfterItsTimeout() {
+    CompletableFuture<String> bodyResult = new CompletableFuture<>();
+    cluster.script =
+        call -> {
+          if (call.getRequest() instanceof Request.Read) {
+            ReadResult absent = new ReadResult(null, 0, 0, 9);
+            call.sendReply(new Reply.ReadReply(List.of(absent, absent)));
+          }
+        };
+    var result =
+        database.runTransactionAsync(
+            TransactionOptions.DEFAULT.withIdempotencyKey("scope", "name", VALUE),
+            ResultCodec.STRING,
+            transaction -> bodyResult);
+    loop.advanceMillis(2);
+    assertThat(awaitTimeout(result)).isInstanceOf(OutcomeUnknownException.class);
+
+    bodyResult.complete("booked");
+
+    assertNoPrepareFollows();
   }
 
   @Test

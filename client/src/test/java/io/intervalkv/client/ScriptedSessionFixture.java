@@ -1,6 +1,7 @@
 package io.intervalkv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
@@ -14,6 +15,7 @@ import io.intervalkv.transport.testing.ScriptedCluster;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** A session on a scripted cluster, whose tests answer each request themselves. */
@@ -60,6 +62,15 @@ abstract class ScriptedSessionFixture {
     loop.advanceMillis(2);
     assertThat(future).isDone();
     return future.join();
+  }
+
+  /**
+   * Lets a timeout of {@code future} expire while the loop stands still, and returns its failure.
+   */
+  static Throwable awaitTimeout(CompletableFuture<?> future) {
+    // This thread is the session's loop, so it cannot wait for the future directly.
+    CompletableFuture<?> end = CompletableFuture.allOf(future.orTimeout(1, TimeUnit.MILLISECONDS));
+    return catchThrowable(end::join).getCause();
   }
 
   static ReadResult createRead(long writeVersion, long validThrough) {

@@ -54,8 +54,9 @@ class GatewayIdempotencyTest {
           assertErrorCode(
               second.sendRequest(createCommit(createWrite("no mutation"))), Code.INVALID_REQUEST);
     }
-    assertThat(first.sendRequest(createCommit()).hasRetry()).isTrue();
-    assertThat(first.sendRequest(createRollback().setRetryCount(1)).hasRolledBack()).isTrue();
+    assertUnknownOutcome(first.sendRequest(createCommit()), "this call wrote nothing");
+    assertThat(beginStream(gateway, ending.name()).sendRequest(createRollback()).hasRolledBack())
+        .isTrue();
   }
 
   @Test

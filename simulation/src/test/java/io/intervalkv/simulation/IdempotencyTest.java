@@ -88,6 +88,39 @@ class IdempotencyTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void commitsNoRunningCallAfterAFailedRepetition() {
+    commitWrites(transaction -> transaction.putCounter(FREE_SLOTS, 1));
+    CompletableFuture<Boolean> serviceReply = new CompletableFuture<>();
+    var firstCall =
+        runRequest(OPTIONS, transaction -> serviceReply.thenCompose(_ -> bookSlot(transaction)));
+    cluster.waitUntil("the body to run", () -> serviceReply.getNumberOfDependents() > 0);
+    assertThat(waitForError(runRequest(OPTIONS, this::refuseBooking))).isSameAs(refusal);
+
+    serviceReply.complete(true);
+
+    assertThat(waitForError(firstCall)).isInstanceOf(UnsettledRequestException.class);
+    assertThat(readFreeSlots()).isEqualTo(1);
+    assertThat(cluster.waitForResult(runRequest(OPTIONS, this::bookSlot))).isEqualTo("booked");
+  }
+
+  @Test
+  void commitsNoCallWhoseFirstReadFollowsTheFenceOfALaterCall() {
+    commitWrites(transaction -> transaction.putCounter(FREE_SLOTS, 1));
+    SimulatedClient firstClient = cluster.startClient();
+    Database session = cluster.waitForResult(firstClient.connect(DatabaseOptions.DEFAULT));
+    FrameRule rule =
+        cluster.getNetwork().holdFrames(frame -> frame.source().equals(firstClient.getMachine()));
+    var firstCall = session.runTransactionAsync(OPTIONS, ResultCodec.STRING, this::bookSlot);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+    assertThat(waitForError(runRequest(OPTIONS, this::refuseBooking))).isSameAs(refusal);
+
+    rule.releaseFrames();
+
+    assertThat(waitForError(firstCall)).isInstanceOf(UnsettledRequestException.class);
+    assertThat(readFreeSlots()).isEqualTo(1);
+  }
+
+  @Test
   void reportsAnUnknownOutcomeIfTheFenceDoesNotCommit() {
     cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Prepare.class));
     var unsettled =

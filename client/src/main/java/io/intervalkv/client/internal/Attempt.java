@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,20 +92,20 @@ final class Attempt implements Transaction {
   @Override
   public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
     session.checkBlockingAllowed();
-    return session.awaitCall(submitRead(updateKeys, plainKeys, /* isBlocking= */ true));
+    return session.awaitCall(submitRead(updateKeys, plainKeys));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedForUpdateAsync(
       List<Key> updateKeys, List<Key> plainKeys) {
-    return wrapRead(submitRead(updateKeys, plainKeys, /* isBlocking= */ false));
+    return wrapRead(submitRead(updateKeys, plainKeys));
   }
 
   private CompletableFuture<List<VersionedValue>> submitRead(
-      List<Key> updateKeys, List<Key> plainKeys, boolean isBlocking) {
+      List<Key> updateKeys, List<Key> plainKeys) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(call, deadlineNanos, isBlocking, () -> reader.startRead(call, deadlineNanos));
+    submitCall(call, deadlineNanos, () -> reader.startRead(call, deadlineNanos));
 
     return call.result;
   }
@@ -112,21 +113,21 @@ final class Attempt implements Transaction {
   @Override
   public ScanPage scan(ScanQuery query) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitScan(query, /* isBlocking= */ true));
+    return Futures.awaitResult(submitScan(query));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
-    return submitScan(query, /* isBlocking= */ false);
+    return submitScan(query);
   }
 
-  private CompletableFuture<ScanPage> submitScan(ScanQuery query, boolean isBlocking) {
+  private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
       return wrapRead(CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(call, deadlineNanos, isBlocking, () -> reader.startScan(call, deadlineNanos));
+    submitCall(call, deadlineNanos, () -> reader.startScan(call, deadlineNanos));
 
     return wrapRead(call.result);
   }
@@ -144,8 +145,7 @@ final class Attempt implements Transaction {
                 new TransactionAbortedException(CommitGate.CANCELLED, attemptNumber)));
   }
 
-  private void submitCall(
-      PendingCall<?> call, long deadlineNanos, boolean isBlocking, Runnable start) {
+  private void submitCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
 
     session.submitOperation(
         call.result,
@@ -154,13 +154,11 @@ final class Attempt implements Transaction {
             // A commit or rollback of another thread has reached the loop before this call.
             call.result.completeExceptionally(ConsistentReader.createEndedException());
           } else if (inheritedVersion > reader.getReadVersion()) {
-            applyInheritedVersion(
-                deadlineNanos, () -> submitCall(call, deadlineNanos, isBlocking, start));
+            applyInheritedVersion(deadlineNanos, () -> submitCall(call, deadlineNanos, start));
           } else {
             start.run();
           }
-        },
-        isBlocking);
+        });
   }
 
   private void applyInheritedVersion(long deadlineNanos, Runnable continuation) {
@@ -241,11 +239,17 @@ final class Attempt implements Transaction {
   @Override
   public TransactionId getId() {
     TransactionId knownId = id;
-    if (knownId != null) {
-      return knownId;
-    }
-    CompletableFuture<TransactionId> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> result.complete(getOrCreateId()));
+    return knownId != null ? knownId : computeOnLoop(this::getOrCreateId);
+  }
+
+  /** Returns the cluster time at the start of the first attempt. */
+  long awaitStartMicros() {
+    return computeOnLoop(context::getStartMicros);
+  }
+
+  private <T> T computeOnLoop(Supplier<T> supplier) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    session.submitOperation(result, () -> result.complete(supplier.get()));
     return session.awaitCall(result);
   }
 
@@ -272,22 +276,35 @@ final class Attempt implements Transaction {
   @Override
   public CommitResult commit() {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitCommit(/* isBlocking= */ true));
+    sealForCommit();
+    return gate.runCall(() -> Futures.awaitResult(submitCommit()));
   }
 
   @Override
   public CompletableFuture<CommitResult> commitAsync() {
-    return submitCommit(/* isBlocking= */ false);
+    sealForCommit();
+    return gate.runCall(this::submitCommit);
   }
 
-  private CompletableFuture<CommitResult> submitCommit(boolean isBlocking) {
+  private void sealForCommit() {
     checkNoRunner("commit");
     if (!accesses.trySeal()) {
       throw AccessSet.createSealedException();
     }
-    CompletableFuture<CommitResult> result = new CompletableFuture<>();
+  }
+
+  private CompletableFuture<CommitResult> submitCommit() {
+    CompletableFuture<CommitResult> result = gate.createResult();
     session.submitOperation(
-        result, () -> startCommit(outcome -> result.complete(reportResult(outcome))), isBlocking);
+        result,
+        () ->
+            startCommit(
+                outcome -> {
+                  if (outcome instanceof CommitResult.Aborted) {
+                    gate.recordAbort();
+                  }
+                  result.complete(reportResult(outcome));
+                }));
     return ClientFuture.wrapCancellable(session, result, gate, outcome -> outcome);
   }
 
@@ -300,7 +317,7 @@ final class Attempt implements Transaction {
   }
 
   /** Returns the exception of the read that ended the attempt. Must be called on the loop. */
-  @Nullable RuntimeException getReadFailure() {
+  @Nullable Throwable getReadFailure() {
     return reader.getFailure();
   }
 
@@ -340,12 +357,7 @@ final class Attempt implements Transaction {
             deadlineNanos,
             result -> {
               admission.leaveBacklog();
-              if (resultListener == null || session.isLoopThread()) {
-                resultHandler.accept(result);
-              } else {
-                // The listener is application code, which only the loop's thread may run.
-                session.getLoop().execute(() -> resultHandler.accept(result));
-              }
+              resultHandler.accept(result);
             });
     if (!accesses.hasWrites() || reader.getFailure() != null) {
       commit.commitAccesses();

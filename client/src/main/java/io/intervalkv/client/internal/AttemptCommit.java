@@ -71,7 +71,7 @@ final class AttemptCommit {
 
   /** Returns the result of a commit that needs no message, or null. */
   private @Nullable CommitResult findLocalResult() {
-    RuntimeException readFailure = attempt.getReadFailure();
+    Throwable readFailure = attempt.getReadFailure();
     if (readFailure != null) {
       return convertFailure(readFailure);
     }
@@ -89,7 +89,7 @@ final class AttemptCommit {
     return accesses.findViolation();
   }
 
-  private static CommitResult.Aborted convertFailure(RuntimeException readFailure) {
+  private static CommitResult.Aborted convertFailure(Throwable readFailure) {
     if (readFailure instanceof TransactionAbortedException abort) {
       return abort.getResult();
     }

@@ -19,24 +19,28 @@ import org.jspecify.annotations.Nullable;
  * lets the application complete it only if its transaction then never commits.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both results.
-final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   private final FutureRuntime runtime;
 
-  /** Null if the call cannot lead to a commit. */
-  private final @Nullable CommitGate gate;
+  /** Is 0 until the session is connected. */
+  private final long clusterId;
 
-  /** False for a dependent stage, which may also wait for another transaction. */
-  private final boolean isCancellable;
+  /** Null for a read, and for a dependent stage, whose {@code cancel} has no effect. */
+  private final @Nullable CommitGate ownGate;
 
-  private ClientFuture(FutureRuntime runtime, @Nullable CommitGate gate, boolean isCancellable) {
+  private ClientFuture(
+      FutureRuntime runtime, long clusterId, StageScope scope, @Nullable CommitGate ownGate) {
+    super(scope);
     this.runtime = runtime;
-    this.gate = gate;
-    this.isCancellable = isCancellable;
+    this.clusterId = clusterId;
+    this.ownGate = ownGate;
   }
 
   private static <T extends @Nullable Object> ClientFuture<T> createRoot(
-      FutureRuntime runtime, @Nullable CommitGate gate, boolean isCancellable) {
-    ClientFuture<T> future = new ClientFuture<>(runtime, gate, isCancellable);
+      FutureRuntime runtime, long clusterId, @Nullable CommitGate gate, boolean isCancellable) {
+    ClientFuture<T> future =
+        new ClientFuture<>(
+            runtime, clusterId, StageScope.createForCall(gate), isCancellable ? gate : null);
     runtime.callListener().accept(future, gate);
     return future;
   }
@@ -50,13 +54,13 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
     if (result.isDone()) {
       return;
     }
-    RuntimeException failure = gate == null ? error : gate.abandonCall(error);
+    Throwable failure = gate == null ? error : gate.abandonCall(error);
     if (result instanceof ClientFuture<?> future) {
       future.publishError(failure);
     } else {
       result.completeExceptionally(failure);
     }
-    if (gate != null && failure.equals(error)) {
+    if (gate != null) {
       gate.runCancellationHandler();
     }
   }
@@ -70,7 +74,8 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   /** Wraps a read. Its dependent stages may commit the transaction of {@code gate}. */
   static <T extends @Nullable Object> CompletableFuture<T> wrapRead(
       Session session, CompletableFuture<T> source, @Nullable CommitGate gate) {
-    ClientFuture<T> future = createRoot(session.getFutureRuntime(), gate, false);
+    ClientFuture<T> future =
+        createRoot(session.getFutureRuntime(), session.getClusterId(), gate, false);
     source.handle(future::publishResult);
     return future;
   }
@@ -79,7 +84,8 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   static <S extends @Nullable Object, T extends @Nullable Object>
       CompletableFuture<T> wrapCancellable(
           Session session, CompletableFuture<S> source, CommitGate gate, Function<S, T> getter) {
-    ClientFuture<T> future = createRoot(session.getFutureRuntime(), gate, true);
+    ClientFuture<T> future =
+        createRoot(session.getFutureRuntime(), session.getClusterId(), gate, true);
     source.handle(
         (value, error) -> {
           gate.recordEnd();
@@ -92,8 +98,8 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   /** Wraps a resource, which {@code closer} gets if the application has stopped waiting for it. */
   static <T> CompletableFuture<T> wrapResource(
-      FutureRuntime runtime, CompletableFuture<T> source, Consumer<T> closer) {
-    ClientFuture<T> future = createRoot(runtime, null, false);
+      FutureRuntime runtime, long clusterId, CompletableFuture<T> source, Consumer<T> closer) {
+    ClientFuture<T> future = createRoot(runtime, clusterId, null, false);
     source.whenComplete(
         (resource, error) -> {
           if (!future.publishResult(resource, error) && error == null) {
@@ -113,7 +119,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new ClientFuture<>(runtime, gate, false);
+    return new ClientFuture<>(runtime, clusterId, getScope(), null);
   }
 
   /** The stages of the inherited method would lose the checks of this class. */
@@ -125,12 +131,16 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   @Override
   public T join() {
     checkWaitAllowed();
+    Futures.awaitCompletion(this);
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
     checkWaitAllowed();
+    if (!isDone()) {
+      Futures.createLatch(this).await();
+    }
     return super.get();
   }
 
@@ -138,7 +148,10 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     checkWaitAllowed();
-    return super.get(timeout, unit);
+    if (!isDone() && timeout > 0) {
+      boolean unused = Futures.createLatch(this).await(timeout, unit);
+    }
+    return super.get(0, unit);
   }
 
   private void checkWaitAllowed() {
@@ -151,7 +164,7 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
 
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
-    return (isCancellable && tryCompleteEarly(() -> super.cancel(false))) || isCancelled();
+    return (ownGate != null && tryCompleteEarly(() -> super.cancel(false))) || isCancelled();
   }
 
   @Override
@@ -178,16 +191,13 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
     return this;
   }
 
-  /** Runs {@code completion} only if the transaction can be cancelled, and then cancels it. */
+  /** Runs {@code completion} only if the transactions can be cancelled, and then cancels them. */
   private boolean tryCompleteEarly(BooleanSupplier completion) {
-    if (gate == null) {
-      return completion.getAsBoolean();
-    }
-    if (isDone() || !gate.tryCancel()) {
+    if (isDone()) {
       return false;
     }
-    boolean isCompleted = completion.getAsBoolean();
-    gate.runCancellationHandler();
+    boolean isCompleted = getScope().tryCancel() && completion.getAsBoolean();
+    getScope().runCancellationHandlers();
     return isCompleted;
   }
 
@@ -208,11 +218,20 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
     handle((value, error) -> timer.complete(false));
     timer.thenAccept(
         isExpired -> {
-          if (isExpired && !completion.getAsBoolean() && gate != null) {
-            publishError(gate.abandonAfterTimeout());
+          if (isExpired && !completion.getAsBoolean() && !isDone()) {
+            abandonAfterTimeout();
           }
         });
     return this;
+  }
+
+  private void abandonAfterTimeout() {
+    Exception failure = getScope().abandonAfterTimeout(clusterId);
+    // After the end of its own call, this future is about to get the true result.
+    if (ownGate == null || !ownGate.isEnded()) {
+      publishError(failure);
+      getScope().runCancellationHandlers();
+    }
   }
 
   @Override

@@ -4,19 +4,24 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.protocol.AbortReason;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the race between the commit of a transaction and its cancellation by any thread: at most
- * one of them succeeds.
+ * one of them succeeds. Every failure of a call that can commit passes {@link #abandonCall}, so it
+ * is definite only if no attempt has committed, and none ever will.
  */
 final class CommitGate {
   static final CommitResult.Aborted CANCELLED =
       new CommitResult.Aborted(
           AbortReason.UNSPECIFIED, null, "a future of the transaction was cancelled or timed out");
 
-  private final Runnable cancellationHandler;
+  /** Of an idempotent request, the gate of this call's own attempts. */
+  private final @Nullable CommitGate attemptGate;
+
+  private Runnable cancellationHandler;
   private boolean isCancelled;
   private boolean isEnded;
 
@@ -29,13 +34,37 @@ final class CommitGate {
    */
   CommitGate(Runnable cancellationHandler) {
     this.cancellationHandler = cancellationHandler;
+    this.attemptGate = null;
   }
 
-  /** Returns a gate that refuses every cancellation, because {@code id} may commit. */
-  static CommitGate createCommitting(TransactionId id) {
-    CommitGate gate = new CommitGate(() -> {});
-    gate.tryBeginCommit(id);
-    return gate;
+  /**
+   * Creates the gate of an idempotent request. It refuses every cancellation, because an earlier
+   * call may commit, but abandoning it also abandons {@code attemptGate}.
+   */
+  CommitGate(long clusterId, CommitGate attemptGate) {
+    this.cancellationHandler = attemptGate::runCancellationHandler;
+    this.attemptGate = attemptGate;
+    this.committingId = TransactionId.createPlaceholder(clusterId);
+  }
+
+  /** Runs the caller's part of a call, whose exceptions pass {@link #abandonCall}. */
+  <T extends @Nullable Object> T runCall(Supplier<T> call) {
+    StageScope.registerGate(this);
+    try {
+      return call.get();
+    } catch (Throwable error) {
+      throw Futures.throwUnchanged(abandonCall(error));
+    }
+  }
+
+  /** Returns a future for the result of a call, whose failures pass {@link #abandonCall}. */
+  <T> CompletableFuture<T> createResult() {
+    return new CompletableFuture<>() {
+      @Override
+      public boolean completeExceptionally(Throwable error) {
+        return !isDone() && super.completeExceptionally(abandonCall(error));
+      }
+    };
   }
 
   /** Returns whether the attempt may send its prepare requests. */
@@ -51,6 +80,10 @@ final class CommitGate {
     committingId = null;
   }
 
+  synchronized @Nullable TransactionId getCommittingId() {
+    return committingId;
+  }
+
   synchronized boolean isCancelled() {
     return isCancelled;
   }
@@ -58,35 +91,55 @@ final class CommitGate {
   /** Refuses later cancellations: a dependent stage may then have begun another transaction. */
   synchronized void recordEnd() {
     isEnded = true;
+    cancellationHandler = () -> {}; // A dependent stage must not retain the transaction's values.
+  }
+
+  synchronized boolean isEnded() {
+    return isEnded;
+  }
+
+  synchronized boolean isCancellable() {
+    return committingId == null && !isEnded;
   }
 
   /** Returns true only if no attempt has committed, and none ever will. */
   synchronized boolean tryCancel() {
-    boolean isCancellable = committingId == null && !isEnded;
-    isCancelled |= isCancellable;
-    return isCancellable;
+    isCancelled |= isCancellable();
+    return isCancellable();
   }
 
+  /** Has no effect unless the call is cancelled or abandoned, and none of its attempts commits. */
   void runCancellationHandler() {
-    cancellationHandler.run();
+    Runnable handler;
+    synchronized (this) {
+      if (!isCancelled || (committingId != null && attemptGate == null)) {
+        return;
+      }
+      handler = cancellationHandler;
+    }
+    handler.run();
+  }
+
+  /** Refuses all later attempts, and returns the one that may commit, or null. */
+  synchronized @Nullable TransactionId refuseAttempts() {
+    isCancelled = true;
+    if (attemptGate != null) {
+      attemptGate.refuseAttempts();
+    }
+    return committingId;
   }
 
   /**
    * Refuses all later attempts. Returns {@code error}, or an unknown outcome if the present attempt
    * may commit, whose id then decides the outcome of the call.
    */
-  synchronized RuntimeException abandonCall(RuntimeException error) {
-    isCancelled = true;
-    return committingId == null
-        ? error
-        : new OutcomeUnknownException(committingId, String.valueOf(error.getMessage()));
-  }
-
-  /** Like {@link #abandonCall}, for a timeout of a future after {@link #tryCancel} has failed. */
-  synchronized Exception abandonAfterTimeout() {
-    isCancelled = true;
-    return committingId == null
-        ? new TimeoutException("a dependent stage timed out after the transaction had ended")
-        : new OutcomeUnknownException(committingId, "the timeout of its future expired");
+  Throwable abandonCall(Throwable error) {
+    TransactionId id = refuseAttempts();
+    if (id == null
+        || (error instanceof OutcomeUnknownException unknown
+            && unknown.getTransactionId().equals(id))) {
+      return error;
+    }
+    return new OutcomeUnknownException(id, error.toString()).initCause(error);
   }
 }

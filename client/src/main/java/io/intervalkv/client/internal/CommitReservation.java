@@ -59,7 +59,10 @@ final class CommitReservation {
 
   private static Map<Integer, Integer> findReservedBytes(Session session, AccessSet accesses) {
     int attemptBytes = accesses.getSizeBytes();
-    if (attemptBytes < MIN_PREPARE_BYTES || session.isClosed()) {
+    // After a violation, the commit aborts without a request, and an add has no value.
+    if (attemptBytes < MIN_PREPARE_BYTES
+        || session.isClosed()
+        || accesses.findViolation() != null) {
       return Map.of();
     }
     Map<Integer, Integer> bytesByShardId = new TreeMap<>();

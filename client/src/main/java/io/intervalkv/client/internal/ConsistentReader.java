@@ -15,8 +15,11 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +55,7 @@ final class ConsistentReader {
   private @Nullable KeyEntry queuedEntry;
 
   private long queueStartNanos;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   ConsistentReader(
       Session session,
@@ -86,7 +89,7 @@ final class ConsistentReader {
   }
 
   /** Returns the exception that ended the attempt, if any. */
-  @Nullable RuntimeException getFailure() {
+  @Nullable Throwable getFailure() {
     return failure;
   }
 
@@ -168,16 +171,34 @@ final class ConsistentReader {
     sendFirstReads();
     sendFirstScans();
     admission.finishFirstReads();
-    // A callback may start another call, so each iteration checks the state again.
-    while (!scope.hasPendingRequests() && !pendingCalls.isEmpty()) {
+    // A callback may start another call, which admission may defer. So each iteration checks the
+    // state again.
+    while (!admission.isWaiting() && !scope.hasPendingRequests() && !pendingCalls.isEmpty()) {
       if (minValidThrough < readVersion) {
         rereadLaggingData();
       } else if (minValidThrough == Long.MAX_VALUE || tryAcknowledgeView()) {
-        pendingCalls.remove().completeCall(readVersion);
+        pendingCalls.remove().completeCall(readVersion, this::forgetUnusedReads);
       } else {
         return;
       }
     }
+  }
+
+  /** A failed call has not returned these values, so a later read of their keys must be fresh. */
+  private void forgetUnusedReads() {
+    Set<KeyEntry> awaitedEntries = new HashSet<>();
+    for (PendingCall<?> call : pendingCalls) {
+      if (call instanceof ReadCall readCall) {
+        Collections.addAll(awaitedEntries, readCall.entries);
+      }
+    }
+    for (KeyEntry entry : sentEntries) {
+      if (!entry.isObserved && !awaitedEntries.contains(entry)) {
+        entry.isRequested = false;
+        entry.read = null;
+      }
+    }
+    sentEntries.removeIf(entry -> !entry.isRequested);
   }
 
   private boolean tryAdmitReads() {
@@ -375,14 +396,14 @@ final class ConsistentReader {
   }
 
   /** Fails the pending and all later calls. */
-  void failReader(RuntimeException exception) {
+  void failReader(Throwable exception) {
     failure = exception;
     scope.cancelRequests();
     intents.endClaims();
     failCalls(exception);
   }
 
-  private void failCalls(RuntimeException exception) {
+  private void failCalls(Throwable exception) {
     if (!pendingCalls.isEmpty()) {
       admission.cancelWait();
     }
@@ -405,7 +426,7 @@ final class ConsistentReader {
     }
 
     @Override
-    void handleListenerFailure(RuntimeException exception) {
+    void handleListenerFailure(Throwable exception) {
       failReader(exception);
     }
 

@@ -33,7 +33,7 @@ public final class DatabaseFactory {
     NettyEventLoop loop =
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
-    loop.execute(loop::enableInlineTasks);
+
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
     loop.execute(
         () ->
@@ -56,8 +56,7 @@ public final class DatabaseFactory {
   /** Must be called on {@code loop}. */
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        loop::isLoopThread,
-        loop::tryRunInline,
+        /* allowsBlockingCalls= */ true,
         createCounterSource(loop),
         loop::close,
         new FutureRuntime(
@@ -82,9 +81,12 @@ public final class DatabaseFactory {
             (result, gate) -> {});
     LoopAccess access =
         new LoopAccess(
-            () -> true, task -> false, createCounterSource(connector), () -> {}, runtime);
-    openSession(loop, connector, access, connectString, options, database, router -> {});
-    return ClientFuture.wrapResource(runtime, database, Database::close);
+            /* allowsBlockingCalls= */ false, createCounterSource(connector), () -> {}, runtime);
+    ErrorReportingLoop reportingLoop =
+        new ErrorReportingLoop(loop, connector, error -> closeAfterError(database, error));
+    openSession(
+        reportingLoop, reportingLoop, access, connectString, options, database, router -> {});
+    return ClientFuture.wrapResource(runtime, /* clusterId= */ 0, database, Database::close);
   }
 
   private static void openSession(
@@ -111,6 +113,8 @@ public final class DatabaseFactory {
                     new DatabaseUnavailableException(
                         "no node answered within %d ms: %s"
                             .formatted(options.connectTimeout().toMillis(), details)));
+            case UNVERIFIED_CLUSTER ->
+                database.completeExceptionally(new DatabaseUnavailableException(details));
             case AUTHENTICATION ->
                 database.completeExceptionally(
                     new AuthenticationException("authentication failed: " + details));
@@ -142,6 +146,10 @@ public final class DatabaseFactory {
 
   private static void handleFatalError(CompletableFuture<Database> database, Throwable error) {
     LOGGER.error("Closing the IntervalKV session after a fatal error", error);
+    closeAfterError(database, error);
+  }
+
+  private static void closeAfterError(CompletableFuture<Database> database, Throwable error) {
     if (!database.completeExceptionally(error) && !database.isCompletedExceptionally()) {
       ((SessionDatabase) database.join()).closeAfterError(error);
     }

@@ -3,6 +3,7 @@ package io.intervalkv.client.internal;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,43 @@ final class Futures {
    * caller would lose the outcome of a commit; it stays set.
    */
   static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+    awaitCompletion(future);
     try {
       return future.join();
     } catch (CompletionException exception) {
       throw throwUnchanged(Objects.requireNonNullElse(exception.getCause(), exception));
     }
+  }
+
+  /** Ignores interrupts, and leaves the interrupt status set. */
+  static void awaitCompletion(CompletableFuture<?> future) {
+    if (future.isDone()) {
+      return;
+    }
+    CountDownLatch latch = createLatch(future);
+    boolean isInterrupted = false;
+    while (latch.getCount() > 0) {
+      try {
+        latch.await();
+      } catch (InterruptedException exception) {
+        isInterrupted = true;
+      }
+    }
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Returns a latch that opens when {@code future} completes. The waits of a future itself are
+   * unsafe: in a {@code ForkJoinPool} they run other tasks, and throw if the pool can start no more
+   * threads. They also run the future's callbacks on the waiting thread.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result from future.
+  static CountDownLatch createLatch(CompletableFuture<?> future) {
+    CountDownLatch latch = new CountDownLatch(1);
+    future.whenComplete((value, error) -> latch.countDown());
+    return latch;
   }
 
   /** Throws also a checked exception, which a body in another JVM language can have thrown. */

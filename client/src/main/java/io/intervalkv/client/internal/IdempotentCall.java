@@ -1,14 +1,19 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.AbortReason;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * attempt's first read, so it has no result in any state that the body sees.
  *
  * <p>An attempt of an earlier call may still be in the network. So a failure is reported only after
- * a <i>fence</i>: a transaction that overwrites the row, which makes that attempt's read stale.
+ * a <i>fence</i>: a transaction that overwrites the row, which makes that attempt's read stale. A
+ * call that finds a fence from after its own start makes no further attempt.
  */
 final class IdempotentCall<T extends @Nullable Object> {
   /** Returns or throws the call's result, once the attempt that created this has committed. */
@@ -35,26 +41,56 @@ final class IdempotentCall<T extends @Nullable Object> {
   private final ResultCodec<T> codec;
   private final TransactionRunner<ResultBuilder<T>> runner;
 
+  private final CommitGate gate;
+
+  /** The highest version that the session had observed when this call began. */
+  private final long startVersion;
+
+  /** The write version of the fence that the first read found; 0 without one, and -1 before. */
+  private volatile long firstFenceVersion = -1;
+
+  private volatile boolean isFenced;
+
   IdempotentCall(
-      Session session, TransactionOptions options, IdempotencyKey key, ResultCodec<T> codec) {
+      Session session,
+      TransactionOptions options,
+      IdempotencyKey key,
+      ResultCodec<T> codec,
+      Object body) {
     this.session = session;
     this.options = options;
     this.rows = new IdempotencyRows(key);
-    this.codec = codec;
+    this.codec = Objects.requireNonNull(codec, "codec");
     this.runner = new TransactionRunner<>(session, options);
+    this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
+    this.startVersion = session.getVersion();
+    runner.setApplicationBody(body);
+  }
+
+  /** A call that could not start has written no fence. {@code refusal} must name no value. */
+  static UnsettledRequestException convertRefusal(Session session, RuntimeException refusal) {
+    return new UnsettledRequestException(session.getClusterId(), refusal, refusal.toString());
+  }
+
+  CommitGate getCommitGate() {
+    return gate;
   }
 
   TransactionResult<T> runBlocking(Function<Transaction, T> body) {
-    runner.setApplicationBody(body);
-    return convertResult(
-        Futures.awaitResult(
-            runner
-                .runBlocking(attempt -> runAttempt(attempt, body))
-                .exceptionallyCompose(this::fenceEarlierAttempts)));
+    CompletableFuture<TransactionResult<ResultBuilder<T>>> result =
+        gate.runCall(
+            () -> {
+              var settledResult =
+                  runner
+                      .runBlocking(attempt -> runAttempt(attempt, body))
+                      .exceptionallyCompose(this::fenceEarlierAttempts);
+              Futures.awaitCompletion(settledResult);
+              return settledResult;
+            });
+    return convertResult(Futures.awaitResult(result));
   }
 
   CompletableFuture<TransactionResult<T>> runAsync(Function<Transaction, CompletionStage<T>> body) {
-    runner.setApplicationBody(body);
     return runner
         .runAsync(attempt -> runAttemptAsync(attempt, body))
         .exceptionallyCompose(this::fenceEarlierAttempts)
@@ -62,18 +98,51 @@ final class IdempotentCall<T extends @Nullable Object> {
   }
 
   private ResultBuilder<T> runAttempt(Attempt attempt, Function<Transaction, T> body) {
-    VersionedValue row = rows.findResultRow(attempt.getAllVersioned(rows.getKeys()));
+    VersionedValue row = inspectRows(attempt, attempt.getAllVersioned(rows.getKeys()));
     return row != null ? replayRow(row) : writeResult(attempt, body.apply(attempt));
   }
 
   private CompletionStage<ResultBuilder<T>> runAttemptAsync(
       Attempt attempt, Function<Transaction, CompletionStage<T>> body) {
-    return readResultRow(attempt)
+    return attempt
+        .getAllVersionedAsync(rows.getKeys())
         .thenCompose(
-            row ->
-                row.isPresent()
-                    ? CompletableFuture.completedFuture(replayRow(row.get()))
-                    : body.apply(attempt).thenApply(value -> writeResult(attempt, value)));
+            values -> {
+              VersionedValue row = inspectRows(attempt, values);
+              return row != null
+                  ? CompletableFuture.completedFuture(replayRow(row))
+                  : body.apply(attempt).thenApply(value -> writeResult(attempt, value));
+            });
+  }
+
+  /**
+   * Returns the row that records a commit, or null if the body may run.
+   *
+   * @throws TransactionAbortedException if another call has reported a failure since this one began
+   */
+  private @Nullable VersionedValue inspectRows(Attempt attempt, List<VersionedValue> values) {
+    VersionedValue resultRow = rows.findResultRow(values);
+    if (resultRow != null) {
+      return resultRow;
+    }
+    long fenceVersion = IdempotencyRows.isFence(values.get(0)) ? values.get(0).writeVersion() : 0;
+    if (firstFenceVersion < 0) {
+      // Only the cluster time can order the start of a call and a fence before its first read.
+      firstFenceVersion =
+          fenceVersion <= startVersion || fenceVersion <= attempt.awaitStartMicros()
+              ? fenceVersion
+              : 0;
+    }
+    if (fenceVersion > firstFenceVersion) {
+      isFenced = true;
+      throw new TransactionAbortedException(
+          new CommitResult.Aborted(
+              AbortReason.STALE_READ,
+              values.get(0).key(),
+              "another call with the same idempotency key has failed since this call began"),
+          attempt.attemptNumber);
+    }
+    return null;
   }
 
   private CompletableFuture<Optional<VersionedValue>> readResultRow(Attempt attempt) {
@@ -118,10 +187,24 @@ final class IdempotentCall<T extends @Nullable Object> {
       return CompletableFuture.failedFuture(failure);
     }
     long remainingNanos = runner.getRemainingNanos();
-    // A fence for each refused transaction would add to the overload.
-    if (remainingNanos <= 0 || failure instanceof DatabaseOverloadedException) {
+    // A fence for each refused transaction would add to the overload. That of an abandoned or
+    // fenced call would stop the repetition that has replaced it.
+    if (remainingNanos <= 0
+        || failure instanceof DatabaseOverloadedException
+        || isFenced
+        || gate.isCancelled()) {
       return createUnsettledFuture(failure);
     }
+    try {
+      return commitFence(failure, remainingNanos)
+          .exceptionallyCompose(fenceError -> createUnsettledFuture(failure));
+    } catch (Throwable fenceError) {
+      return createUnsettledFuture(failure);
+    }
+  }
+
+  private CompletableFuture<TransactionResult<ResultBuilder<T>>> commitFence(
+      Throwable failure, long remainingNanos) {
     TransactionOptions fenceOptions =
         new TransactionOptions(Duration.ofNanos(remainingNanos), null, null, null, options.tag());
     TransactionRunner<ResultBuilder<T>> fenceRunner =
@@ -134,7 +217,7 @@ final class IdempotentCall<T extends @Nullable Object> {
                         row ->
                             row.isPresent() ? replayRow(row.get()) : writeFence(attempt, failure)));
     session.watchCall(fence, fenceRunner.getCommitGate());
-    return fence.exceptionallyCompose(fenceError -> createUnsettledFuture(failure));
+    return fence;
   }
 
   private ResultBuilder<T> writeFence(Attempt attempt, Throwable failure) {

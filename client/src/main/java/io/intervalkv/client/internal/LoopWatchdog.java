@@ -37,10 +37,11 @@ final class LoopWatchdog {
   /** How long the loop gets to resume before more calls fail. */
   private static final long RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final Pattern WAIT_CLASS_NAME =
-      Pattern.compile("(java|jdk|sun)\\..*|" + Pattern.quote(ClientFuture.class.getName()));
+  private static final Pattern JDK_CLASS_NAME = Pattern.compile("(java|jdk|sun)\\..*");
   private static final Pattern LIBRARY_CLASS_NAME =
-      Pattern.compile("io\\.(netty|intervalkv\\.(protocol|transport|client\\.internal))\\..*");
+      Pattern.compile(
+          "io\\.(netty|intervalkv\\.(protocol|transport|client\\.internal))\\..*"
+              + "|io\\.intervalkv\\.client\\.(Database|Transaction|ReadView|PinnedSnapshot)");
 
   /** The sampling thread runs while this is not empty. Changes hold its lock. */
   private static final Set<LoopWatchdog> WATCHDOGS = ConcurrentHashMap.newKeySet();
@@ -130,7 +131,7 @@ final class LoopWatchdog {
   }
 
   private void handleBlockedLoop() {
-    IllegalStateException error = createFailure(loopThread.getStackTrace());
+    IllegalStateException error = createFailure(loopThread.getStackTrace(), isLoopParked());
     if (error == null) {
       return;
     }
@@ -168,16 +169,26 @@ final class LoopWatchdog {
     }
   }
 
-  /** Returns null if {@code stackTrace} ends in the client's own code. */
-  private static @Nullable IllegalStateException createFailure(StackTraceElement[] stackTrace) {
-    StackTraceElement caller =
+  private boolean isLoopParked() {
+    Thread.State state = loopThread.getState();
+    return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+  }
+
+  /**
+   * Returns null if the loop is running the client's own code. That never parks it for long, so a
+   * parked loop is in a blocking call of another session, or in a method reference without a frame.
+   */
+  private static @Nullable IllegalStateException createFailure(
+      StackTraceElement[] stackTrace, boolean isParked) {
+    List<StackTraceElement> frames =
         Arrays.stream(stackTrace)
-            .filter(frame -> !WAIT_CLASS_NAME.matcher(frame.getClassName()).matches())
-            .findFirst()
-            .orElse(null);
-    if (caller == null || LIBRARY_CLASS_NAME.matcher(caller.getClassName()).matches()) {
+            .filter(frame -> !JDK_CLASS_NAME.matcher(frame.getClassName()).matches())
+            .toList();
+    if (frames.isEmpty() || (!isParked && isLibraryFrame(frames.get(0)))) {
       return null;
     }
+    StackTraceElement caller =
+        frames.stream().filter(frame -> !isLibraryFrame(frame)).findFirst().orElse(frames.get(0));
     IllegalStateException error =
         new IllegalStateException(
             "an asynchronous body or a callback blocks the client's event loop at "
@@ -185,6 +196,10 @@ final class LoopWatchdog {
                 + ", so a wait for a future of the session would deadlock; use thenCompose");
     error.setStackTrace(stackTrace);
     return error;
+  }
+
+  private static boolean isLibraryFrame(StackTraceElement frame) {
+    return LIBRARY_CLASS_NAME.matcher(frame.getClassName()).matches();
   }
 
   private static void startThread(String name, Runnable task) {

@@ -15,11 +15,13 @@ abstract class PendingCall<T> {
    */
   abstract T observeResult(long viewVersion);
 
-  final void completeCall(long viewVersion) {
+  /** Runs {@code failureHandler} before the callbacks, if the call fails. */
+  final void completeCall(long viewVersion, Runnable failureHandler) {
     T value;
     try {
       value = observeResult(viewVersion);
     } catch (CounterException | LimitExceededException exception) {
+      failureHandler.run();
       result.completeExceptionally(exception);
       return;
     }

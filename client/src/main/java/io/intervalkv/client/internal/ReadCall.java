@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.CounterException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.message.ReadResult;
 import java.util.ArrayList;
@@ -54,7 +55,6 @@ final class ReadCall extends PendingCall<List<VersionedValue>> {
     List<VersionedValue> values = new ArrayList<>(entries.length);
     for (int index = 0; index < entries.length; index++) {
       KeyEntry entry = entries[index];
-      entry.isObserved |= isStoredValueNeeded(index);
       BufferedWrite write = getWrite(index);
       if (write == null) {
         ReadResult read = Objects.requireNonNull(entry.read);
@@ -63,10 +63,24 @@ final class ReadCall extends PendingCall<List<VersionedValue>> {
             Values.decodeRead(
                 entry.key, read, entry.isClaimed ? viewVersion : read.validThrough()));
       } else {
-        byte[] storedValue = entry.read == null ? null : entry.read.value();
-        values.add(Values.decodeOwnWrite(entry.key, write.computeValue(entry.key, storedValue)));
+        values.add(Values.decodeOwnWrite(entry.key, computeOwnValue(entry, write)));
       }
     }
+    for (int index = 0; index < entries.length; index++) {
+      entries[index].isObserved |= isStoredValueNeeded(index);
+    }
     return values;
+  }
+
+  private static byte @Nullable [] computeOwnValue(KeyEntry entry, BufferedWrite write) {
+    if (write.isOverwrite()) {
+      return write.computeValue(entry.key, null);
+    }
+    try {
+      return write.computeValue(entry.key, Objects.requireNonNull(entry.read).value());
+    } catch (CounterException exception) {
+      entry.isObserved = true; // The exception depends on the stored value.
+      throw exception;
+    }
   }
 }

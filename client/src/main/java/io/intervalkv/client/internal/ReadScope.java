@@ -37,7 +37,7 @@ abstract class ReadScope {
   abstract void handleTimeout(int shardId, String lastError);
 
   /** Handles an exception of the size listener. The scope is cancelled before. */
-  abstract void handleListenerFailure(RuntimeException failure);
+  abstract void handleListenerFailure(Throwable failure);
 
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
     session.getRouter().sendRequest(shardId, request, deadlineNanos, handler);
@@ -68,7 +68,7 @@ abstract class ReadScope {
     }
     try {
       sizeListener.accept(Replies.computeRowBytes(reply));
-    } catch (RuntimeException failure) {
+    } catch (Throwable failure) {
       cancelRequests();
       handleListenerFailure(failure);
     }

@@ -36,8 +36,7 @@ final class Session {
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
   private final WritePredictor writePredictor = new WritePredictor();
-  private final OpenCalls asyncCalls = new OpenCalls();
-  private final OpenCalls blockingCalls = new OpenCalls();
+  private final OpenCalls openCalls = new OpenCalls();
 
   // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
   private final RetryBudget conflictBudget;
@@ -49,6 +48,9 @@ final class Session {
   private volatile ClusterMap publishedMap;
   private volatile boolean isClosed;
   private volatile @Nullable String mismatchMessage;
+
+  /** Not null after an error has left the state of the session in doubt. Confined to the loop. */
+  private @Nullable InternalError internalError;
 
   Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
     this.loop = loop;
@@ -250,7 +252,7 @@ final class Session {
   }
 
   boolean isLoopThread() {
-    return access.isLoopThread().getAsBoolean();
+    return getFutureRuntime().isLoopThread().getAsBoolean();
   }
 
   /** Throws {@link #createClosedException} if the session is closed. */
@@ -262,7 +264,7 @@ final class Session {
 
   /** Must precede the operation of a blocking method, so that a refused call has no effect. */
   void checkBlockingAllowed() {
-    if (isLoopThread()) {
+    if (!access.allowsBlockingCalls() || isLoopThread()) {
       throw new IllegalStateException(
           "a blocking call on the client's event loop would deadlock; use the Async form");
     }
@@ -270,29 +272,18 @@ final class Session {
 
   /**
    * Runs {@code operation} on the loop; at once if this is the loop's thread. Fails {@code result}
-   * if the operation throws, or if the session is closed and so the operation does not run.
+   * if the session closes before it is complete. An exception of the operation closes the session.
    */
   void submitOperation(CompletableFuture<?> result, Runnable operation) {
-    submitOperation(result, operation, /* isBlocking= */ false);
-  }
-
-  /**
-   * @param isBlocking whether the caller will wait for {@code result}, which has no callback of the
-   *     application. The operation may then run on the calling thread, while the loop is idle.
-   */
-  void submitOperation(CompletableFuture<?> result, Runnable operation, boolean isBlocking) {
-    OpenCalls calls = isBlocking ? blockingCalls : asyncCalls;
+    StackReserve.checkReserve();
     if (isLoopThread()) {
-      runOperation(calls, result, operation);
-      return;
-    }
-    if (isBlocking && access.inlineRunner().test(() -> tryRunInline(result, operation))) {
+      runOperation(result, operation);
       return;
     }
     synchronized (this) {
       // Under the lock, the task precedes the one that stops the loop.
       if (!isClosed) {
-        loop.execute(() -> runOperation(calls, result, operation));
+        loop.execute(() -> runOperation(result, operation));
         return;
       }
     }
@@ -328,15 +319,13 @@ final class Session {
     close();
   }
 
-  /** Closes the session, and then fails the calls whose handlers {@code error} has interrupted. */
+  /** Stops all requests at once, and closes the session. Must be called on the loop. */
   void closeAfterError(Throwable error) {
+    router.stopSending();
+    if (internalError == null && mismatchMessage == null) {
+      internalError = new InternalError("the session was closed after an internal error", error);
+    }
     close();
-    Error failure = new InternalError("the session was closed after an internal error", error);
-    loop.execute(
-        () -> {
-          asyncCalls.failCalls(failure);
-          blockingCalls.failCalls(failure);
-        });
   }
 
   void close() {
@@ -347,36 +336,38 @@ final class Session {
       isClosed = true;
     }
     // Always a task: the caller may be a callback in the middle of the router's work.
-    loop.execute(
-        () -> {
-          router.close();
-          while (!delays.isEmpty()) {
-            delays.iterator().next().runTask();
-          }
-        });
+    loop.execute(this::endOpenCalls);
     access.releaseLoop().run();
   }
 
-  /** An operation can complete another call, whose callbacks must run on the loop's thread. */
-  private boolean tryRunInline(CompletableFuture<?> result, Runnable operation) {
-    if (!asyncCalls.isEmpty()) {
-      return false;
+  /** No call may depend on a later timer, which the terminating loop would discard. */
+  private void endOpenCalls() {
+    try {
+      router.close();
+      while (!delays.isEmpty()) {
+        delays.iterator().next().runTask();
+      }
+    } finally {
+      openCalls.failCalls(internalError == null ? createClosedException() : internalError);
     }
-    runOperation(blockingCalls, result, operation);
-    return true;
   }
 
-  private void runOperation(OpenCalls calls, CompletableFuture<?> result, Runnable operation) {
+  private void runOperation(CompletableFuture<?> result, Runnable operation) {
     if (isClosed) {
       result.completeExceptionally(createClosedException());
       return;
     }
-    calls.addCall(result);
     try {
+      openCalls.addCall(result);
       operation.run();
-    } catch (RuntimeException | Error error) {
-      result.completeExceptionally(error);
-      throw error;
+    } catch (Throwable error) {
+      closeAfterError(error);
+      result.completeExceptionally(Objects.requireNonNullElse(internalError, error));
+      // A task, because the caller may be a callback, whose future would swallow the error.
+      loop.execute(
+          () -> {
+            throw Futures.throwUnchanged(error);
+          });
     }
   }
 

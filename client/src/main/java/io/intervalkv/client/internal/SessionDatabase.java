@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the public methods of a session. */
@@ -49,9 +50,12 @@ final class SessionDatabase implements Database {
   @Override
   public <T extends @Nullable Object> TransactionResult<T> runTransactionForResult(
       TransactionOptions options, Function<Transaction, T> body) {
+    if (options.idempotencyKey() != null) {
+      throw IdempotentCall.convertRefusal(session, createMissingCodecException());
+    }
     session.checkBlockingAllowed();
-    checkNoIdempotencyKey(options);
-    return Futures.awaitResult(new TransactionRunner<T>(session, options).runBlocking(body));
+    TransactionRunner<T> runner = new TransactionRunner<>(session, options);
+    return runner.getCommitGate().runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
   }
 
   @Override
@@ -61,8 +65,14 @@ final class SessionDatabase implements Database {
     if (key == null) {
       return runTransactionForResult(options, body);
     }
-    session.checkBlockingAllowed();
-    return new IdempotentCall<>(session, options, key, codec).runBlocking(body);
+    IdempotentCall<T> call;
+    try {
+      session.checkBlockingAllowed();
+      call = new IdempotentCall<>(session, options, key, codec, body);
+    } catch (RuntimeException refusal) {
+      throw IdempotentCall.convertRefusal(session, refusal);
+    }
+    return call.runBlocking(body);
   }
 
   @Override
@@ -102,30 +112,40 @@ final class SessionDatabase implements Database {
           Function<Transaction, CompletionStage<T>> body,
           Function<TransactionResult<T>, R> getter) {
     IdempotencyKey key = options.idempotencyKey();
-    if (key != null && codec != null) {
-      // No cancellation could exclude a commit of an earlier call.
-      return ClientFuture.wrapCancellable(
-          session,
-          new IdempotentCall<>(session, options, key, codec).runAsync(body),
-          CommitGate.createCommitting(TransactionId.createPlaceholder(session.getClusterId())),
-          getter);
+    if (key == null) {
+      TransactionRunner<T> runner = new TransactionRunner<>(session, options);
+      return startCall(runner.getCommitGate(), () -> runner.runAsync(body), getter);
     }
-    checkNoIdempotencyKey(options);
-    TransactionRunner<T> runner = new TransactionRunner<>(session, options);
-    return ClientFuture.wrapCancellable(
-        session, runner.runAsync(body), runner.getCommitGate(), getter);
+    IdempotentCall<T> call;
+    try {
+      if (codec == null) {
+        throw createMissingCodecException();
+      }
+      call = new IdempotentCall<>(session, options, key, codec, body);
+    } catch (RuntimeException refusal) {
+      return ClientFuture.wrapCall(
+          session, CompletableFuture.failedFuture(IdempotentCall.convertRefusal(session, refusal)));
+    }
+    return startCall(call.getCommitGate(), () -> call.runAsync(body), getter);
+  }
+
+  private <T extends @Nullable Object, R extends @Nullable Object> CompletableFuture<R> startCall(
+      CommitGate gate,
+      Supplier<CompletableFuture<TransactionResult<T>>> call,
+      Function<TransactionResult<T>, R> getter) {
+    return gate.runCall(() -> ClientFuture.wrapCancellable(session, call.get(), gate, getter));
   }
 
   private void checkCanBegin(TransactionOptions options) {
     session.checkOpen();
-    checkNoIdempotencyKey(options);
+    if (options.idempotencyKey() != null) {
+      throw createMissingCodecException();
+    }
   }
 
-  private static void checkNoIdempotencyKey(TransactionOptions options) {
-    if (options.idempotencyKey() != null) {
-      throw new IllegalArgumentException(
-          "options.idempotencyKey requires a form of runTransaction that takes a ResultCodec");
-    }
+  private static IllegalArgumentException createMissingCodecException() {
+    return new IllegalArgumentException(
+        "options.idempotencyKey requires a form of runTransaction that takes a ResultCodec");
   }
 
   @Override
@@ -170,6 +190,7 @@ final class SessionDatabase implements Database {
   public CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration) {
     return ClientFuture.wrapResource(
         session.getFutureRuntime(),
+        session.getClusterId(),
         PinCall.createPin(session, duration)
             .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true)),
         PinnedSnapshot::close);

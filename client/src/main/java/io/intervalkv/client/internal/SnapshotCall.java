@@ -18,14 +18,14 @@ import java.util.function.Consumer;
 /** One read or scan outside a read-write transaction. Confined to the event loop. */
 final class SnapshotCall extends ReadScope {
   private final long sessionVersion;
-  private final Consumer<RuntimeException> errorHandler;
+  private final Consumer<Throwable> errorHandler;
 
   SnapshotCall(
       Session session,
       long sessionVersion,
       long deadlineNanos,
       TransactionOptions options,
-      Consumer<RuntimeException> errorHandler) {
+      Consumer<Throwable> errorHandler) {
     super(session, deadlineNanos, options);
     this.sessionVersion = sessionVersion;
     this.errorHandler = errorHandler;
@@ -95,7 +95,7 @@ final class SnapshotCall extends ReadScope {
   }
 
   @Override
-  void handleListenerFailure(RuntimeException failure) {
+  void handleListenerFailure(Throwable failure) {
     errorHandler.accept(failure);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,21 +84,20 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public List<VersionedValue> getAllVersioned(List<Key> keys) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitRead(keys, /* isBlocking= */ true));
+    return Futures.awaitResult(submitRead(keys));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
-    return submitRead(keys, /* isBlocking= */ false);
+    return submitRead(keys);
   }
 
-  private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys, boolean isBlocking) {
+  private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys) {
     if (keys.isEmpty()) {
       return ClientFuture.wrapCall(session, CompletableFuture.completedFuture(List.of()));
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
-        isBlocking,
         (call, resultHandler) ->
             call.readKeys(
                 copiedKeys,
@@ -108,21 +108,20 @@ final class SnapshotReader implements SnapshotTransaction {
   @Override
   public ScanPage scan(ScanQuery query) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitScan(query, /* isBlocking= */ true));
+    return Futures.awaitResult(submitScan(query));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
-    return submitScan(query, /* isBlocking= */ false);
+    return submitScan(query);
   }
 
-  private CompletableFuture<ScanPage> submitScan(ScanQuery query, boolean isBlocking) {
+  private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     if (query.range().isEmpty()) {
       return ClientFuture.wrapCall(
           session, CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
-        isBlocking,
         (call, resultHandler) ->
             call.readRange(
                 query,
@@ -166,24 +165,24 @@ final class SnapshotReader implements SnapshotTransaction {
       return;
     }
     // Not below any validFrom: the first read would miss a commit that was acknowledged before it.
-    selectVersion(
+    long newVersion =
         Math.max(
             values.stream().mapToLong(VersionedValue::validThrough).min().orElseThrow(),
-            maxValidFrom));
-    List<Key> laggingKeys =
-        values.stream().filter(this::isLagging).map(VersionedValue::key).toList();
+            maxValidFrom);
+    // A call without a concurrent one selects no version if it fails, so that its retry is fresh.
+    if (!waitingCalls.isEmpty()) {
+      selectVersion(newVersion);
+    }
+    Predicate<VersionedValue> isLagging = value -> value.validThrough() < newVersion;
     call.readKeys(
-        laggingKeys,
-        version,
+        values.stream().filter(isLagging).map(VersionedValue::key).toList(),
+        newVersion,
         newValues -> {
+          selectVersion(newVersion);
           Iterator<VersionedValue> replacements = newValues.iterator();
-          values.replaceAll(value -> isLagging(value) ? replacements.next() : value);
+          values.replaceAll(value -> isLagging.test(value) ? replacements.next() : value);
           resultHandler.accept(values);
         });
-  }
-
-  private boolean isLagging(VersionedValue value) {
-    return value.validThrough() < version;
   }
 
   private void selectVersion(long selectedVersion) {
@@ -192,8 +191,7 @@ final class SnapshotReader implements SnapshotTransaction {
     startWaitingCalls();
   }
 
-  private <T> CompletableFuture<T> submitCall(
-      boolean isBlocking, BiConsumer<SnapshotCall, Consumer<T>> operation) {
+  private <T> CompletableFuture<T> submitCall(BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
     LongConsumer start =
@@ -213,8 +211,7 @@ final class SnapshotReader implements SnapshotTransaction {
         () -> {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();
-        },
-        isBlocking);
+        });
     return ClientFuture.wrapCall(session, result);
   }
 
@@ -249,7 +246,7 @@ final class SnapshotReader implements SnapshotTransaction {
                     Math.max(Math.max(resolvedVersion, tokenVersion), session.getVersion())));
   }
 
-  private void failCall(CompletableFuture<?> result, RuntimeException error) {
+  private void failCall(CompletableFuture<?> result, Throwable error) {
     if (version == Request.Read.LATEST) {
       isSelectingVersion = false;
       // A task, because the waiting calls may fail at once too, and the recursion has no bound.

@@ -35,10 +35,10 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   private final Session session;
   private final AttemptContext context;
-  private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
   private final CommitGate gate = new CommitGate(this::handleCancellation);
+  private final CompletableFuture<TransactionResult<T>> result = gate.createResult();
   private int attemptCount;
-  private boolean isOutcomeUnknown;
+
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** The budget that paid for the present attempt; null for the first attempt. */
@@ -68,7 +68,7 @@ final class TransactionRunner<T extends @Nullable Object> {
 
   /** Returns whether the last attempt may commit. Must be called after the result has failed. */
   boolean isOutcomeUnknown() {
-    return isOutcomeUnknown;
+    return gate.getCommittingId() != null;
   }
 
   /** Runs {@code body} on the calling thread. The returned future is complete. */
@@ -83,17 +83,16 @@ final class TransactionRunner<T extends @Nullable Object> {
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
       Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
-      boolean isCommit = false;
+
       try {
         T value = body.apply(attempt);
         completionTask = () -> commitAttempt(attempt, value, retry);
-        isCommit = true;
+
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
       }
-      // An error is reported to the result listener at once, and so needs the loop's thread.
-      session.submitOperation(result, completionTask, /* isBlocking= */ isCommit);
-      attemptEnd.join();
+      session.submitOperation(result, completionTask);
+      Futures.awaitCompletion(attemptEnd);
     }
     return result;
   }
@@ -211,7 +210,7 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void failWithUnknownOutcome(TransactionId id, String detail) {
-    isOutcomeUnknown = true;
+
     result.completeExceptionally(new OutcomeUnknownException(id, detail));
   }
 
@@ -270,8 +269,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         () ->
             budget.acquireToken(
                 context,
-                () ->
-                    session.submitOperation(result, retry, /* isBlocking= */ asyncAttempt == null),
+                () -> session.submitOperation(result, retry),
                 () -> failWithAbort(aborted)));
   }
 

@@ -139,6 +139,11 @@ public final class BinaryWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Discards the bytes after the first {@code newSize}, which is at most {@link #getSize}. */
+  public void truncateBytes(int newSize) {
+    size = newSize;
+  }
+
   public void clear() {
     size = 0;
   }

@@ -22,8 +22,17 @@ final class FrameQueue {
       buffers.addLast(tail);
     }
     int headerOffset = tail.getSize();
-    tail.writeInt(0);
-    frame.encode(tail);
+    try {
+      tail.writeInt(0);
+      frame.encode(tail);
+    } catch (Throwable error) {
+      // The receiver would read the rest of this frame from the next one.
+      tail.truncateBytes(headerOffset);
+      if (headerOffset == 0) {
+        buffers.removeLast();
+      }
+      throw error;
+    }
     int frameBytes = tail.getSize() - headerOffset;
     // The receiver enforces the size limit, and tells this side when a frame exceeds it.
     tail.setInt(headerOffset, frameBytes - WireFormat.HEADER_BYTES);

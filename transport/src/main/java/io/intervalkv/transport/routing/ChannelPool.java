@@ -60,9 +60,13 @@ final class ChannelPool {
     for (RequestChannel channel : List.copyOf(channelsByEndpoint.values())) {
       if (!channel.getAddress().equals(findAddress(map, channel.getEndpoint()))) {
         channelsByEndpoint.remove(channel.getEndpoint());
-        channel.disableChannel();
+        channel.disableChannel("the node at this address is no longer a member of the cluster");
       }
     }
+  }
+
+  void disableChannels() {
+    channelsByEndpoint.values().forEach(channel -> channel.disableChannel("the session is closed"));
   }
 
   void close() {

@@ -5,6 +5,8 @@ public interface ConnectFailureHandler {
   /** Why no router was created. */
   enum Reason {
     TIMEOUT,
+    /** Silent seeds may belong to another cluster than the one that has answered. */
+    UNVERIFIED_CLUSTER,
     /** All seeds have failed, one or more in the authentication. */
     AUTHENTICATION,
     /**

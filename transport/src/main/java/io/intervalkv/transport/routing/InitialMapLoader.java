@@ -61,10 +61,10 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
             sender,
             map,
             () -> routerHandler.accept(router),
-            message -> {
+            (reason, message) -> {
               // A task, so that a session knows the reason before its requests fail.
               loop.execute(router::close);
-              failureHandler.handleFailure(Reason.CLUSTER_MISMATCH, message);
+              failureHandler.handleFailure(reason, message);
             });
     router.startSession(serverMicros, comparison);
     if (cluster.clusterId() != 0) {

@@ -149,11 +149,11 @@ final class RequestChannel {
   }
 
   /** Closes the connection, and never opens another one. */
-  void disableChannel() {
+  void disableChannel(String reason) {
     close();
     isDisabled = true;
     reconnectNanos = Long.MAX_VALUE;
-    lastError = "the node at this address is no longer a member of the cluster";
+    lastError = reason;
   }
 
   boolean isDisabled() {

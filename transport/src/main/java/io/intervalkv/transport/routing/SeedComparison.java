@@ -7,18 +7,20 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.routing.ConnectFailureHandler.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Checks that the other seeds belong to the cluster of the first one that has answered. A silent
- * seed delays the result only briefly; if it reports another cluster later, the session fails.
+ * seed delays the result only briefly; if it reports another cluster later, the session fails. But
+ * silent seeds that cannot be nodes of this cluster must be fewer than the agreeing ones: otherwise
+ * the session could commit to the wrong one of two clusters.
  */
 final class SeedComparison implements RequestChannel.Listener {
   /** Bounds the connections for a long connect string. Seeds outside the map are always asked. */
@@ -28,51 +30,98 @@ final class SeedComparison implements RequestChannel.Listener {
   private static final long MINORITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long LATE_REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
   private final NodeAddress firstSeed;
   private final ClusterMap map;
   private final Runnable onAgreement;
-  private final Consumer<String> onMismatch;
+  private final ConnectFailureHandler failureHandler;
+  private final Set<NodeAddress> members;
   private final List<RequestChannel> silentChannels = new ArrayList<>();
+
+  /** The unlisted members that have not answered. A silent seed may be another name for one. */
+  private final List<RequestChannel> memberChannels = new ArrayList<>();
+
   private final List<EventLoop.Timer> timers = new ArrayList<>();
   private int agreementCount = 1;
   private boolean isMinorityTimedOut;
+  private boolean isMajorityTimedOut;
   private boolean hasResult;
 
-  /** Each callback runs at most once, after {@link #start}. {@code onMismatch} can run second. */
+  /** Each callback runs at most once, after {@link #start}. A mismatch can follow the agreement. */
   SeedComparison(
       EventLoop loop,
       NodeAddress firstSeed,
       ClusterMap map,
       Runnable onAgreement,
-      Consumer<String> onMismatch) {
+      ConnectFailureHandler failureHandler) {
     this.loop = loop;
     this.firstSeed = firstSeed;
     this.map = map;
     this.onAgreement = onAgreement;
-    this.onMismatch = onMismatch;
+    this.failureHandler = failureHandler;
+    this.members = map.getNodes().stream().map(NodeInfo::address).collect(Collectors.toSet());
   }
 
   void start(Connector connector, List<NodeAddress> seeds, long maxWaitNanos) {
-    for (NodeAddress seed : selectSeeds(seeds)) {
-      RequestChannel channel =
-          new RequestChannel(loop, connector, seed, InitialMapLoader.HANDSHAKE, this);
-      silentChannels.add(channel);
-      channel.trySend(ClusterMapRefresher.MAP_REQUEST, loop.getMonotonicNanos());
-    }
+    selectSeeds(seeds).forEach(seed -> silentChannels.add(requestMap(connector, seed)));
     timers.add(
         loop.schedule(
             MINORITY_TIMEOUT_NANOS,
             () -> {
               isMinorityTimedOut = true;
               checkAgreement();
+              if (!hasResult && listUnknownSeeds().size() >= agreementCount) {
+                map.getNodes().stream()
+                    .filter(node -> !seeds.contains(node.address()))
+                    .forEach(node -> memberChannels.add(requestMap(connector, node.address())));
+              }
             }));
     timers.add(
-        loop.schedule(Math.min(MAJORITY_TIMEOUT_NANOS, maxWaitNanos), this::reportAgreement));
-    timers.add(loop.schedule(LATE_REPLY_TIMEOUT_NANOS, this::close));
+        loop.schedule(
+            Math.min(MAJORITY_TIMEOUT_NANOS, maxWaitNanos),
+            () -> {
+              isMajorityTimedOut = true;
+              repeatRequests(loop.getMonotonicNanos() + maxWaitNanos - MAJORITY_TIMEOUT_NANOS);
+            }));
     checkAgreement();
+  }
+
+  private RequestChannel requestMap(Connector connector, NodeAddress address) {
+    RequestChannel channel =
+        new RequestChannel(loop, connector, address, InitialMapLoader.HANDSHAKE, this);
+    channel.trySend(ClusterMapRefresher.MAP_REQUEST, loop.getMonotonicNanos());
+    return channel;
+  }
+
+  /** Asks the silent seeds again, whose connections time out, until there is a result. */
+  private void repeatRequests(long deadlineNanos) {
+    checkAgreement();
+    if (hasResult) {
+      return;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= deadlineNanos) {
+      reportFailure(
+          Reason.UNVERIFIED_CLUSTER,
+          "%s belongs to cluster %016x, but the silent addresses %s are no members of it, and may belong to another cluster. Correct the connect string, or add ?cluster-id=ID to it"
+              .formatted(firstSeed, map.getClusterId(), listUnknownSeeds()));
+      return;
+    }
+    silentChannels.forEach(channel -> channel.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos));
+    timers.add(
+        loop.schedule(
+            Math.min(RESEND_INTERVAL_NANOS, deadlineNanos - nowNanos),
+            () -> repeatRequests(deadlineNanos)));
+  }
+
+  private List<NodeAddress> listUnknownSeeds() {
+    return silentChannels.stream()
+        .map(RequestChannel::getAddress)
+        .filter(seed -> !members.contains(seed))
+        .toList();
   }
 
   private List<NodeAddress> selectSeeds(List<NodeAddress> seeds) {
@@ -80,8 +129,6 @@ final class SeedComparison implements RequestChannel.Listener {
     // The first seed is a random one, so clients ask different members.
     Collections.rotate(otherSeeds, -otherSeeds.indexOf(firstSeed));
     otherSeeds.remove(firstSeed);
-    Set<NodeAddress> members =
-        map.getNodes().stream().map(NodeInfo::address).collect(Collectors.toSet());
     List<NodeAddress> selectedSeeds = new ArrayList<>();
     int memberCount = 0;
     for (NodeAddress seed : otherSeeds) {
@@ -94,50 +141,71 @@ final class SeedComparison implements RequestChannel.Listener {
 
   @Override
   public void handleReply(RequestChannel channel, ReplyFrame frame) {
-    if (frame.reply() instanceof Reply.MapReply reply) {
-      if (reply.map().getClusterId() != map.getClusterId()) {
-        reportMismatch(channel.getAddress(), reply.map().getClusterId());
-        return;
-      }
-      agreementCount++;
-    }
     channel.close();
-    handleClose(channel);
-  }
-
-  @Override
-  public void handleClose(RequestChannel channel) {
+    if (frame.reply() instanceof Reply.MapReply reply) {
+      long clusterId = reply.map().getClusterId();
+      if (silentChannels.contains(channel)) {
+        if (clusterId != map.getClusterId()) {
+          reportFailure(
+              Reason.CLUSTER_MISMATCH,
+              "%s belongs to cluster %016x, but %s to cluster %016x. Stop the wrong cluster, or add ?cluster-id=ID to the connect string"
+                  .formatted(firstSeed, map.getClusterId(), channel.getAddress(), clusterId));
+          return;
+        }
+        agreementCount++;
+      }
+      memberChannels.remove(channel);
+    }
     silentChannels.remove(channel);
     checkAgreement();
+  }
+
+  /** A stopped node closes the connection at once. A later close is the timeout of a silent one. */
+  @Override
+  public void handleClose(RequestChannel channel) {
+    if (hasResult || !isMajorityTimedOut) {
+      silentChannels.remove(channel);
+      checkAgreement();
+    }
   }
 
   private void checkAgreement() {
     if (silentChannels.isEmpty()) {
       close();
       reportAgreement();
-    } else if (isMinorityTimedOut && silentChannels.size() < agreementCount) {
+    } else if (isMajorityTimedOut
+        ? countForeignSeeds() < agreementCount
+        : isMinorityTimedOut && silentChannels.size() < agreementCount) {
       reportAgreement();
     }
+  }
+
+  /** Returns how many silent seeds can be neither a member nor a removed node of this cluster. */
+  private int countForeignSeeds() {
+    int removedCount = map.getLastNodeId() - map.getNodes().size();
+    return listUnknownSeeds().size() - memberChannels.size() - removedCount;
   }
 
   private void reportAgreement() {
     if (!hasResult) {
       hasResult = true;
+      memberChannels.forEach(RequestChannel::close);
+      if (!silentChannels.isEmpty()) {
+        timers.add(loop.schedule(LATE_REPLY_TIMEOUT_NANOS, this::close));
+      }
       onAgreement.run();
     }
   }
 
-  private void reportMismatch(NodeAddress seed, long clusterId) {
+  private void reportFailure(Reason reason, String message) {
     close();
-    String message =
-        "%s belongs to cluster %016x, but %s to cluster %016x. Stop the wrong cluster, or add ?cluster-id=ID to the connect string"
-            .formatted(firstSeed, map.getClusterId(), seed, clusterId);
     hasResult = true;
-    onMismatch.accept(message);
+    failureHandler.handleFailure(reason, message);
   }
 
   void close() {
     timers.forEach(EventLoop.Timer::cancel);
     silentChannels.forEach(RequestChannel::close);
+    memberChannels.forEach(RequestChannel::close);
   }
 }

@@ -246,6 +246,12 @@ public final class ShardRouter implements ShardRequester {
     }
   }
 
+  /** Sends no further frame, and calls no reply handler. {@link #close} must follow. */
+  public void stopSending() {
+    isClosed = true;
+    channels.disableChannels();
+  }
+
   /** Closes the connections after the frames sent so far. Pending and later requests time out. */
   public void close() {
     isClosed = true;

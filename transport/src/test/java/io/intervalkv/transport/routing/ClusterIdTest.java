@@ -94,6 +94,45 @@ class ClusterIdTest {
     assertThat(cluster.loop.getTaskCount()).isZero();
   }
 
+  @Test
+  void refusesToChooseBetweenTwoClustersWhileOneIsSilent() {
+    moveToOtherCluster(4);
+    cluster.replyDelayNanosByNodeId.put(4, TimeUnit.SECONDS.toNanos(4));
+    List<NodeAddress> seeds = List.of(new NodeAddress("node", 1), new NodeAddress("node", 4));
+    connectClients(seeds, 0, 5000);
+    verifyMismatches();
+    failures.clear();
+
+    silentNodeIds.add(4);
+    connectClients(seeds, 0, 10_100);
+
+    assertThat(routers).isEmpty();
+    assertThat(failures)
+        .hasSize(CONNECT_COUNT)
+        .allSatisfy(
+            failure -> assertThat(failure).contains("UNVERIFIED_CLUSTER", "node:4", "cluster-id"));
+    assertThat(cluster.loop.getTaskCount()).isZero();
+  }
+
+  @Test
+  void connectsWhileASilentSeedCanBeAnotherNameOfAMember() {
+    silentNodeIds.add(2);
+
+    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("alias", 2)), 0, 600);
+
+    assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
+  @Test
+  void connectsWhileASilentSeedCanBeARemovedNode() {
+    cluster.map = ScriptedCluster.createMap(1, List.of(1, 3), List.of(1, 3));
+    silentNodeIds.add(2);
+
+    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("node", 2)), 0, 600);
+
+    assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
   private void moveToOtherCluster(int nodeId) {
     ClusterMap map = ScriptedCluster.createMap(1, List.of(nodeId), List.of(nodeId));
     cluster.staleMapsByNodeId.put(

@@ -40,7 +40,7 @@ public final class ManualEventLoop implements EventLoop {
   }
 
   /** Runs all tasks that become due within {@code duration}. */
-  public void advanceTime(Duration duration) {
+  public synchronized void advanceTime(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
@@ -85,7 +85,7 @@ public final class ManualEventLoop implements EventLoop {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable action) {
+  public synchronized Timer schedule(long delayNanos, Runnable action) {
     Task task = new Task(nowNanos + delayNanos, nextSequence++, action);
     tasks.add(task);
     return () -> tasks.remove(task);

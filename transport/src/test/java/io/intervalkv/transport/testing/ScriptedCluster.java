@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Three in-memory nodes and two shards. A test's script answers the requests. */
@@ -53,6 +55,7 @@ public final class ScriptedCluster implements Connector {
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
   public final Map<Integer, Long> replyDelayNanosByNodeId = new HashMap<>();
   public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
+  public final Set<Thread> sendingThreads = ConcurrentHashMap.newKeySet();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
   public Consumer<Call> script = call -> {};
   public boolean hasLargeBacklog;
@@ -140,6 +143,7 @@ public final class ScriptedCluster implements Connector {
 
     @Override
     public void send(Encodable encodable) {
+      sendingThreads.add(Thread.currentThread());
       if (!isClosed && !isBroken) {
         RequestFrame frame = RequestFrame.decode(new BinaryReader(encodable.encodeToBytes()));
         loop.schedule(ONE_WAY_NANOS, () -> receiveRequest(frame));

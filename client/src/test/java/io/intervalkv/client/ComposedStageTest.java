@@ -1,0 +1,162 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.message.Request.Prepare;
+import io.intervalkv.protocol.message.Request.UpdateIntents;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A timeout of a stage reads as a rollback only if none of its transactions can commit. */
+class ComposedStageTest extends ScriptedSessionFixture {
+  private final CompletableFuture<Boolean> serviceReply = new CompletableFuture<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollsBackATransactionThatFollowsALookup(boolean isSnapshot) {
+    var stage = startLookup(isSnapshot).thenCompose(value -> startBooking());
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelsATransactionThatStartsAfterTheTimeout(boolean isSnapshot) {
+    serviceReply.complete(true);
+    var stage =
+        startLookup(isSnapshot)
+            .handle((value, error) -> true)
+            .thenCompose(value -> startBooking())
+            .thenApply(value -> value);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackTheTransactionsBehindAllOf() {
+    var stage = startLookup(true).thenCompose(value -> CompletableFuture.allOf(startBooking()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackTheOtherTransactionOfACombinedStage() {
+    var stage = startLookup(true).thenCombine(startBooking(), (value, result) -> result);
+
+    assertThat(stage.complete(false)).isTrue();
+
+    assertNoPrepareFollows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheComposedTransactionOnceItsCommitHasBegun(boolean isSnapshot) {
+    serviceReply.complete(true);
+    var stage = startLookup(isSnapshot).thenCompose(value -> startBooking());
+    answerRead(1, createRead(1, 9));
+    Prepare prepare = (Prepare) takeCall(Prepare.class, 2).getRequest();
+
+    assertThat(stage.complete(false)).isFalse();
+    assertThat(awaitTimeout(stage))
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            unknown -> assertThat(unknown.getTransactionId().attemptId()).isEqualTo(prepare.id()));
+  }
+
+  @Test
+  void reportsNoRollbackWhileTheStageWaitsForCodeOutsideTheClient() {
+    var stage =
+        startLookup(false).thenCompose(value -> serviceReply.thenCompose(reply -> startBooking()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  /** The caller would take the commit of the first transaction for that of the booking. */
+  @Test
+  void namesNoEarlierCommitAfterTheRollbackOfTheLastTransaction() {
+    var stage =
+        database
+            .runTransactionAsync(
+                transaction -> {
+                  transaction.put(KEY_1, VALUE);
+                  return CompletableFuture.completedFuture(true);
+                })
+            .thenCompose(value -> startBooking());
+    answerState(Prepare.class, 1, createVote(5));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage))
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            unknown -> assertThat(unknown.getTransactionId().isPlaceholder()).isTrue());
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void leavesASharedReadRunningAfterTheTimeoutOfACopy() {
+    SnapshotTransaction snapshot =
+        database.beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
+    var read = snapshot.getAsync(KEY_1).thenCompose(value -> snapshot.getAsync(KEY_2));
+
+    assertThat(awaitTimeout(read.copy())).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    answerRead(2, createRead(1, 9));
+    assertThat(getResult(read)).isPresent();
+  }
+
+  /** The timer's thread would change the frame buffers concurrently with the loop. */
+  @Test
+  void sendsNoFrameOnAnotherThread() {
+    var result =
+        database.runTransactionAsync(
+            transaction -> transaction.getForUpdateAsync(KEY_1).thenCompose(value -> serviceReply));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(CompletableFuture.supplyAsync(() -> result.cancel(true)).join()).isTrue();
+
+    assertThat(((UpdateIntents) takeCall(UpdateIntents.class, 1).getRequest()).isRelease())
+        .isTrue();
+    assertThat(cluster.sendingThreads).containsExactly(Thread.currentThread());
+  }
+
+  private CompletableFuture<Optional<byte[]>> startLookup(boolean isSnapshot) {
+    return isSnapshot
+        ? database
+            .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
+            .getAsync(KEY_1)
+        : database.runTransactionAsync(transaction -> transaction.getAsync(KEY_1));
+  }
+
+  private CompletableFuture<Boolean> startBooking() {
+    return database.runTransactionAsync(
+        transaction -> {
+          transaction.put(KEY_2, VALUE);
+          return serviceReply;
+        });
+  }
+
+  private void assertNoPrepareFollows() {
+    serviceReply.complete(true);
+    loop.advanceMillis(1000);
+    assertThat(cluster.getCalls(Prepare.class)).isEmpty();
+  }
+}
