@@ -69,7 +69,8 @@ public final class ConvergenceCheck {
             .toList();
     if (!unhealthyShardIds.isEmpty()) {
       return Optional.of(
-          "shards with a replica that has not caught up: " + unhealthyShardIds.size());
+          "shards with a replica that has not caught up, or cannot reach another: "
+              + unhealthyShardIds.size());
     }
     long moveCount = map.listAllShards().stream().filter(shard -> shard.move() != null).count();
     if (moveCount > 0) {

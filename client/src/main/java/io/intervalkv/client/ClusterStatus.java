@@ -1,16 +1,20 @@
 package io.intervalkv.client;
 
+import io.intervalkv.client.status.LoopDetails;
 import io.intervalkv.client.status.NodeDetails;
 import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.CounterNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,7 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
    * @param replicas those that the map lists, the preferred leader first
    */
   public record ShardHealth(int shardId, OptionalInt leaderNodeId, List<ReplicaHealth> replicas) {
-    /** Counts the leader, and the followers that are in contact with one and do not lag. */
+    /** Counts the replicas that are in contact with the leader and each other, and do not lag. */
     public int healthyReplicaCount() {
       return (int) replicas.stream().filter(ReplicaHealth::isHealthy).count();
     }
@@ -74,12 +78,11 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
    * One replica of a shard.
    *
    * @param role null if its node did not answer, or did not report the replica
+   * @param isHealthy whether it could commit at once together with the other healthy replicas. Of
+   *     two replicas with a broken link between them, at most one is healthy.
    */
-  public record ReplicaHealth(NodeInfo node, ReplicaDetails.@Nullable Role role) {
-    public boolean isHealthy() {
-      return role != null && role.isHealthy();
-    }
-  }
+  public record ReplicaHealth(
+      NodeInfo node, ReplicaDetails.@Nullable Role role, boolean isHealthy) {}
 
   public ClusterStatus {
     nodes = List.copyOf(nodes);
@@ -94,10 +97,14 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
   /** Returns the health of the metadata shard, followed by that of each data shard. */
   public List<ShardHealth> getShardHealth() {
     Map<Integer, Map<Integer, ReplicaDetails>> statusesByShardId = new HashMap<>();
+    Map<Integer, NodeDetails> detailsByNodeId = new HashMap<>();
     for (NodeReport report : nodes) {
       NodeDetails status = report.status();
-      for (ReplicaDetails replica :
-          status == null ? List.<ReplicaDetails>of() : status.replicas()) {
+      if (status == null) {
+        continue;
+      }
+      detailsByNodeId.put(report.node().nodeId(), status);
+      for (ReplicaDetails replica : status.replicas()) {
         statusesByShardId
             .computeIfAbsent(replica.shardId(), shardId -> new HashMap<>())
             .put(report.node().nodeId(), replica);
@@ -106,25 +113,89 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
     return map.listAllShards().stream()
         .map(
             shard ->
-                createShardHealth(shard, statusesByShardId.getOrDefault(shard.shardId(), Map.of())))
+                createShardHealth(
+                    shard,
+                    statusesByShardId.getOrDefault(shard.shardId(), Map.of()),
+                    detailsByNodeId))
         .toList();
   }
 
   private ShardHealth createShardHealth(
-      ShardInfo shard, Map<Integer, ReplicaDetails> statusesByNodeId) {
+      ShardInfo shard,
+      Map<Integer, ReplicaDetails> statusesByNodeId,
+      Map<Integer, NodeDetails> detailsByNodeId) {
     OptionalInt leaderNodeId =
         statusesByNodeId.entrySet().stream()
             .filter(entry -> entry.getValue().role() == ReplicaDetails.Role.LEADER)
             .max(Comparator.comparingLong(entry -> entry.getValue().term()))
             .map(entry -> OptionalInt.of(entry.getKey()))
             .orElse(OptionalInt.empty());
+    List<Integer> healthyEndpoints = new ArrayList<>();
+    for (int endpoint : shard.replicas()) {
+      int nodeId = Endpoints.getNodeId(endpoint);
+      ReplicaDetails status = statusesByNodeId.get(nodeId);
+      if (status != null
+          && isCurrent(status, Objects.requireNonNull(detailsByNodeId.get(nodeId)))) {
+        healthyEndpoints.add(endpoint);
+      }
+    }
+    removeUnlinkedEndpoints(healthyEndpoints, detailsByNodeId);
     List<ReplicaHealth> replicas = new ArrayList<>();
     for (int endpoint : shard.replicas()) {
       NodeInfo node = map.getHost(endpoint);
       ReplicaDetails status = statusesByNodeId.get(node.nodeId());
-      replicas.add(new ReplicaHealth(node, status == null ? null : status.role()));
+      replicas.add(
+          new ReplicaHealth(
+              node, status == null ? null : status.role(), healthyEndpoints.contains(endpoint)));
     }
     return new ShardHealth(shard.shardId(), leaderNodeId, replicas);
+  }
+
+  private static boolean isCurrent(ReplicaDetails replica, NodeDetails node) {
+    return replica.role() == ReplicaDetails.Role.LEADER
+        ? node.counters().getOrDefault(CounterNames.LAGGING_LEADERS, 0L) == 0
+        : replica.role().isHealthy();
+  }
+
+  /**
+   * Removes the endpoint with the most broken links until none is left. Any majority among the
+   * others can then elect a leader and commit.
+   */
+  private static void removeUnlinkedEndpoints(
+      List<Integer> endpoints, Map<Integer, NodeDetails> detailsByNodeId) {
+    while (true) {
+      int maxCount = 0;
+      int maxIndex = -1;
+      for (int index = 0; index < endpoints.size(); index++) {
+        int endpoint = endpoints.get(index);
+        int brokenLinkCount = 0;
+        for (int other : endpoints) {
+          if (isUnresponsive(endpoint, other, detailsByNodeId)
+              || isUnresponsive(other, endpoint, detailsByNodeId)) {
+            brokenLinkCount++;
+          }
+        }
+        if (brokenLinkCount > 0 && brokenLinkCount >= maxCount) {
+          maxCount = brokenLinkCount;
+          maxIndex = index;
+        }
+      }
+      if (maxIndex < 0) {
+        return;
+      }
+      endpoints.remove(/* index */ maxIndex);
+    }
+  }
+
+  /** Returns whether the loop of {@code observer} gets no answer from the node of {@code peer}. */
+  private static boolean isUnresponsive(
+      int observer, int peer, Map<Integer, NodeDetails> detailsByNodeId) {
+    List<LoopDetails> loops =
+        Objects.requireNonNull(detailsByNodeId.get(Endpoints.getNodeId(observer))).loops();
+    int loopIndex = Endpoints.getLoopIndex(observer);
+    return observer != peer
+        && loopIndex < loops.size()
+        && loops.get(loopIndex).unresponsiveNodeIds().contains(Endpoints.getNodeId(peer));
   }
 
   /** Returns whether every shard has a leader and all its replicas. */

@@ -58,6 +58,12 @@ final class ElectionTimer {
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;
   }
 
+  /** Returns whether a leader has sent a message within its election timeout. */
+  boolean hasLeaderContact() {
+    return leaderId != 0
+        && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId);
+  }
+
   boolean isExpired() {
     long elapsedNanos = context.clockNanos - startNanos;
     if (leaderId == 0) {

@@ -307,7 +307,7 @@ public final class RaftReplica {
     return log.getCommitIndex();
   }
 
-  /** Returns the highest commit index that the followed leader has announced, or 0. */
+  /** Returns the highest commit index that the leader has announced, or 0 if it is silent. */
   public long getLeaderCommitIndex() {
     return roles.getLeaderCommitIndex();
   }

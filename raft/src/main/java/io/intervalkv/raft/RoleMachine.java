@@ -60,7 +60,9 @@ final class RoleMachine {
   }
 
   long getLeaderCommitIndex() {
-    return follower == null ? 0 : follower.getLeaderCommitIndex();
+    return follower != null && electionTimer.hasLeaderContact()
+        ? follower.getLeaderCommitIndex()
+        : 0;
   }
 
   void expireTimers(boolean isHeartbeatDue) {

@@ -44,6 +44,7 @@ final class NodeCollector {
           CounterNames.DISK_SIZE_BYTES,
           CounterNames.DISK_RESERVE_BYTES,
           CounterNames.COLD_REPLICAS,
+          CounterNames.LAGGING_LEADERS,
           CounterNames.SCHEDULING_DELAY_MICROS,
           CounterNames.UNCHECKED_REPLICAS);
 

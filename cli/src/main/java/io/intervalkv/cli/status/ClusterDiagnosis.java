@@ -156,7 +156,8 @@ final class ClusterDiagnosis {
       case RECOVERING -> "does not vote yet in";
       case DAMAGED -> "is repairing its damaged state of";
       case LAGGING -> "lags behind the leaders of";
-      case LEADER, FOLLOWER -> throw new IllegalArgumentException("role=" + role + " is healthy");
+      case LEADER -> "has a stalled log, or a broken link to another replica, as the leader of";
+      case FOLLOWER -> "has a broken link to another replica of";
     };
   }
 

@@ -40,9 +40,15 @@ final class StatusSampler {
         .filter(
             shard ->
                 shard.leaderNodeId().isEmpty()
-                    || shard.replicas().stream()
-                        .anyMatch(replica -> replica.role() == ReplicaDetails.Role.CANDIDATE))
+                    || shard.replicas().stream().anyMatch(StatusSampler::isUnsettled))
         .map(ClusterStatus.ShardHealth::shardId)
         .collect(Collectors.toSet());
+  }
+
+  /** An election, or one late ping between two replicas, lasts for milliseconds. */
+  private static boolean isUnsettled(ClusterStatus.ReplicaHealth replica) {
+    ReplicaDetails.Role role = replica.role();
+    return role == ReplicaDetails.Role.CANDIDATE
+        || (role != null && role.isHealthy() && !replica.isHealthy());
   }
 }

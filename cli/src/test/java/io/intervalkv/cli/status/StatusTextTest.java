@@ -118,7 +118,8 @@ class StatusTextTest {
                     Endpoints.createEndpoint(3, 0), Endpoints.createEndpoint(6, 0), false)));
     nodes.add(new NodeInfo(200, new NodeAddress("old", 7400), "zone1", 1).withIsDown(true));
     stoppedNodeIds.add(200);
-    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 40_000, 30_000, -3_000_000, List.of(8, 200)));
+    loopsByNodeId.put(
+        7, new LoopDetails(1, false, 0, 40_000, 30_000, -3_000_000, List.of(11, 200)));
 
     assertThat(createStatus().isHealthy()).isTrue();
     assertThat(ClusterDiagnosis.listFindings(createStatus()))
@@ -126,11 +127,22 @@ class StatusTextTest {
         .containsExactly(
             "node 200 has no replica, and is unreachable: refused",
             "node 3 is draining, and has 11 replicas left",
-            "node 7 gets no answer from the running nodes 8",
+            "node 7 gets no answer from the running nodes 11",
             "node 7 waits 40 ms for its disk on average",
             "node 7 has an event loop that runs 30 ms late on average",
             "node 7 has a clock that differs from the cluster time by 3000 ms",
             "a replica is moving in 1 of 301 shards: 30");
+  }
+
+  @Test
+  void isDegradedByBrokenLinkBetweenReplicasOfOneShard() {
+    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 0, 0, 0, List.of(8)));
+
+    assertThat(createStatus().isHealthy()).isFalse();
+    assertThat(formatLines())
+        .contains("tolerated failure count 0, tolerated zone failure count 0")
+        .anyMatch(line -> line.contains("node 8 (db8:7400, zone zone2) has a broken link"))
+        .anyMatch(line -> line.endsWith("gets no answer from the running nodes 8"));
   }
 
   @Test

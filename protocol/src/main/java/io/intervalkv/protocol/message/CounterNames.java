@@ -44,6 +44,9 @@ public final class CounterNames {
   /** Not a total: the replicas that wait for an unreachable member, or for a disk confirmation. */
   public static final String UNCONFIRMED_REPLICAS = "unconfirmed_replicas";
 
+  /** Not a total: the serving leaders that have not stored what they committed 2 seconds ago. */
+  public static final String LAGGING_LEADERS = "lagging_leaders";
+
   /** Connections that exceeded a limit of the listener. */
   public static final String CONNECTIONS_REFUSED = "connections_refused";
 

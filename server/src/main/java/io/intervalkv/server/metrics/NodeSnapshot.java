@@ -44,7 +44,10 @@ public record NodeSnapshot(
     status.replicas().addAll(replicasByShardId.values());
   }
 
-  /** Returns the role of each replica that the map lists on this node, by shard id. */
+  /**
+   * Returns the role of each replica that the map lists on this node, by shard id. While a leader
+   * lags behind its own commits, all leaders of the node count as lagging.
+   */
   public Map<Integer, ReplicaStatus.Role> getMemberRoles() {
     Map<Integer, ReplicaStatus.Role> roles = new TreeMap<>();
     if (map != null) {
@@ -56,6 +59,10 @@ public record NodeSnapshot(
           .forEach(shard -> roles.put(shard.shardId(), ReplicaStatus.Role.RECOVERING));
     }
     status.replicas().forEach(replica -> roles.replace(replica.shardId(), replica.role()));
+    if (status.counters().getOrDefault(CounterNames.LAGGING_LEADERS, 0L) > 0) {
+      roles.replaceAll(
+          (_, role) -> role == ReplicaStatus.Role.LEADER ? ReplicaStatus.Role.LAGGING : role);
+    }
     return roles;
   }
 

@@ -219,6 +219,12 @@ final class LoopRuntime
         .merge(CounterNames.UNCONFIRMED_REPLICAS, restartCheck.getUnconfirmedCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
     status
+        .counters()
+        .merge(
+            CounterNames.LAGGING_LEADERS,
+            replicas.stream().filter(replica -> replica.isServing() && replica.isLagging()).count(),
+            Long::sum);
+    status
         .pins()
         .addAll(
             PinStatus.mergePins(replicas.stream().flatMap(replica -> replica.listPins().stream())));

@@ -2,7 +2,7 @@ package io.intervalkv.server.replica;
 
 import java.util.concurrent.TimeUnit;
 
-/** Tells whether a follower has applied what its leader had committed 2 seconds ago. */
+/** Tells whether a replica has stored and applied what its leader had committed 2 seconds ago. */
 final class LagDetector {
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -15,13 +15,14 @@ final class LagDetector {
   private long caughtUpNanos = Long.MIN_VALUE;
 
   /**
+   * @param completedIndex the last entry that is both durable and applied
    * @param leaderCommitIndex 0 if it is unknown
    */
-  void recordProgress(long appliedIndex, long leaderCommitIndex, long nowNanos) {
-    if (leaderCommitIndex == 0 || appliedIndex < targetIndex) {
+  void recordProgress(long completedIndex, long leaderCommitIndex, long nowNanos) {
+    if (leaderCommitIndex == 0 || completedIndex < targetIndex) {
       return;
     }
-    if (appliedIndex >= leaderCommitIndex) {
+    if (completedIndex >= leaderCommitIndex) {
       caughtUpNanos = nowNanos;
     } else if (targetIndex > 0) {
       caughtUpNanos = targetNanos;

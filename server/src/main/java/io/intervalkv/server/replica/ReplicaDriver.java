@@ -182,7 +182,16 @@ public final class ReplicaDriver implements RequestTarget {
   private void recordProgress(long nowNanos) {
     long commitIndex =
         raft.getRole() == RaftRole.LEADER ? raft.getCommitIndex() : raft.getLeaderCommitIndex();
-    lagDetector.recordProgress(raft.getAppliedIndex(), commitIndex, nowNanos);
+    // An entry is applied once a majority has stored it, which need not include this replica.
+    lagDetector.recordProgress(
+        Math.min(raft.getAppliedIndex(), raft.getDurableIndex()), commitIndex, nowNanos);
+  }
+
+  /** Returns whether this replica has not stored and applied what was committed 2 seconds ago. */
+  public boolean isLagging() {
+    long nowNanos = loop.getMonotonicNanos();
+    recordProgress(nowNanos);
+    return lagDetector.isLagging(nowNanos);
   }
 
   /** Returns whether nothing depends on the next ticks, apart from requests. */
@@ -278,12 +287,7 @@ public final class ReplicaDriver implements RequestTarget {
     } else if (raft.isRecovering() || !raft.isStateMachineUsable()) {
       role = ReplicaStatus.Role.RECOVERING;
     } else if (raft.getRole() == RaftRole.FOLLOWER && raft.getLeaderId() != Endpoints.NONE) {
-      long nowNanos = loop.getMonotonicNanos();
-      recordProgress(nowNanos);
-      role =
-          lagDetector.isLagging(nowNanos)
-              ? ReplicaStatus.Role.LAGGING
-              : ReplicaStatus.Role.FOLLOWER;
+      role = isLagging() ? ReplicaStatus.Role.LAGGING : ReplicaStatus.Role.FOLLOWER;
     } else {
       role = ReplicaStatus.Role.CANDIDATE;
     }
