@@ -93,10 +93,13 @@ class DiskFaultProcessTest {
           .contains(
               "no leader in",
               "'intervalkv node confirm-disk 1'",
-              "'intervalkv node confirm-disk 2'");
+              "'intervalkv node confirm-disk 2'",
+              "tail after the last valid write was discarded");
       for (String nodeId : List.of("1", "2")) {
-        Commands.runCommand("node", "confirm-disk", nodeId, "--connect=" + addresses)
-            .assertSuccess();
+        assertThat(
+                Commands.runCommand("node", "confirm-disk", nodeId, "--connect=" + addresses)
+                    .assertSuccess())
+            .contains("votes again", "tail after the last valid write was discarded");
       }
       verifyValues(database);
       commitValues(database, 100);

@@ -138,10 +138,27 @@ class DiskFaultTest {
     holder.cutPower();
     faultyNode.replaceDisk(faultyNode.getDisk());
     faultyNode.getDisk().logDirectories().getFirst().corruptLastWrite();
+    // A power loss can take the end record, which is not synced.
+    faultyNode.getDisk().logDirectories().getFirst().deleteFile("end");
     faultyNode.start();
     verifyShardWaitsForHolder();
     assertThat(cluster.getServerEventCount("old_disk_reports")).isPositive();
     assertThat(cluster.getScheduler().getTrace().getCount("node.rebuild")).isZero();
+  }
+
+  @Test
+  void ignoresConfirmationAfterUnwitnessedDamageOfLastBatch() {
+    outsider.cutPower();
+    commitNextValue();
+    holder.cutPower();
+    faultyNode.replaceDisk(faultyNode.getDisk());
+    faultyNode.getDisk().logDirectories().getFirst().corruptLastWrite();
+    List<SimulatedNode> survivors = List.of(faultyNode, outsider);
+    survivors.forEach(SimulatedNode::start);
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(survivors).noneMatch(SimulatedNode::isConfirmationRequired);
+    survivors.forEach(SimulatedNode::confirmDisk);
+    verifyShardWaitsForHolder();
   }
 
   @Test

@@ -2,13 +2,16 @@ package io.intervalkv.cli.node;
 
 import com.google.gson.JsonObject;
 import io.intervalkv.cli.ClientOptions;
+import io.intervalkv.cli.status.LogTailWarning;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.status.NodeDetails;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -31,14 +34,21 @@ final class ConfirmDiskCommand implements Runnable {
     try (Database database = clientOptions.connect()) {
       ClusterStatus status = database.getClusterStatus();
       NodeInfo node = NodeChange.findNode(status.map(), nodeName);
-      long replicaCount = countWaitingReplicas(status, node);
+      NodeDetails details = findDetails(status, node);
+      long replicaCount = details.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L);
+      Optional<String> warning = LogTailWarning.findWarning(details).filter(_ -> replicaCount > 0);
       if (replicaCount > 0) {
         database.getAdministration().confirmDisk(node.nodeId());
+      } else if (details.counters().getOrDefault(CounterNames.DAMAGED_STORES, 0L) > 0) {
+        throw new DatabaseException(
+            "node %d has damaged files, which its log names, and no replica that can be confirmed; nothing was changed"
+                .formatted(node.nodeId()));
       }
       if (clientOptions.isJson) {
         JsonObject fields = new JsonObject();
         fields.addProperty("node_id", node.nodeId());
         fields.addProperty("confirmed_replica_count", replicaCount);
+        fields.addProperty("has_discarded_log_tail", warning.isPresent());
         ClientOptions.printJson(fields);
       } else {
         System.out.printf(
@@ -48,11 +58,12 @@ final class ConfirmDiskCommand implements Runnable {
             replicaCount > 0
                 ? "votes again in " + replicaCount + " shards"
                 : "has no replica that a confirmation would help; nothing was changed");
+        warning.ifPresent(System.out::println);
       }
     }
   }
 
-  private static long countWaitingReplicas(ClusterStatus status, NodeInfo node) {
+  private static NodeDetails findDetails(ClusterStatus status, NodeInfo node) {
     NodeReport report =
         status.nodes().stream()
             .filter(other -> other.node().nodeId() == node.nodeId())
@@ -63,6 +74,6 @@ final class ConfirmDiskCommand implements Runnable {
       throw new DatabaseUnavailableException(
           "node " + node.nodeId() + " is unreachable: " + report.error());
     }
-    return nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L);
+    return nodeStatus;
   }
 }

@@ -91,12 +91,12 @@ public final class InMemoryDirectory implements StorageDirectory {
     getInode(name).corruptByte(Math.toIntExact(fileOffset), 1 << bitIndex);
   }
 
-  /** Inverts one bit in the first byte of the latest write, which must exist. */
+  /** Inverts one bit in the first byte of the latest synced write, which must exist. */
   public void flipBitOfLastWrite() {
     Objects.requireNonNull(lastWrittenInode).corruptByte(lastWriteOffset, 1);
   }
 
-  /** Changes the first byte of the latest write, unless a power loss has removed it. */
+  /** Changes the first byte of the latest synced write, unless a power loss has removed it. */
   public void corruptLastWrite() {
     if (lastWrittenInode != null && lastWriteOffset < lastWrittenInode.getSizeBytes()) {
       lastWrittenInode.corruptByte(lastWriteOffset, random.nextInt(1, 256));
@@ -198,6 +198,7 @@ public final class InMemoryDirectory implements StorageDirectory {
     private final String name;
     private final InMemoryInode inode;
     private final int powerLossCountAtOpen = powerLossCount;
+    private int writeOffset;
     private boolean isClosed;
 
     OpenFile(String name, InMemoryInode inode) {
@@ -228,8 +229,7 @@ public final class InMemoryDirectory implements StorageDirectory {
           name,
           () -> inode.writeBytes(startOffset, source, offset, random.nextInt(length + 1)));
       inode.writeBytes(startOffset, source, offset, length);
-      lastWrittenInode = inode;
-      lastWriteOffset = startOffset;
+      writeOffset = startOffset;
     }
 
     @Override
@@ -237,6 +237,8 @@ public final class InMemoryDirectory implements StorageDirectory {
       requireOpen();
       checkFault(Operation.SYNC, name, () -> inode.syncPartially(random));
       inode.syncData();
+      lastWrittenInode = inode;
+      lastWriteOffset = writeOffset;
     }
 
     @Override

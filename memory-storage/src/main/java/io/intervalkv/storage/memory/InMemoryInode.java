@@ -50,6 +50,12 @@ final class InMemoryInode {
 
   void writeBytes(int fileOffset, byte[] source, int offset, int length) {
     cached.writeBytes(fileOffset, source, offset, length);
+    // As in the page cache, a write replaces an unsynced one of the same range.
+    if (!unsyncedWrites.isEmpty()
+        && unsyncedWrites.getLast().fileOffset() == fileOffset
+        && unsyncedWrites.getLast().bytes().length == length) {
+      unsyncedWrites.removeLast();
+    }
     unsyncedWrites.add(
         new UnsyncedWrite(fileOffset, Arrays.copyOfRange(source, offset, offset + length)));
   }

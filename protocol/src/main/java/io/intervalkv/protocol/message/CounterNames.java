@@ -47,6 +47,9 @@ public final class CounterNames {
   /** Not a total: the serving leaders that have not stored what they committed 2 seconds ago. */
   public static final String LAGGING_LEADERS = "lagging_leaders";
 
+  /** Logs that were opened without proof that their discarded tail was never acknowledged. */
+  public static final String UNVERIFIED_LOG_TAILS = "unverified_log_tails";
+
   /** Connections that exceeded a limit of the listener. */
   public static final String CONNECTIONS_REFUSED = "connections_refused";
 

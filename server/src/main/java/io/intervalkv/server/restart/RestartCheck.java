@@ -2,6 +2,7 @@ package io.intervalkv.server.restart;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.formation.NodeReplacedException;
@@ -113,6 +114,12 @@ public final class RestartCheck {
   public void start(List<Integer> lostShardIds, Set<Integer> lostLogShardIds) {
     this.lostShardIds = lostShardIds;
     isStarted = true;
+    if (log.hasUnverifiedTail()) {
+      host.countEvent(CounterNames.UNVERIFIED_LOG_TAILS);
+      LOGGER.info(
+          "The log of {} was not closed. Its tail after the last valid batch is discarded",
+          Endpoints.formatEndpoint(endpoint));
+    }
     boolean isLogNew = log.getCheckState().length == 0;
     CheckState state = CheckState.decode(log.getCheckState());
     state
@@ -221,6 +228,7 @@ public final class RestartCheck {
               log.getIncarnation() + 1,
               host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
       log.runAfterDurable(transport::publishPosition);
+      log.runAfterDurable(log::markTailVerified);
     }
   }
 

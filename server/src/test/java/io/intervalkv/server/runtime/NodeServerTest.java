@@ -101,9 +101,13 @@ class NodeServerTest {
     NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
     Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
     Path segment =
-        logDirectory.resolve(LocalDirectory.openDirectory(logDirectory).listFiles().getLast());
+        logDirectory.resolve(
+            LocalDirectory.openDirectory(logDirectory).listFiles().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .findFirst()
+                .orElseThrow());
     byte[] bytes = Files.readAllBytes(segment);
-    Arrays.fill(bytes, 0, 64, (byte) 1);
+    Arrays.fill(bytes, (byte) 1);
     Files.write(segment, bytes);
 
     try (NodeServer server =

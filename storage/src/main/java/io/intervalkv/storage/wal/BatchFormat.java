@@ -19,7 +19,7 @@ final class BatchFormat {
   static final int SALT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int MAX_RECORD_BYTES = 1 << 30;
-  private static final byte[] ZEROS = new byte[HEADER_BYTES];
+  private static final byte[] ZEROS = new byte[4096];
 
   /** Its {@code records} are valid until the next use of the segment reader. */
   record Batch(long sequence, BinaryReader records, int sizeBytes) {}
@@ -40,10 +40,15 @@ final class BatchFormat {
 
   /** Completes the header after {@link #endRecords}. */
   static void sealBatch(BinaryWriter writer, long salt, long sequence) {
-    ByteBuffer.wrap(writer.getBuffer())
-        .putLong(SALT_OFFSET, salt)
-        .putLong(SEQUENCE_OFFSET, sequence);
-    writer.setInt(0, computeChecksum(writer.getBuffer(), 0, writer.getSize()));
+    ByteBuffer buffer = ByteBuffer.wrap(writer.getBuffer());
+    buffer.putLong(SALT_OFFSET, salt).putLong(SEQUENCE_OFFSET, sequence);
+    int sizeBytes = getBatchBytes(buffer.getInt(RECORD_BYTES_OFFSET));
+    writer.setInt(0, computeChecksum(writer.getBuffer(), 0, sizeBytes));
+  }
+
+  /** Appends zeros up to {@code paddedBytes}, after {@link #endRecords}. They have no checksum. */
+  static void padBatch(BinaryWriter writer, int paddedBytes) {
+    writer.writeRawBytes(ZEROS, 0, paddedBytes - writer.getSize());
   }
 
   /** Returns the batch at {@code fileOffset}, or null if no valid batch starts there. */

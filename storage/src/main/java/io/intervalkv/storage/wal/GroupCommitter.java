@@ -24,6 +24,7 @@ final class GroupCommitter {
   private final TaskGuard guard;
   private final LogState state;
   private final SegmentChain segments;
+  private final EndRecordFile endRecord;
   private final SyncPacer pacer;
   private final Runnable flushTask = this::flushBatch;
 
@@ -44,12 +45,14 @@ final class GroupCommitter {
       TaskGuard guard,
       LogState state,
       SegmentChain segments,
+      EndRecordFile endRecord,
       long lastSequence) {
     this.loop = loop;
     this.syncExecutor = syncExecutor;
     this.guard = guard;
     this.state = state;
     this.segments = segments;
+    this.endRecord = endRecord;
     pacer = new SyncPacer(loop, this::scheduleFlush);
     durablePosition = new DurablePosition(state.incarnation, lastSequence);
     BatchFormat.startBatch(pendingBatch);
@@ -157,6 +160,7 @@ final class GroupCommitter {
     }
     BatchFormat.endRecords(batch);
     long fileOffset = segment.getEndOffset();
+    BatchFormat.padBatch(batch, segment.alignSize(batch.getSize()));
     segment.batchBytes += batch.getSize();
     DurablePosition position =
         new DurablePosition(state.incarnation, durablePosition.batchSequence() + 1);
@@ -173,6 +177,7 @@ final class GroupCommitter {
           BatchFormat.sealBatch(batch, segment.salt, position.batchSequence());
           segment.file.writeBytes(fileOffset, batch.getBuffer(), 0, batch.getSize());
           segment.file.syncData();
+          endRecord.recordSync(position.batchSequence());
           return position;
         },
         syncedPosition -> completeBatch(syncedPosition, requiredAddress));

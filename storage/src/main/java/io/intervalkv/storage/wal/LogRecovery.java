@@ -11,24 +11,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replays the segments of a log, one batch in memory at a time. A batch is written only after its
  * predecessor is durable, so only the last one can be torn: damage before a valid batch is a gap,
- * after which each group's last position is unknown until a record shows it. Blocking.
+ * after which each group's last position is unknown until a record shows it. So is the absence of a
+ * batch that the end record names. Blocking.
  */
 final class LogRecovery {
   private final LogState state;
+  private final EndRecordFile.EndRecord end;
 
   /** The segments that hold batches. */
   private final List<Segment> usedSegments = new ArrayList<>();
 
   private final List<BitCorrection> corrections = new ArrayList<>();
   private long lastSequence;
-  private int lastBatchBytes;
 
   /** A finding since the last valid batch. The next one shows whether it has cost a batch. */
   private @Nullable CorruptStorageException pendingError;
 
   private @Nullable CorruptStorageException gapError;
 
-  LogRecovery(LogState state) {
+  LogRecovery(LogState state, EndRecordFile.EndRecord end) {
+    this.end = end;
     this.state = state;
   }
 
@@ -56,7 +58,9 @@ final class LogRecovery {
         replaySegment(segment);
       }
     }
-    if (pendingError != null) {
+    if (lastSequence < end.syncedSequence()) {
+      recordLostTail(files);
+    } else if (pendingError != null && !isEndVerified()) {
       recordGap(pendingError);
     }
     // Segments are recycled only behind one that holds a durable batch.
@@ -74,42 +78,39 @@ final class LogRecovery {
     corrections.forEach(BitCorrection::repairFile);
   }
 
-  /**
-   * Makes the last batch durable; it may be only in the page cache. It is written again first,
-   * because after a failed sync Linux keeps the pages readable but no longer dirty.
-   */
-  void syncLastBatch() {
-    if (!usedSegments.isEmpty()) {
-      Segment segment = usedSegments.getLast();
-      long fileOffset = segment.getEndOffset() - lastBatchBytes;
-      byte[] bytes = new byte[lastBatchBytes];
-      segment.file.readBytes(fileOffset, bytes, 0, bytes.length);
-      segment.file.writeBytes(fileOffset, bytes, 0, bytes.length);
-      segment.file.syncData();
+  /** Makes the last batch durable, unless the end record shows that it is. */
+  void syncLastBatch(SegmentFiles files) {
+    if (lastSequence > end.syncedSequence()) {
+      files.rewriteSegment(usedSegments.getLast());
     }
+  }
+
+  /** Returns whether no acknowledged batch can have followed the replayed ones. */
+  boolean isEndVerified() {
+    return end.isFinal() && lastSequence == end.syncedSequence();
   }
 
   private void replaySegment(Segment segment) {
     SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
-    boolean isSaltConfirmed = segment.headerError == null;
-    long fileOffset = Segment.HEADER_BYTES;
+    boolean isSaltConfirmed = segment.isSaltKnown;
+    long fileOffset = segment.getStartOffset();
     while (fileOffset < segment.initialFileBytes) {
       Batch batch = BatchFormat.readBatch(reader, segment.salt, fileOffset);
       if (batch == null && fileOffset == segment.getEndOffset()) {
         batch = correctBatch(segment, fileOffset);
       }
       if (batch == null) {
-        fileOffset += BatchFormat.ALIGNMENT_BYTES;
+        fileOffset += segment.alignmentBytes;
         continue;
       }
-      if (segment.headerError != null && batch.sequence() <= lastSequence) {
+      if (!segment.isSaltKnown && batch.sequence() <= lastSequence) {
         // The file was recycled, and has no batch of this segment.
         return;
       }
       isSaltConfirmed = true;
       checkContinuity(segment, fileOffset, batch.sequence());
       replayBatch(segment, fileOffset, batch, Set.of());
-      fileOffset += batch.sizeBytes();
+      fileOffset += segment.alignSize(batch.sizeBytes());
     }
     segment.isDamaged |= segment.headerError != null;
     if (!isSaltConfirmed) {
@@ -150,11 +151,35 @@ final class LogRecovery {
                 segment.path, "batch " + sequence + " follows batch " + lastSequence);
       }
     }
+    salvageBatch(damagedSegment, sequence - 1, error);
+  }
+
+  private void recordLostTail(SegmentFiles files) {
+    CorruptStorageException error = pendingError;
+    if (error == null) {
+      error =
+          new CorruptStorageException(
+              usedSegments.isEmpty() ? files.describeManifest() : usedSegments.getLast().path,
+              "the log ends after batch %d, but batch %d was synced"
+                  .formatted(lastSequence, end.syncedSequence()));
+    }
+    if (usedSegments.isEmpty() || pendingError != null) {
+      recordGap(error);
+    } else {
+      salvageBatch(usedSegments.getLast(), end.syncedSequence(), error);
+    }
+  }
+
+  /**
+   * Records the gap at the end of {@code damagedSegment}, which lasts through the batch {@code
+   * sequence}. If only entries of that one batch are damaged, its other records are replayed.
+   */
+  private void salvageBatch(Segment damagedSegment, long sequence, CorruptStorageException error) {
     damagedSegment.isDamaged = true;
     DamagedBatch damaged = DamagedBatch.readBatch(damagedSegment, damagedSegment.getEndOffset());
     if (damaged != null
-        && damaged.batch().sequence() == sequence - 1
-        && (usedSegments.isEmpty() || lastSequence == sequence - 2)) {
+        && damaged.batch().sequence() == sequence
+        && (usedSegments.isEmpty() || lastSequence == sequence - 1)) {
       gapError = error;
       replayBatch(
           damagedSegment, damagedSegment.getEndOffset(), damaged.batch(), damaged.damagedOffsets());
@@ -169,7 +194,7 @@ final class LogRecovery {
       segment.startAddress = usedSegments.isEmpty() ? 0 : usedSegments.getLast().getEndAddress();
       usedSegments.add(segment);
     }
-    segment.batchBytes = fileOffset - Segment.HEADER_BYTES;
+    segment.batchBytes = fileOffset - segment.getStartOffset();
     long batchAddress = segment.getEndAddress();
     try {
       LogRecords.replayRecords(
@@ -184,8 +209,7 @@ final class LogRecovery {
       recordGap(new CorruptStorageException(segment.path, exception));
     }
     lastSequence = batch.sequence();
-    lastBatchBytes = batch.sizeBytes();
-    segment.batchBytes += lastBatchBytes;
+    segment.batchBytes += segment.alignSize(batch.sizeBytes());
   }
 
   private void recordGap(CorruptStorageException error) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,8 @@ public final class LogScrubber {
   }
 
   /**
-   * Checks that the manifest is intact, and that no segment file was deleted. Call it periodically.
+   * Checks that the manifest and the spare segment are intact, and that no segment file was deleted.
+   * Call it periodically, one call at a time.
    */
   public void checkFileNames(Runnable callback) {
     List<Segment> segments = chain.listSegments();
@@ -61,8 +64,27 @@ public final class LogScrubber {
             // An idle log would never write the checkpoint that the release needs.
             batchWriter.run();
           }
-          callback.run();
+          checkSpareSegment(callback);
         });
+  }
+
+  /** After a crash, recovery cannot tell that a missing or unreadable segment held no batch. */
+  private void checkSpareSegment(Runnable callback) {
+    Segment spare = chain.findSpareSegment();
+    if (spare == null) {
+      callback.run();
+      return;
+    }
+    inspectSegment(
+        spare,
+        0,
+        () -> {
+          if (!files.listSegmentNumbers().contains(spare.number)) {
+            throw new CorruptStorageException(spare.path, "it is missing");
+          }
+          return verifyBatches(spare, 0, 0);
+        },
+        _ -> callback.run());
   }
 
   /** Verifies the next durable batches from {@code position}. */
@@ -78,13 +100,28 @@ public final class LogScrubber {
     long startOffset = position.getOffsetIn(segment.number);
     long durableOffset =
         Math.min(segment.getEndOffset(), segment.getFileOffset(chain.getDurableAddress()));
+    inspectSegment(
+        segment,
+        durableOffset,
+        () -> verifyBatches(segment, startOffset, durableOffset),
+        endOffset ->
+            callback.accept(
+                ScrubStep.createStep(segment.number, startOffset, endOffset, durableOffset)));
+  }
+
+  /**
+   * Passes the result of {@code check} to {@code callback}. If the check throws, the segment is
+   * damaged, and the result is {@code fallbackOffset}.
+   */
+  private void inspectSegment(
+      Segment segment, long fallbackOffset, LongSupplier check, LongConsumer callback) {
     segment.readerCount++;
     executor.submit(
         () -> {
           try {
-            return new StepResult(verifyBatches(segment, startOffset, durableOffset), null);
+            return new StepResult(check.getAsLong(), null);
           } catch (CorruptStorageException | StorageIoException exception) {
-            return new StepResult(durableOffset, exception);
+            return new StepResult(fallbackOffset, exception);
           }
         },
         result -> {
@@ -93,27 +130,25 @@ public final class LogScrubber {
             chain.markDamaged(segment, result.error);
           }
           chain.startMaintenance();
-          callback.accept(
-              ScrubStep.createStep(segment.number, startOffset, result.endOffset, durableOffset));
+          callback.accept(result.endOffset);
         });
   }
 
   /** Returns the offset after the last verified batch. */
-  private static long verifyBatches(Segment segment, long startOffset, long durableOffset) {
-    CorruptStorageException headerError =
-        SegmentFiles.readSegment(segment.number, segment.path, segment.file).headerError;
+  private long verifyBatches(Segment segment, long startOffset, long durableOffset) {
+    CorruptStorageException headerError = files.findHeaderError(segment);
     if (headerError != null) {
       throw headerError;
     }
     SegmentReader reader = new SegmentReader(segment.file, durableOffset);
-    long offset = Math.max(startOffset, Segment.HEADER_BYTES);
+    long offset = Math.max(startOffset, segment.getStartOffset());
     while (offset < Math.min(durableOffset, startOffset + ScrubStep.TARGET_BYTES)) {
       BatchFormat.Batch batch = BatchFormat.readBatch(reader, segment.salt, offset);
       if (batch == null) {
         throw new CorruptStorageException(
             segment.path, "the batch at offset " + offset + " is damaged");
       }
-      offset += batch.sizeBytes();
+      offset += segment.alignSize(batch.sizeBytes());
     }
     return offset;
   }

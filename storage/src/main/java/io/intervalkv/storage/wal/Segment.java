@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
 
 /** An open segment file. Its mutable fields belong to the event loop. */
 final class Segment {
-  /** The file's envelope holds the segment number, the salt and 4 reserved bytes. */
+  /** The file's envelope holds the segment number, the salt and the alignment. */
   static final int HEADER_BYTES = FileFormat.ENVELOPE_BYTES + 2 * Long.BYTES + Integer.BYTES;
 
   final long number;
   final long salt;
-  final String path;
-  final StorageFile file;
 
-  /** If not null, {@link #salt} is that of the first batch, which may be from an earlier use. */
+  /** Batches start at multiples of this: the sector size, or 8 in format version 1. */
+  final int alignmentBytes;
+
+  final String path;
+
+  /** Only recovery replaces it. */
+  StorageFile file;
+
   final @Nullable CorruptStorageException headerError;
+
+  /** If false, {@link #salt} is that of the first batch, which may be from an earlier use. */
+  final boolean isSaltKnown;
 
   /** The size of the file when it was opened or prepared. */
   final long initialFileBytes;
@@ -24,7 +32,7 @@ final class Segment {
   /** The address of the first batch; set when the segment joins the log. */
   long startAddress;
 
-  /** The total size of the batches that were submitted to this segment. */
+  /** The total size of the batches that were submitted to this segment, with their padding. */
   long batchBytes;
 
   /** The number of reads in progress, which prevent recycling. */
@@ -36,15 +44,29 @@ final class Segment {
   Segment(
       long number,
       long salt,
+      int alignmentBytes,
       String path,
       StorageFile file,
-      @Nullable CorruptStorageException headerError) {
+      @Nullable CorruptStorageException headerError,
+      boolean isSaltKnown) {
     this.number = number;
     this.salt = salt;
+    this.alignmentBytes = alignmentBytes;
+    this.isSaltKnown = isSaltKnown;
     this.path = path;
     this.file = file;
     this.headerError = headerError;
     this.initialFileBytes = file.getSizeBytes();
+  }
+
+  /** Returns the space that a batch or a header of {@code sizeBytes} takes. */
+  int alignSize(int sizeBytes) {
+    return Math.ceilDiv(sizeBytes, alignmentBytes) * alignmentBytes;
+  }
+
+  /** Returns the file offset of the first batch. */
+  int getStartOffset() {
+    return alignSize(HEADER_BYTES);
   }
 
   long getEndAddress() {
@@ -53,11 +75,11 @@ final class Segment {
 
   /** Returns the file offset of the next batch. */
   long getEndOffset() {
-    return HEADER_BYTES + batchBytes;
+    return getStartOffset() + batchBytes;
   }
 
   long getFileOffset(long address) {
-    return HEADER_BYTES + address - startAddress;
+    return getStartOffset() + address - startAddress;
   }
 
   long getFileBytes() {

@@ -30,6 +30,10 @@ final class SegmentChain {
   private final List<Segment> segments;
 
   private @Nullable Segment nextSegment;
+
+  /** Whether the last segment of the manifest is a damaged spare, which the next one replaces. */
+  private boolean isSpareDiscarded;
+
   private boolean isMaintenanceRunning;
   private long durableAddress;
 
@@ -82,6 +86,11 @@ final class SegmentChain {
     return List.copyOf(segments);
   }
 
+  /** Returns the prepared segment, which holds no batch yet, or null. */
+  @Nullable Segment findSpareSegment() {
+    return nextSegment;
+  }
+
   boolean hasDamagedSegment() {
     for (int index = 0; index < segments.size(); index++) {
       if (segments.get(index).isDamaged) {
@@ -93,7 +102,12 @@ final class SegmentChain {
 
   /** Loses nothing, because all entries that the state lacks are also in memory. */
   void markDamaged(Segment segment, RuntimeException cause) {
-    if (!segment.isDamaged && segments.contains(segment)) {
+    if (segment.equals(nextSegment)) {
+      LOGGER.error("{}. The segment holds no batch, and is replaced", cause.getMessage());
+      nextSegment = null;
+      isSpareDiscarded = true;
+      startMaintenance();
+    } else if (!segment.isDamaged && segments.contains(segment)) {
       LOGGER.error(
           "{}. The segment is released after the next flush of the state", cause.getMessage());
       segment.isDamaged = true;
@@ -142,11 +156,19 @@ final class SegmentChain {
     if (!isMaintenanceRunning
         && nextSegment == null
         && (activeSegment.isDamaged
+            || isSpareDiscarded
             || durableAddress - activeSegment.startAddress
                 >= settings.segmentBytes() / PREPARATION_FILL_DIVISOR)) {
       isMaintenanceRunning = true;
+      boolean isReplacement = isSpareDiscarded;
+      isSpareDiscarded = false;
       backgroundExecutor.submit(
-          () -> files.addSegment(true),
+          () -> {
+            if (isReplacement) {
+              files.removeLastSegment();
+            }
+            return files.addSegment(true);
+          },
           segment -> {
             nextSegment = segment;
             finishMaintenance();

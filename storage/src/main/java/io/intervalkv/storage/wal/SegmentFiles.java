@@ -5,6 +5,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.storage.file.AtomicFile;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.FileCopy;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
@@ -34,8 +35,8 @@ final class SegmentFiles {
 
   static final String MANIFEST_NAME = "manifest";
   static final FileFormat MANIFEST_FORMAT = new FileFormat(0x494B564D, 1); // "IKVM"
-  static final FileFormat SEGMENT_FORMAT = new FileFormat(0x494B5653, 1); // "IKVS"
 
+  private static final String TEMPORARY_NAME = "rewrite.tmp";
   private static final Pattern SEGMENT_NAME = Pattern.compile("segment-([0-9]{16})\\.log");
 
   /** Bounds the dirty data that a concurrent sync of the active segment can queue behind. */
@@ -54,22 +55,10 @@ final class SegmentFiles {
     }
   }
 
-  private record SegmentHeader(long number, long salt, int reserved) implements Encodable {
-    static SegmentHeader decode(BinaryReader reader) {
-      return new SegmentHeader(reader.readLong(), reader.readLong(), reader.readInt());
-    }
-
-    @Override
-    public void encode(BinaryWriter writer) {
-      writer.writeLong(number);
-      writer.writeLong(salt);
-      writer.writeInt(reserved);
-    }
-  }
-
   private final StorageDirectory directory;
   private final AtomicFile manifestFile;
   private final int segmentBytes;
+  private final int sectorBytes;
   private final int maxFreeFileCount;
   private final RandomGenerator saltGenerator;
   private final TreeMap<Long, Segment> openSegments = new TreeMap<>();
@@ -80,6 +69,7 @@ final class SegmentFiles {
     this.directory = directory;
     this.manifestFile = new AtomicFile(directory, MANIFEST_NAME, MANIFEST_FORMAT);
     this.segmentBytes = settings.segmentBytes();
+    this.sectorBytes = settings.getSectorBytes();
     // One flush of the state releases several segments, and a new file must be written twice.
     this.maxFreeFileCount = Math.clamp(settings.retainedBytes() / segmentBytes * 3 / 4, 2, 6);
     this.saltGenerator = saltGenerator;
@@ -172,13 +162,12 @@ final class SegmentFiles {
     long salt = saltGenerator.nextLong() + number;
     Segment segment;
     try {
-      byte[] header = SEGMENT_FORMAT.encodeEnvelope(new SegmentHeader(number, salt, 0));
-      file.writeBytes(0, header, 0, header.length);
+      SegmentFormat.writeHeader(file, number, salt, sectorBytes);
       file.syncData();
       if (shouldZeroFill) {
         zeroFill(file);
       }
-      segment = new Segment(number, salt, directory.describeFile(name), file, null);
+      segment = new Segment(number, salt, sectorBytes, directory.describeFile(name), file, null, true);
     } catch (RuntimeException exception) {
       file.close();
       throw exception;
@@ -193,12 +182,6 @@ final class SegmentFiles {
     closeAll(openSegments);
   }
 
-  private static SegmentHeader readHeader(String path, StorageFile file) {
-    byte[] bytes = new byte[(int) Math.min(Segment.HEADER_BYTES, file.getSizeBytes())];
-    file.readBytes(0, bytes, 0, bytes.length);
-    return SEGMENT_FORMAT.decodeEnvelope(path, bytes, SegmentHeader::decode);
-  }
-
   /** Returns null if the file is missing. Modifies nothing. */
   @Nullable Segment openSegment(long number) {
     if (!directory.listFiles().contains(formatName(number))) {
@@ -206,7 +189,7 @@ final class SegmentFiles {
     }
     StorageFile file = directory.openFile(formatName(number));
     try {
-      Segment segment = readSegment(number, describeSegment(number), file);
+      Segment segment = SegmentFormat.readSegment(number, describeSegment(number), file, sectorBytes);
       openSegments.put(number, segment);
       return segment;
     } catch (RuntimeException exception) {
@@ -215,21 +198,38 @@ final class SegmentFiles {
     }
   }
 
-  /** Decodes the header of {@code file}. */
-  static Segment readSegment(long number, String path, StorageFile file) {
-    CorruptStorageException error;
-    try {
-      SegmentHeader header = readHeader(path, file);
-      if (header.number() == number) {
-        return new Segment(number, header.salt(), path, file, null);
-      }
-      error = new CorruptStorageException(path, "its header names segment " + header.number());
-    } catch (CorruptStorageException exception) {
-      error = exception;
+  /** Returns the damage of the header of {@code segment}, or null. May be called at any time. */
+  @Nullable CorruptStorageException findHeaderError(Segment segment) {
+    return SegmentFormat.readSegment(segment.number, segment.path, segment.file, sectorBytes)
+        .headerError;
+  }
+
+  /**
+   * Makes all readable batches of {@code segment} durable by replacing its file with a copy. A sync
+   * would not suffice: after a failed one, Linux keeps the pages readable but no longer dirty. A
+   * power loss during a write in place could destroy an acknowledged batch.
+   */
+  void rewriteSegment(Segment segment) {
+    String name = formatName(segment.number);
+    FileCopy.copyFile(
+        directory,
+        segment.file,
+        Math.min(segment.getEndOffset(), segment.initialFileBytes),
+        TEMPORARY_NAME,
+        name);
+    directory.syncDirectory();
+    segment.file.close();
+    segment.file = directory.openFile(name);
+  }
+
+  /** Removes the last segment, which holds no batch, from the log. */
+  void removeLastSegment() {
+    long number = manifest.endNumber() - 1;
+    writeManifest(new Manifest(manifest.firstNumber(), number));
+    closeAll(openSegments.tailMap(number, true));
+    if (listSegmentNumbers().contains(number)) {
+      directory.deleteFile(formatName(number));
     }
-    long salt =
-        BatchFormat.readSalt(new SegmentReader(file, file.getSizeBytes()), Segment.HEADER_BYTES);
-    return new Segment(number, salt, path, file, error);
   }
 
   private StorageFile recycleOrCreateFile(String name) {

@@ -43,6 +43,8 @@ public final class WriteAheadLog implements AutoCloseable {
   private final SegmentChain segments;
   private final GroupCommitter committer;
   private final LogScrubber scrubber;
+  private final EndRecordFile endRecord;
+  private volatile boolean hasUnverifiedTail;
 
   /**
    * Opens or creates a log. Blocks, may run on any thread, and calls neither the loop nor the
@@ -66,7 +68,8 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor backgroundExecutor) {
     SegmentFiles files = new SegmentFiles(directory, settings, new SplittableRandom(saltSeed));
     try {
-      return new WriteAheadLog(files, settings, host, loop, syncExecutor, backgroundExecutor);
+      return new WriteAheadLog(
+          files, new EndRecordFile(directory), settings, host, loop, syncExecutor, backgroundExecutor);
     } catch (RuntimeException exception) {
       files.closeSegments();
       throw exception;
@@ -75,6 +78,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private WriteAheadLog(
       SegmentFiles files,
+      EndRecordFile endRecord,
       LogSettings settings,
       RecoveryHost host,
       EventLoop loop,
@@ -82,14 +86,16 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor backgroundExecutor) {
     this.files = files;
     this.backgroundExecutor = guard.guardExecutor(backgroundExecutor);
-    LogRecovery recovery = new LogRecovery(state);
+    this.endRecord = endRecord;
+    LogRecovery recovery = new LogRecovery(state, endRecord.readRecord());
     recovery.replaySegments(files);
     List<Segment> usedSegments = recovery.getUsedSegments();
     Map<Integer, LogPosition> appliedPositions =
         selectAppliedPositions(host, recovery.getGapError());
+    hasUnverifiedTail = !recovery.isEndVerified() && !files.listSegmentNumbers().isEmpty();
 
     recovery.writeCorrections();
-    recovery.syncLastBatch();
+    recovery.syncLastBatch(files);
     files.finishRecovery(usedSegments);
     // A new segment has a new salt, so later writes cannot complete a torn batch.
     Segment activeSegment = files.addSegment(false);
@@ -103,12 +109,14 @@ public final class WriteAheadLog implements AutoCloseable {
             guard,
             state,
             segments,
+            endRecord,
             recovery.getLastSequence());
     scrubber =
         new LogScrubber(
             segments, files, this.backgroundExecutor, () -> saveCheckState(state.checkState));
     appliedPositions.forEach(
         (groupId, applied) -> recoverGroup(groupId, state.getOrCreateGroup(groupId), applied));
+    endRecord.openFile(recovery.getLastSequence());
   }
 
   /** Returns the applied position of each group, and reports those whose entries are incomplete. */
@@ -148,6 +156,20 @@ public final class WriteAheadLog implements AutoCloseable {
       LOGGER.warn("{}. No replica needs the missing records", gapError.getMessage());
     }
     return appliedPositions;
+  }
+
+  /**
+   * Returns whether recovery has discarded whatever followed the last valid batch without proof
+   * that it was never acknowledged, because the log was not closed. This lasts across restarts,
+   * until {@link #markTailVerified}.
+   */
+  public boolean hasUnverifiedTail() {
+    return hasUnverifiedTail;
+  }
+
+  /** Reports that each group holds all of its commits, whatever recovery has discarded. */
+  public void markTailVerified() {
+    hasUnverifiedTail = false;
   }
 
   public LogScrubber getScrubber() {
@@ -292,6 +314,11 @@ public final class WriteAheadLog implements AutoCloseable {
   @Override
   public void close() {
     guard.close();
+    try {
+      endRecord.closeFile(!hasUnverifiedTail);
+    } catch (StorageIoException exception) {
+      LOGGER.warn("{}. The next start cannot verify the end of the log", exception.getMessage());
+    }
     files.closeSegments();
   }
 

@@ -4,9 +4,11 @@ import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
 import static io.intervalkv.storage.wal.TestEntries.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageFile;
@@ -77,8 +79,7 @@ class LogDamageTest {
   void correctsEachFlippedBitOfEachBatch() {
     for (String name : directory.listFiles()) {
       String content = readFile(name);
-      int endOffset = name.endsWith(".log") ? findEndOfBatches(name) : 0;
-      for (int offset = Segment.HEADER_BYTES; offset < endOffset; offset++) {
+      for (int offset : listBatchByteOffsets(name)) {
         for (int bitIndex = 0; bitIndex < Byte.SIZE; bitIndex++) {
           InMemoryDirectory copy = directory.copyBlocks();
           copy.flipBit(name, offset, bitIndex);
@@ -168,6 +169,122 @@ class LogDamageTest {
     assertThat(log.takeRecoveredLog(2).hardState()).isEqualTo(hardState);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsDamagedLastBatchAfterStopAndAfterKill(boolean isClosed) {
+    LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
+    appendBatch(2, entry);
+    if (isClosed) {
+      log.close();
+      directory.simulatePowerLoss();
+    }
+    InMemoryDirectory copy = directory.copyBlocks();
+    corruptPayload(copy, entry);
+    reopenLog(copy, 0);
+    assertThat(lostGroupIds).containsExactly(2);
+
+    overwriteRecord(entry, -BatchFormat.HEADER_BYTES, new byte[2 * PAYLOAD_BYTES]);
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).containsExactlyElementsOf(GROUP_IDS);
+  }
+
+  @Test
+  void reportsLastBatchThatIsDamagedAfterARecovery() {
+    LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
+    appendBatch(2, entry);
+    directory.deleteFile(EndRecordFile.NAME);
+    reopenLog(directory, 0);
+    directory.simulatePowerLoss();
+    corruptPayload(directory, entry);
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).containsExactly(2);
+  }
+
+  @Test
+  void remembersUnverifiedTailAcrossCleanStops() {
+    log.close();
+    reopenLog(directory, 0);
+    assertThat(log.hasUnverifiedTail()).isFalse();
+    directory.simulatePowerLoss();
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      reopenLog(directory, 0);
+      assertThat(log.hasUnverifiedTail()).isTrue();
+      log.close();
+    }
+    reopenLog(directory, 0);
+    log.markTailVerified();
+    log.close();
+    reopenLog(directory, 0);
+    assertThat(log.hasUnverifiedTail()).isFalse();
+  }
+
+  @Test
+  void losesNothingToAFlippedBitInAnySegmentHeader() {
+    for (String name : listSegmentNames()) {
+      for (int bitIndex = 0; bitIndex < Segment.HEADER_BYTES * Byte.SIZE; bitIndex++) {
+        InMemoryDirectory copy = directory.copyBlocks();
+        copy.flipBit(name, bitIndex / Byte.SIZE, bitIndex % Byte.SIZE);
+        reopenLog(copy, 0);
+        assertThat(lostGroupIds).as("%s, bit %d", name, bitIndex).isEmpty();
+        GROUP_IDS.forEach(this::assertComplete);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNothingToADestroyedSpareSegmentAfterACheckOrAStop(boolean isClosed) {
+    String spareName = listSegmentNames().getLast();
+    assertThat(listBatchByteOffsets(spareName)).isEmpty();
+    IntStream.range(0, Segment.HEADER_BYTES)
+        .forEach(offset -> directory.corruptByte(spareName, offset));
+    if (isClosed) {
+      log.close();
+    } else {
+      log.getScrubber().checkFileNames(() -> {});
+      scheduler.runUntilIdle();
+    }
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).isEmpty();
+    GROUP_IDS.forEach(this::assertComplete);
+  }
+
+  /** Version 1 has no end record, and aligns batches to 8 bytes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensSegmentOfVersion1(boolean isHeaderDamaged) {
+    long salt = 77;
+    BinaryWriter content = new BinaryWriter();
+    byte[] header =
+        new FileFormat(SegmentFormat.FORMAT.magic(), 1)
+            .encodeEnvelope(
+                writer -> {
+                  writer.writeLong(1);
+                  writer.writeLong(salt);
+                  writer.writeInt(0);
+                });
+    content.writeRawBytes(isHeaderDamaged ? new byte[header.length] : header, 0, header.length);
+    for (LogEntry entry : createEntries(1)) {
+      BinaryWriter batch = new BinaryWriter();
+      BatchFormat.startBatch(batch);
+      LogRecords.writeEntry(batch, 1, entry, entry.index() == 1 ? 0 : 1);
+      BatchFormat.endRecords(batch);
+      BatchFormat.sealBatch(batch, salt, entry.index());
+      content.writeRawBytes(batch.getBuffer(), 0, batch.getSize());
+    }
+    InMemoryDirectory oldDirectory = new InMemoryDirectory(2);
+    oldDirectory
+        .createFile(listSegmentNames().getFirst())
+        .writeBytes(0, content.getBuffer(), 0, content.getSize());
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      reopenLog(oldDirectory, 0);
+      assertThat(lostGroupIds).isEmpty();
+      assertComplete(1);
+      appendUnrelatedBatch();
+      oldDirectory.simulatePowerLoss();
+    }
+  }
+
   @Test
   void emptiedDirectoryLosesAllGroups() {
     directory.listFiles().forEach(directory::deleteFile);
@@ -187,9 +304,7 @@ class LogDamageTest {
 
   @Test
   void openLogReplacesDeletedSegments() {
-    directory.listFiles().stream()
-        .filter(name -> name.endsWith(".log"))
-        .forEach(directory::deleteFile);
+    listSegmentNames().forEach(directory::deleteFile);
     // The second check finds the segment that was already prepared.
     for (int checkCount = 0; checkCount < 2; checkCount++) {
       log.getScrubber().checkFileNames(() -> {});
@@ -287,12 +402,17 @@ class LogDamageTest {
     }
   }
 
-  private int findEndOfBatches(String name) {
-    int offset = Segment.HEADER_BYTES;
-    while (getBatchBytes(name, offset) > 0) {
-      offset += getBatchBytes(name, offset);
+  private List<String> listSegmentNames() {
+    return directory.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+  }
+
+  /** Returns the offset of each byte of each batch, without the padding. */
+  private List<Integer> listBatchByteOffsets(String name) {
+    List<Integer> offsets = new ArrayList<>();
+    for (int offset = 0; offset < readFile(name).length(); offset += SETTINGS.getSectorBytes()) {
+      IntStream.range(offset, offset + getBatchBytes(name, offset)).forEach(offsets::add);
     }
-    return offset;
+    return offsets;
   }
 
   /** Returns 0 unless a valid batch starts at {@code offset}. */
@@ -300,7 +420,7 @@ class LogDamageTest {
     try (StorageFile file = directory.openFile(name)) {
       SegmentReader reader = new SegmentReader(file, file.getSizeBytes());
       BatchFormat.Batch batch =
-          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, Segment.HEADER_BYTES), offset);
+          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, SETTINGS.getSectorBytes()), offset);
       return batch == null ? 0 : batch.sizeBytes();
     }
   }

@@ -76,6 +76,7 @@ public class LogRecoveryFuzzTest {
 
   private void appendBatch(Segment segment, BinaryWriter batch) {
     BatchFormat.endRecords(batch);
+    BatchFormat.padBatch(batch, segment.alignSize(batch.getSize()));
     BatchFormat.sealBatch(batch, segment.salt, ++sequence);
     segment.file.writeBytes(segment.getEndOffset(), batch.getBuffer(), 0, batch.getSize());
     segment.batchBytes += batch.getSize();

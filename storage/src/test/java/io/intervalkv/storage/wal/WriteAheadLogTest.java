@@ -160,15 +160,17 @@ class WriteAheadLogTest {
 
   @Test
   void distinguishesATornTailFromDamageInsideTheLastSegment() {
-    for (int index = 1; index <= 2; index++) {
-      appendEntry(100);
-      scheduler.runSyncs();
-    }
+    appendEntry(100);
+    scheduler.runSyncs();
+    int secondBatchOffset = readFile(FIRST_SEGMENT).length;
     InMemoryDirectory copy = directory.copyBlocks();
-    copy.corruptByte(FIRST_SEGMENT, readFile(FIRST_SEGMENT).length - 20);
+    appendEntry(100);
+    scheduler.runSyncs();
+    byte[] content = readFile(FIRST_SEGMENT);
+    copy.openFile(FIRST_SEGMENT).writeBytes(0, content, 0, secondBatchOffset + 100);
     assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries.subList(0, 1));
 
-    directory.corruptByte(FIRST_SEGMENT, Segment.HEADER_BYTES + 50);
+    directory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes() + 50);
     assertThatThrownBy(() -> openLog(directory, LogPosition.START))
         .isInstanceOf(CorruptStorageException.class)
         .hasMessageContaining(FIRST_SEGMENT);
@@ -176,7 +178,7 @@ class WriteAheadLogTest {
 
   @Test
   void ignoresABatchInsideTheValueOfATornBatch() {
-    for (int paddingBytes = 0; paddingBytes < BatchFormat.ALIGNMENT_BYTES; paddingBytes++) {
+    for (int paddingBytes = 0; paddingBytes < SETTINGS.getSectorBytes(); paddingBytes++) {
       BinaryWriter batch = new BinaryWriter();
       BatchFormat.startBatch(batch);
       LogRecords.writeIncarnation(batch, 5);
@@ -189,7 +191,9 @@ class WriteAheadLogTest {
           .getLogStore(GROUP_ID)
           .appendEntry(new LogEntry(1, 1, LogEntry.Type.COMMAND, payload));
       scheduler.runSyncs();
-      otherDirectory.corruptByte(FIRST_SEGMENT, Segment.HEADER_BYTES);
+      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes());
+      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes() + 1);
+      otherDirectory.deleteFile(EndRecordFile.NAME);
       assertThat(recoverEntries(otherDirectory, LogPosition.START)).isEmpty();
     }
   }
@@ -201,7 +205,7 @@ class WriteAheadLogTest {
     for (String name : directory.listFiles()) {
       InMemoryDirectory copy = directory.copyBlocks();
       copy.deleteFile(name);
-      if (name.equals(SegmentFiles.MANIFEST_NAME)) {
+      if (name.equals(SegmentFiles.MANIFEST_NAME) || name.equals(EndRecordFile.NAME)) {
         assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries);
         continue;
       }
@@ -215,14 +219,14 @@ class WriteAheadLogTest {
   void refusesAnUnknownFormatVersionWithoutModifyingFiles() {
     appendEntries(2, 200);
     byte[] header =
-        new FileFormat(SegmentFiles.SEGMENT_FORMAT.magic(), 2)
+        new FileFormat(SegmentFormat.FORMAT.magic(), 3)
             .encodeEnvelope(writer -> writer.writeRawBytes(new byte[20], 0, 20));
     directory.openFile(FIRST_SEGMENT).writeBytes(0, header, 0, header.length);
     // Any modification would throw StorageIoException instead.
     directory.injectFault(Fault.IO_ERROR, 0);
     assertThatThrownBy(() -> openLog(directory, LogPosition.START))
         .isInstanceOf(UnknownFormatVersionException.class)
-        .hasMessageContainingAll(FIRST_SEGMENT, "format version 2", "supports version 1");
+        .hasMessageContainingAll(FIRST_SEGMENT, "format version 3", "supports version 2");
   }
 
   @Test
@@ -272,7 +276,7 @@ class WriteAheadLogTest {
     assertThat(reopenedLog.getCheckState()).containsExactly(7);
     assertThat(reopenedLog.getWitnessedPosition(5).getPosition())
         .isEqualTo(new DurablePosition(1, 9));
-    assertThat(directory.listFiles()).hasSizeLessThanOrEqualTo(6);
+    assertThat(directory.listFiles()).filteredOn(name -> !name.equals(EndRecordFile.NAME)).hasSizeLessThanOrEqualTo(6);
 
     assertThatThrownBy(() -> openLog(directory, new LogPosition(5, 1)))
         .isInstanceOf(CorruptStorageException.class)

@@ -1,0 +1,100 @@
+package io.intervalkv.storage.wal;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.StorageFile;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads the header of a segment file. Blocking. */
+final class SegmentFormat {
+  static final FileFormat FORMAT = new FileFormat(0x494B5653, 1, 2); // "IKVS"
+
+  private record Header(long number, long salt, int alignmentBytes) implements Encodable {
+    static Header decode(BinaryReader reader) {
+      long number = reader.readLong();
+      long salt = reader.readLong();
+      int alignmentBytes = reader.readInt();
+      if (alignmentBytes < 0 || alignmentBytes % BatchFormat.ALIGNMENT_BYTES != 0) {
+        throw new MalformedDataException("the segment has alignmentBytes=" + alignmentBytes);
+      }
+      // Version 1 stored 0.
+      return new Header(number, salt, Math.max(alignmentBytes, BatchFormat.ALIGNMENT_BYTES));
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeLong(number);
+      writer.writeLong(salt);
+      writer.writeInt(alignmentBytes);
+    }
+  }
+
+  private SegmentFormat() {}
+
+  /** Writes the whole first sector, so that no stale batch of version 1 remains in it. */
+  static void writeHeader(StorageFile file, long number, long salt, int sectorBytes) {
+    byte[] sector =
+        Arrays.copyOf(
+            FORMAT.encodeEnvelope(new Header(number, salt, sectorBytes)), sectorBytes);
+    file.writeBytes(0, sector, 0, sector.length);
+  }
+
+  /**
+   * Decodes the header of {@code file}, or replaces a damaged one with what the file shows.
+   *
+   * @param sectorBytes the alignment to assume if the header is damaged
+   */
+  static Segment readSegment(long number, String path, StorageFile file, int sectorBytes) {
+    byte[] bytes = new byte[(int) Math.min(Segment.HEADER_BYTES, file.getSizeBytes())];
+    file.readBytes(0, bytes, 0, bytes.length);
+    CorruptStorageException error = null;
+    Header header;
+    try {
+      header = decodeHeader(number, path, bytes);
+    } catch (CorruptStorageException exception) {
+      error = exception;
+      header = correctBit(number, path, bytes);
+    }
+    boolean isSaltKnown = header != null;
+    if (header == null) {
+      header = inferHeader(number, file, sectorBytes);
+    }
+    return new Segment(number, header.salt, header.alignmentBytes, path, file, error, isSaltKnown);
+  }
+
+  private static Header decodeHeader(long number, String path, byte[] bytes) {
+    Header header = FORMAT.decodeEnvelope(path, bytes, Header::decode);
+    if (header.number != number) {
+      throw new CorruptStorageException(path, "its header names segment " + header.number);
+    }
+    return header;
+  }
+
+  /** Returns null unless one bit makes the header valid. */
+  private static @Nullable Header correctBit(long number, String path, byte[] bytes) {
+    for (int bitIndex = 0; bitIndex < bytes.length * Byte.SIZE; bitIndex++) {
+      byte[] candidate = bytes.clone();
+      candidate[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      try {
+        return decodeHeader(number, path, candidate);
+      } catch (CorruptStorageException _) {
+        // Another bit is flipped.
+      }
+    }
+    return null;
+  }
+
+  /** In version 1, the first batch follows the header directly. */
+  private static Header inferHeader(long number, StorageFile file, int sectorBytes) {
+    SegmentReader reader = new SegmentReader(file, file.getSizeBytes());
+    long salt = BatchFormat.readSalt(reader, Segment.HEADER_BYTES);
+    return BatchFormat.readBatch(reader, salt, Segment.HEADER_BYTES) != null
+        ? new Header(number, salt, BatchFormat.ALIGNMENT_BYTES)
+        : new Header(number, BatchFormat.readSalt(reader, sectorBytes), sectorBytes);
+  }
+}
