@@ -37,6 +37,7 @@ public final class Peer {
   private final AdmissionInquiry inquiry;
   private final ReplicationProbe replicationProbe;
   private final Probation probation;
+  private final RollbackDetector rollbackDetector;
   private NodeHealth nodeHealth = NodeHealth.UNKNOWN;
   private long incarnation;
   private long refusedIncarnation;
@@ -59,6 +60,9 @@ public final class Peer {
     this.replicationProbe = new ReplicationProbe(settings);
     this.probation = new Probation(settings.leaderReturnDelay());
     this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
+    this.rollbackDetector =
+        new RollbackDetector(
+            monitor.getIncarnation(), Endpoints.formatEndpoint(endpoint), loop.getMonotonicNanos());
 
     this.control = createChannel(Handshake.Purpose.CONTROL);
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
@@ -76,6 +80,11 @@ public final class Peer {
     boolean isControl = purpose == Handshake.Purpose.CONTROL;
     PeerChannel.Listener listener =
         new PeerChannel.Listener() {
+          @Override
+          public void verifyPing(PeerFrame.Ping ping) {
+            rollbackDetector.verifyPing(ping, loop.getMonotonicNanos());
+          }
+
           @Override
           public void handleFrame(PeerFrame frame) {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
@@ -261,7 +270,8 @@ public final class Peer {
         monitor.getHealth().getPeakDelayNanos(),
         monitor.getTickTimer().getActivityNumber(),
         detector.isTimedOut() || monitor.isReplicationThrottled(),
-        monitor.getHealthMonitor().getLocalHealth());
+        monitor.getHealthMonitor().getLocalHealth(),
+        rollbackDetector.createCounts());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
@@ -269,6 +279,7 @@ public final class Peer {
     if (ping.incarnation() == incarnation && ping.sentNanos() <= lastPingSentNanos) {
       return;
     }
+    rollbackDetector.recordPing(ping);
     replicationProbe.handleEcho(
         ping.replicationEchoNanos(),
         Math.min(detector.getNanosSinceLastPing(), settings.tickInterval().toNanos()));

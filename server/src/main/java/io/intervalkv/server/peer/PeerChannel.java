@@ -22,6 +22,9 @@ final class PeerChannel {
 
   /** Receives the events of a channel. */
   interface Listener {
+    /** Sees the first ping of each connection, before anything but pings is sent on it. */
+    void verifyPing(PeerFrame.Ping ping);
+
     void handleFrame(PeerFrame frame);
 
     void handleClose(String reason, boolean isRefused);
@@ -59,7 +62,7 @@ final class PeerChannel {
     this.listener = listener;
   }
 
-  /** Returns whether the present connection has delivered a frame. */
+  /** Returns whether the present connection has delivered a ping. */
   boolean isEstablished() {
     return isEstablished;
   }
@@ -172,9 +175,12 @@ final class PeerChannel {
   }
 
   private void deliverFrame(PeerFrame frame) {
-    isEstablished = true;
     hasActivity = true;
     if (frame instanceof PeerFrame.Ping ping) {
+      if (!isEstablished) {
+        listener.verifyPing(ping);
+      }
+      isEstablished = true;
       incarnation = ping.incarnation();
     }
     listener.handleFrame(frame);

@@ -21,6 +21,27 @@ public sealed interface PeerFrame extends Encodable {
   }
 
   /**
+   * The evidence for the {@link RollbackDetector}.
+   *
+   * @param receiveCount counts the receiver's pings that the sender has handled
+   * @param witnessedIncarnation that of the latest of those pings, or 0
+   * @param witnessedCount the highest {@code receiveCount} of that incarnation
+   */
+  record PingCounts(long receiveCount, long witnessedIncarnation, long witnessedCount)
+      implements Encodable {
+    static PingCounts decode(BinaryReader reader) {
+      return new PingCounts(reader.readLong(), reader.readLong(), reader.readLong());
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeLong(receiveCount);
+      writer.writeLong(witnessedIncarnation);
+      writer.writeLong(witnessedCount);
+    }
+  }
+
+  /**
    * Sent to each peer in every tick, in the same socket write as the heartbeats.
    *
    * @param incarnation random; changes when the sender restarts
@@ -43,7 +64,8 @@ public sealed interface PeerFrame extends Encodable {
       long peakDelayNanos,
       long activityNumber,
       boolean isSenderImpaired,
-      NodeHealth nodeHealth)
+      NodeHealth nodeHealth,
+      PingCounts counts)
       implements PeerFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -57,6 +79,7 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(activityNumber);
       writer.writeBoolean(isSenderImpaired);
       nodeHealth.encode(writer);
+      counts.encode(writer);
     }
   }
 
@@ -226,7 +249,8 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarLong(),
                   reader.readVarLong(),
                   reader.readBoolean(),
-                  NodeHealth.decode(reader));
+                  NodeHealth.decode(reader),
+                  PingCounts.decode(reader));
           case 1 ->
               new RaftFrame(
                   reader.readVarInt(),

@@ -10,6 +10,7 @@ import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.peer.MachineRestoredException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
@@ -231,6 +232,11 @@ public final class NodeServer implements AutoCloseable {
         && config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT) {
       minLoopCount = missingLoops.getRequiredLoopCount();
       diskError = "the node adopts loop count " + minLoopCount + " from the cluster map";
+      LOGGER.warn("Restarting: {}", diskError);
+      return;
+    }
+    if (failure instanceof MachineRestoredException) {
+      diskError = String.valueOf(failure.getMessage());
       LOGGER.warn("Restarting: {}", diskError);
       return;
     }

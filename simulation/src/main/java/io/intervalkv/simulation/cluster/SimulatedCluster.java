@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -137,11 +138,18 @@ public final class SimulatedCluster {
    * Starts a second machine with the address of {@code node}. It is not among {@link #getNodes}.
    */
   public SimulatedNode startDuplicate(SimulatedNode node, SimulatedDisk disk) {
+    return startDuplicate(node, disk, _ -> {});
+  }
+
+  /** Passes the second machine to {@code configurer} before it starts. */
+  public SimulatedNode startDuplicate(
+      SimulatedNode node, SimulatedDisk disk, Consumer<SimulatedNode> configurer) {
     SimulatedNode duplicate =
         new SimulatedNode(node.getConfig(), configuration, scheduler, network);
     duplicate.replaceDisk(disk);
     duplicate.setSecondDisk(true);
     node.setSecondDisk(true);
+    configurer.accept(duplicate);
     duplicate.start();
     return duplicate;
   }

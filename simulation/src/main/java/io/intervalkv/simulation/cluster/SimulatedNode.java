@@ -13,6 +13,7 @@ import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.server.peer.MachineRestoredException;
 import io.intervalkv.server.peer.SchedulingProbe;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Draws;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -53,6 +55,7 @@ public final class SimulatedNode {
   private NodeConfig config;
   private SimulatedDisk disk;
   private @Nullable RunningNode running;
+  private @Nullable SplittableRandom nextProcessRandom;
   private boolean isPowerLossPending;
   private boolean isDiskFailing;
   private boolean isDamaged;
@@ -68,6 +71,9 @@ public final class SimulatedNode {
   private boolean isRemoved;
   private int removedNodeId;
   private boolean isReplaced;
+
+  /** Whether a test may give another process the identity of the running one. */
+  private boolean isRestoreExpected;
 
   /** Whether a second disk with this node's id is in use. */
   private boolean hasSecondDisk;
@@ -109,6 +115,11 @@ public final class SimulatedNode {
   /** Takes effect at the next start. */
   void setConfig(NodeConfig newConfig) {
     config = newConfig;
+  }
+
+  /** Processes that start with equal seeds have equal clocks, and draw equal identities. */
+  public void setNextProcessSeed(long seed) {
+    nextProcessRandom = new SplittableRandom(seed);
   }
 
   /** Cuts the power for good. */
@@ -179,7 +190,11 @@ public final class SimulatedNode {
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
     disk = disk.addLoops(config.loopCount(), random);
-    SimulatedProcess process = new SimulatedProcess(machine, disk.engines().size());
+    SimulatedProcess process = nextProcessRandom == null
+            ? new SimulatedProcess(machine, disk.engines().size())
+            : new SimulatedProcess(machine, disk.engines().size(), nextProcessRandom::split);
+    isRestoreExpected = nextProcessRandom != null;
+    nextProcessRandom = null;
     network.attachProcess(process);
     process.setExceptionHandler(this::handleException);
     running =
@@ -390,6 +405,12 @@ public final class SimulatedNode {
       kill();
       isReplaced = true;
       return hasSecondDisk;
+    }
+    if (exception instanceof MachineRestoredException && isRestoreExpected) {
+      trace.recordEvent("node.restarted_after_restore", exception);
+      kill();
+      machine.getScheduler().schedule(0, this::start);
+      return true;
     }
     if (exception instanceof MissingLoopsException missingLoops) {
       trace.recordEvent("node.adopted_loop_count", machine);

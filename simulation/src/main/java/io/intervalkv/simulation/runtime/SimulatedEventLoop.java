@@ -16,7 +16,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final int loopIndex;
-  private final long originNanos;
+  private long originNanos;
   private final RandomGenerator programRandom;
   private final RandomGenerator timingRandom;
   private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
@@ -29,12 +29,12 @@ public final class SimulatedEventLoop implements EventLoop {
   private int deferredInputCount;
   private @Nullable PacedWrites pacedWrites;
 
-  SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos) {
+  SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos, RandomGenerator programRandom) {
     this.process = process;
     this.scheduler = process.getMachine().getScheduler();
     this.loopIndex = loopIndex;
     this.originNanos = originNanos;
-    this.programRandom = scheduler.createRandom();
+    this.programRandom = programRandom;
     this.timingRandom = scheduler.createRandom();
   }
 
@@ -111,6 +111,11 @@ public final class SimulatedEventLoop implements EventLoop {
   public void pause(Duration duration) {
     stalledUntilNanos = Math.max(stalledUntilNanos, scheduler.getNowNanos() + duration.toNanos());
     pausedUntilNanos = Math.max(pausedUntilNanos, stalledUntilNanos);
+  }
+
+  /** Takes {@code duration} from the monotonic clock. Call it at the end of a pause that long. */
+  public void rewindMonotonicClock(Duration duration) {
+    originNanos -= duration.toNanos();
   }
 
   /** Returns a probe that the pauses of this loop delay, but not its frame cost. */

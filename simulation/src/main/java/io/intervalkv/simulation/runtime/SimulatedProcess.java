@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** One run of a program on a {@link Machine}. None of its tasks runs after it has stopped. */
 public final class SimulatedProcess {
@@ -15,10 +17,17 @@ public final class SimulatedProcess {
   private boolean isRunning = true;
 
   public SimulatedProcess(Machine machine, int loopCount) {
+    this(machine, loopCount, machine.getScheduler()::createRandom);
+  }
+
+  /**
+   * @param generators determine the monotonic clock and the random numbers of the program
+   */
+  public SimulatedProcess(Machine machine, int loopCount, Supplier<RandomGenerator> generators) {
     this.machine = machine;
-    long originNanos = machine.getScheduler().createRandom().nextLong(1, 1L << 50);
+    long originNanos = generators.get().nextLong(1, 1L << 50);
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-      loops.add(new SimulatedEventLoop(this, loopIndex, originNanos));
+      loops.add(new SimulatedEventLoop(this, loopIndex, originNanos, generators.get()));
     }
   }
 

@@ -1,0 +1,140 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A machine is restored with its memory after a commit that only it and {@code holder} have. The
+ * paused process of {@code restored} is the snapshot. A second process with the same random
+ * numbers, and so with the same admission, plays the time that the restore undoes.
+ */
+class MemoryRestoreTest {
+  private static final long PROCESS_SEED = 5;
+  private static final Duration SNAPSHOT_AGE = Duration.ofSeconds(20);
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(8);
+  private static final String RESTART_EVENT = "node.restarted_after_restore";
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 1));
+  private final SimulatedNode restored = cluster.getNodes().get(0);
+  private final SimulatedNode holder = cluster.getNodes().get(1);
+  private final SimulatedNode outsider = cluster.getNodes().get(2);
+  private final TrackedValue trackedValue = new TrackedValue();
+
+  @BeforeEach
+  void restartWithKnownSeed() {
+    restored.kill();
+    restored.setNextProcessSeed(PROCESS_SEED);
+    restored.start();
+    cluster.waitUntilHealthy();
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void keepsCommitIfAPeerOrTheClockShowsTheRestore(boolean isWitnessed, boolean isClockRestored) {
+    restoreAfterCommit(isWitnessed, isClockRestored);
+    assertThat(cluster.getScheduler().getTrace().getCount(RESTART_EVENT)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("without a witness or a clock, a restore looks like a pause of the process")
+  void keepsCommitIfNothingShowsTheRestore() {
+    restoreAfterCommit(/* isWitnessed= */ false, /* isClockRestored= */ false);
+  }
+
+  @Test
+  void keepsAdmissionOfPausedProcess() {
+    holder.cutPower();
+    restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    cluster.getScheduler().advanceTime(SNAPSHOT_AGE);
+    verifyAndChangeValue();
+  }
+
+  private void restoreAfterCommit(boolean isWitnessed, boolean isClockRestored) {
+    FrameRule campaigns =
+        holdMessages(RaftMessage.VoteRequest.class, Frame::source, outsider.getMachine());
+    // The outsider loses its leaderships.
+    outsider.getLoops().forEach(loop -> loop.pause(OBSERVATION_PERIOD.dividedBy(4)));
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+
+    long restoreNanos = cluster.getScheduler().getNowNanos() + SNAPSHOT_AGE.toNanos();
+    restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    Partition isolation = isolateNode(restored, holder, outsider);
+    cluster.getNetwork().resetConnections(restored.getMachine());
+    SimulatedNode continuation =
+        cluster.startDuplicate(
+            restored,
+            restored.getDisk().copyBlocks(),
+            node -> node.setNextProcessSeed(PROCESS_SEED));
+    if (!isWitnessed) {
+      isolateNode(continuation, outsider);
+    }
+    cluster.waitUntil("the continuation to be admitted", continuation::isRecovered);
+    FrameRule appends =
+        holdMessages(RaftMessage.AppendRequest.class, Frame::target, outsider.getMachine());
+    verifyAndChangeValue();
+
+    holder.cutPower();
+    continuation.loseMachine();
+    appends.remove();
+    campaigns.remove();
+    cluster
+        .getScheduler()
+        .advanceTime(Duration.ofNanos(restoreNanos - cluster.getScheduler().getNowNanos() - 1));
+    if (isClockRestored) {
+      restored.getLoops().forEach(loop -> loop.rewindMonotonicClock(SNAPSHOT_AGE));
+    }
+    cluster.getNetwork().removePartition(isolation);
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+    holder.start();
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+    verifyAndChangeValue();
+  }
+
+  private FrameRule holdMessages(
+      Class<? extends RaftMessage> type, Function<Frame, Machine> endpoint, Machine machine) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                endpoint.apply(frame).equals(machine)
+                    && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && type.isInstance(raftFrame.message()));
+  }
+
+  private Partition isolateNode(SimulatedNode node, SimulatedNode... others) {
+    Partition partition =
+        new Partition(
+            List.of(node.getMachine()),
+            Stream.of(others).map(SimulatedNode::getMachine).toList(),
+            true,
+            true);
+    cluster.getNetwork().addPartition(partition);
+    return partition;
+  }
+
+  private void verifyAndChangeValue() {
+    trackedValue.verifyAndChangeValue(
+        cluster, cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)));
+  }
+}
