@@ -93,4 +93,4 @@ The rule that a move's target ignores candidates from before the move has only a
 ## Known limits
 
 With two live processes and a partition, different shards can admit different ones, and both exit. A virtual machine that is restored with its
-memory keeps its admission, so it is a process that breaks the protocol.
+memory keeps its admission, unless [a peer or its clock shows the restore](memory-restore.md).

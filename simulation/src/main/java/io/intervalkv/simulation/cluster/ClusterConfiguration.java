@@ -125,9 +125,10 @@ public record ClusterConfiguration(
   private static NodeTuning createTuning(FailureDetectionSettings.Leadership leadership) {
     NodeTuning defaults = NodeTuning.DEFAULT;
     // Each segment is preallocated in memory, so the production size would dominate the run time.
+    // The sectors shrink by the same factor, so that as many batches fit into a segment.
     return new NodeTuning(
         defaults.raft(),
-        new LogSettings(64 << 10, 256 << 10),
+        new LogSettings(64 << 10, 256 << 10, /* sectorBytes= */ 8),
         defaults.stateStore(),
         defaults.failureDetection().withLeadership(leadership),
         defaults.shard(),

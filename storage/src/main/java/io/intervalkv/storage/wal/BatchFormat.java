@@ -19,7 +19,7 @@ final class BatchFormat {
   static final int SALT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int MAX_RECORD_BYTES = 1 << 30;
-  private static final byte[] ZEROS = new byte[4096];
+  private static final byte[] ZEROS = new byte[LogSettings.MAX_SECTOR_BYTES];
 
   /** Its {@code records} are valid until the next use of the segment reader. */
   record Batch(long sequence, BinaryReader records, int sizeBytes) {}

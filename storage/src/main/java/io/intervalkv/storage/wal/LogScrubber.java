@@ -6,13 +6,12 @@ import io.intervalkv.storage.file.ScrubPass;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageIoException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +42,29 @@ public final class LogScrubber {
 
   /**
    * Checks that the manifest and the spare segment are intact, and that no segment file was deleted.
-   * Call it periodically, one call at a time.
+   * After a crash, recovery could not tell that a damaged spare held no batch. Call it periodically,
+   * one call at a time.
    */
   public void checkFileNames(Runnable callback) {
-    List<Segment> segments = chain.listSegments();
-    executor.<List<Long>>submit(
-        // Replacing the segments also rewrites the manifest.
-        () -> files.hasIntactManifest() ? files.listSegmentNumbers() : List.of(),
+    List<Segment> segments = new ArrayList<>(chain.listSegments());
+    Segment spare = chain.findSpareSegment();
+    if (spare != null) {
+      segments.add(spare);
+      spare.readerCount++;
+    }
+    executor.submit(
+        () -> listIntactNumbers(spare),
         numbers -> {
+          if (spare != null) {
+            spare.readerCount--;
+            chain.startMaintenance();
+          }
           for (Segment segment : segments) {
             if (!numbers.contains(segment.number)) {
               chain.markDamaged(
                   segment,
                   new CorruptStorageException(
-                      segment.path, "it is missing, or its manifest is not intact"));
+                      segment.path, "it is missing, or its header or manifest is not intact"));
             }
           }
           if (chain.listSegments().getLast().isDamaged
@@ -64,27 +72,18 @@ public final class LogScrubber {
             // An idle log would never write the checkpoint that the release needs.
             batchWriter.run();
           }
-          checkSpareSegment(callback);
+          callback.run();
         });
   }
 
-  /** After a crash, recovery cannot tell that a missing or unreadable segment held no batch. */
-  private void checkSpareSegment(Runnable callback) {
-    Segment spare = chain.findSpareSegment();
-    if (spare == null) {
-      callback.run();
-      return;
+  private List<Long> listIntactNumbers(@Nullable Segment spare) {
+    // Replacing the segments also rewrites the manifest.
+    List<Long> numbers =
+        new ArrayList<>(files.hasIntactManifest() ? files.listSegmentNumbers() : List.of());
+    if (spare != null && files.findHeaderError(spare) != null) {
+      numbers.remove(Long.valueOf(spare.number));
     }
-    inspectSegment(
-        spare,
-        0,
-        () -> {
-          if (!files.listSegmentNumbers().contains(spare.number)) {
-            throw new CorruptStorageException(spare.path, "it is missing");
-          }
-          return verifyBatches(spare, 0, 0);
-        },
-        _ -> callback.run());
+    return numbers;
   }
 
   /** Verifies the next durable batches from {@code position}. */
@@ -100,28 +99,13 @@ public final class LogScrubber {
     long startOffset = position.getOffsetIn(segment.number);
     long durableOffset =
         Math.min(segment.getEndOffset(), segment.getFileOffset(chain.getDurableAddress()));
-    inspectSegment(
-        segment,
-        durableOffset,
-        () -> verifyBatches(segment, startOffset, durableOffset),
-        endOffset ->
-            callback.accept(
-                ScrubStep.createStep(segment.number, startOffset, endOffset, durableOffset)));
-  }
-
-  /**
-   * Passes the result of {@code check} to {@code callback}. If the check throws, the segment is
-   * damaged, and the result is {@code fallbackOffset}.
-   */
-  private void inspectSegment(
-      Segment segment, long fallbackOffset, LongSupplier check, LongConsumer callback) {
     segment.readerCount++;
     executor.submit(
         () -> {
           try {
-            return new StepResult(check.getAsLong(), null);
+            return new StepResult(verifyBatches(segment, startOffset, durableOffset), null);
           } catch (CorruptStorageException | StorageIoException exception) {
-            return new StepResult(fallbackOffset, exception);
+            return new StepResult(durableOffset, exception);
           }
         },
         result -> {
@@ -130,13 +114,14 @@ public final class LogScrubber {
             chain.markDamaged(segment, result.error);
           }
           chain.startMaintenance();
-          callback.accept(result.endOffset);
+          callback.accept(
+              ScrubStep.createStep(segment.number, startOffset, result.endOffset, durableOffset));
         });
   }
 
   /** Returns the offset after the last verified batch. */
   private long verifyBatches(Segment segment, long startOffset, long durableOffset) {
-    CorruptStorageException headerError = files.findHeaderError(segment);
+    RuntimeException headerError = files.findHeaderError(segment);
     if (headerError != null) {
       throw headerError;
     }

@@ -7,15 +7,17 @@ package io.intervalkv.storage.wal;
  *     if a batch is larger or the next segment is not ready
  * @param retainedBytes how much of the log stays on disk for lagging followers, although the state
  *     machines have flushed it
+ * @param sectorBytes the unit that a power loss can destroy while any byte of it is written. No two
+ *     batches share one.
  */
-public record LogSettings(int segmentBytes, long retainedBytes) {
+public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes) {
   public static final int MIN_SEGMENT_BYTES = 512;
   public static final LogSettings DEFAULT = new LogSettings(32 << 20, 256 << 20);
 
   /** The physical sector of current disks, and the page that the kernel writes as a whole. */
-  private static final int MAX_SECTOR_BYTES = 4096;
+  static final int MAX_SECTOR_BYTES = 4096;
 
-  private static final int MIN_SECTOR_BYTES = 64;
+  private static final int MIN_SCALED_SECTOR_BYTES = 64;
   private static final int MIN_SECTORS_PER_SEGMENT = 128;
 
   public LogSettings {
@@ -26,16 +28,23 @@ public record LogSettings(int segmentBytes, long retainedBytes) {
     if (retainedBytes < 0) {
       throw new IllegalArgumentException("retainedBytes=" + retainedBytes + " is negative");
     }
+    if (Integer.bitCount(sectorBytes) != 1
+        || sectorBytes < BatchFormat.ALIGNMENT_BYTES
+        || sectorBytes > MAX_SECTOR_BYTES) {
+      throw new IllegalArgumentException(
+          "sectorBytes=%d is not a power of two from %d to %d"
+              .formatted(sectorBytes, BatchFormat.ALIGNMENT_BYTES, MAX_SECTOR_BYTES));
+    }
   }
 
-  /**
-   * Returns the unit that a power loss can destroy while any byte of it is written. No two batches
-   * share one. It is 4 KiB, and scales down only with the small segments of simulated disks.
-   */
-  int getSectorBytes() {
-    return Math.clamp(
-        Integer.highestOneBit(segmentBytes / MIN_SECTORS_PER_SEGMENT),
-        MIN_SECTOR_BYTES,
-        MAX_SECTOR_BYTES);
+  /** The sectors have 4 KiB, and scale down only with the small segments of simulated disks. */
+  public LogSettings(int segmentBytes, long retainedBytes) {
+    this(
+        segmentBytes,
+        retainedBytes,
+        Math.clamp(
+            Integer.highestOneBit(segmentBytes / MIN_SECTORS_PER_SEGMENT),
+            MIN_SCALED_SECTOR_BYTES,
+            MAX_SECTOR_BYTES));
   }
 }

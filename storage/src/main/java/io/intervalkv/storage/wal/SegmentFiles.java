@@ -9,6 +9,7 @@ import io.intervalkv.storage.file.FileCopy;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.file.StorageIoException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -69,7 +70,7 @@ final class SegmentFiles {
     this.directory = directory;
     this.manifestFile = new AtomicFile(directory, MANIFEST_NAME, MANIFEST_FORMAT);
     this.segmentBytes = settings.segmentBytes();
-    this.sectorBytes = settings.getSectorBytes();
+    this.sectorBytes = settings.sectorBytes();
     // One flush of the state releases several segments, and a new file must be written twice.
     this.maxFreeFileCount = Math.clamp(settings.retainedBytes() / segmentBytes * 3 / 4, 2, 6);
     this.saltGenerator = saltGenerator;
@@ -199,9 +200,13 @@ final class SegmentFiles {
   }
 
   /** Returns the damage of the header of {@code segment}, or null. May be called at any time. */
-  @Nullable CorruptStorageException findHeaderError(Segment segment) {
-    return SegmentFormat.readSegment(segment.number, segment.path, segment.file, sectorBytes)
-        .headerError;
+  @Nullable RuntimeException findHeaderError(Segment segment) {
+    try {
+      return SegmentFormat.readSegment(segment.number, segment.path, segment.file, sectorBytes)
+          .headerError;
+    } catch (StorageIoException exception) {
+      return exception;
+    }
   }
 
   /**

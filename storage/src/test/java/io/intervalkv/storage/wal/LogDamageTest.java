@@ -409,7 +409,7 @@ class LogDamageTest {
   /** Returns the offset of each byte of each batch, without the padding. */
   private List<Integer> listBatchByteOffsets(String name) {
     List<Integer> offsets = new ArrayList<>();
-    for (int offset = 0; offset < readFile(name).length(); offset += SETTINGS.getSectorBytes()) {
+    for (int offset = 0; offset < readFile(name).length(); offset += SETTINGS.sectorBytes()) {
       IntStream.range(offset, offset + getBatchBytes(name, offset)).forEach(offsets::add);
     }
     return offsets;
@@ -420,7 +420,7 @@ class LogDamageTest {
     try (StorageFile file = directory.openFile(name)) {
       SegmentReader reader = new SegmentReader(file, file.getSizeBytes());
       BatchFormat.Batch batch =
-          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, SETTINGS.getSectorBytes()), offset);
+          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, SETTINGS.sectorBytes()), offset);
       return batch == null ? 0 : batch.sizeBytes();
     }
   }

@@ -170,7 +170,7 @@ class WriteAheadLogTest {
     copy.openFile(FIRST_SEGMENT).writeBytes(0, content, 0, secondBatchOffset + 100);
     assertSameEntries(recoverEntries(copy, LogPosition.START), appendedEntries.subList(0, 1));
 
-    directory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes() + 50);
+    directory.corruptByte(FIRST_SEGMENT, SETTINGS.sectorBytes() + 50);
     assertThatThrownBy(() -> openLog(directory, LogPosition.START))
         .isInstanceOf(CorruptStorageException.class)
         .hasMessageContaining(FIRST_SEGMENT);
@@ -178,7 +178,7 @@ class WriteAheadLogTest {
 
   @Test
   void ignoresABatchInsideTheValueOfATornBatch() {
-    for (int paddingBytes = 0; paddingBytes < SETTINGS.getSectorBytes(); paddingBytes++) {
+    for (int paddingBytes = 0; paddingBytes < SETTINGS.sectorBytes(); paddingBytes++) {
       BinaryWriter batch = new BinaryWriter();
       BatchFormat.startBatch(batch);
       LogRecords.writeIncarnation(batch, 5);
@@ -191,8 +191,8 @@ class WriteAheadLogTest {
           .getLogStore(GROUP_ID)
           .appendEntry(new LogEntry(1, 1, LogEntry.Type.COMMAND, payload));
       scheduler.runSyncs();
-      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes());
-      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.getSectorBytes() + 1);
+      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.sectorBytes());
+      otherDirectory.corruptByte(FIRST_SEGMENT, SETTINGS.sectorBytes() + 1);
       otherDirectory.deleteFile(EndRecordFile.NAME);
       assertThat(recoverEntries(otherDirectory, LogPosition.START)).isEmpty();
     }
