@@ -2,7 +2,7 @@
 
 **Found by** the review of the [admission rules](disk-identity.md), and reproduced in the simulator by `MemoryRestoreTest`. A commit reaches nodes 1 and 2.
 Node 2 loses power, and node 1 is restored to a snapshot from before the commit. Nodes 1 and 3 elected a leader, and the commit was lost. No real
-virtual machine was restored.
+virtual machine was restored. A real node whose monotonic clock lost 9 s during a pause, by `libfaketime`, restarted and recovered.
 
 **Cause.** Only a start makes a process untrusted, and this one never started.
 

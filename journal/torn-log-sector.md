@@ -14,3 +14,7 @@ The correction of a flipped bit still writes in place. A power loss during that 
 
 **Cost.** The kernel already wrote whole pages, so the disk gets no more bytes. But a small batch now takes 4 KiB of the 256 MiB that are retained for
 lagging followers, which is at most 65,536 batches. Under a light load, a returning node needs a snapshot sooner. A start after a power loss copies up to one segment.
+
+The scripted simulations use segments of 64 KiB, and a sector that is smaller by the same factor, so their timing is unchanged. With sectors of 512 bytes
+in those segments, 7 of 40 failovers from a stalling leader took over 200 ms, and with 4 KiB in 1 MiB one did, against none before. The cause was not traced.
+The random simulations use sectors of 64 to 256 bytes.

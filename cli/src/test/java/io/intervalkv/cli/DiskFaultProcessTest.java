@@ -124,8 +124,8 @@ class DiskFaultProcessTest {
                   .orElseThrow();
         }
         byte[] bytes = Files.readAllBytes(file);
-        // The log would correct a single bit.
-        bytes[60] ^= 3;
+        // The log would correct a single bit. Its first batch starts at offset 4096.
+        bytes[prefix.equals("segment-") ? 4096 + 28 : 60] ^= 3;
         Files.write(file, bytes);
 
         faultyNode.start();

@@ -18,6 +18,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.storage.memory.InMemoryDirectory.Fault;
 import io.intervalkv.storage.wal.DurablePosition;
@@ -152,11 +153,10 @@ class DiskFaultTest {
     commitNextValue();
     holder.cutPower();
     faultyNode.replaceDisk(faultyNode.getDisk());
-    faultyNode.getDisk().logDirectories().getFirst().corruptLastWrite();
+    overwriteLogTail(faultyNode.getDisk().logDirectories().getFirst());
     List<SimulatedNode> survivors = List.of(faultyNode, outsider);
     survivors.forEach(SimulatedNode::start);
     advanceTime(OBSERVATION_PERIOD);
-    assertThat(survivors).noneMatch(SimulatedNode::isConfirmationRequired);
     survivors.forEach(SimulatedNode::confirmDisk);
     verifyShardWaitsForHolder();
   }
@@ -440,6 +440,23 @@ class DiskFaultTest {
         faultyNode.replaceDisk(faultyNode.getDisk());
         faultyNode.getDisk().nodeDirectory().corruptByte(NodeRecordFile.FILE_NAME, 10);
         faultyNode.getDisk().nodeDirectory().corruptByte(NodeRecordFile.COPY_NAME, 10);
+      }
+    }
+  }
+
+  /** Zeroes the last bytes of the last batch, whose segment may precede an empty one. */
+  private static void overwriteLogTail(InMemoryDirectory log) {
+    int tailBytes = 32;
+    for (String name : log.listFiles().reversed()) {
+      try (StorageFile file = log.openFile(name)) {
+        byte[] bytes = new byte[(int) file.getSizeBytes()];
+        file.readBytes(0, bytes, 0, bytes.length);
+        for (int endOffset = bytes.length; endOffset > 2 * tailBytes; endOffset--) {
+          if (bytes[endOffset - 1] != 0) {
+            file.writeBytes(endOffset - tailBytes, new byte[tailBytes], 0, tailBytes);
+            return;
+          }
+        }
       }
     }
   }

@@ -69,7 +69,18 @@ class PeerFrameTest {
                     8))));
     AppliedPosition position =
         new AppliedPosition(new LogPosition(9, 4), new Membership(List.of(256, 512), List.of(768)));
-    frames.add(new PeerFrame.Ping(1, 2, 3, 4, 5, 6, 7, true, new NodeHealth(8, 9, 10, 11, true), new PeerFrame.PingCounts(12, 13, 14)));
+    frames.add(
+        new PeerFrame.Ping(
+            1,
+            2,
+            3,
+            4,
+            5,
+            6,
+            7,
+            true,
+            new NodeHealth(8, 9, 10, 11, true),
+            new PeerFrame.PingCounts(12, 13, 14)));
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
     frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
     frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));

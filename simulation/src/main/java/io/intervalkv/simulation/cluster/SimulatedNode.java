@@ -190,7 +190,8 @@ public final class SimulatedNode {
     trace.recordEvent("node.start", machine);
     machine.setPowered(true);
     disk = disk.addLoops(config.loopCount(), random);
-    SimulatedProcess process = nextProcessRandom == null
+    SimulatedProcess process =
+        nextProcessRandom == null
             ? new SimulatedProcess(machine, disk.engines().size())
             : new SimulatedProcess(machine, disk.engines().size(), nextProcessRandom::split);
     isRestoreExpected = nextProcessRandom != null;

@@ -29,7 +29,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private int deferredInputCount;
   private @Nullable PacedWrites pacedWrites;
 
-  SimulatedEventLoop(SimulatedProcess process, int loopIndex, long originNanos, RandomGenerator programRandom) {
+  SimulatedEventLoop(
+      SimulatedProcess process, int loopIndex, long originNanos, RandomGenerator programRandom) {
     this.process = process;
     this.scheduler = process.getMachine().getScheduler();
     this.loopIndex = loopIndex;

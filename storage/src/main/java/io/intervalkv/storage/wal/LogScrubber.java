@@ -41,9 +41,9 @@ public final class LogScrubber {
   }
 
   /**
-   * Checks that the manifest and the spare segment are intact, and that no segment file was deleted.
-   * After a crash, recovery could not tell that a damaged spare held no batch. Call it periodically,
-   * one call at a time.
+   * Checks that the manifest and the spare segment are intact, and that no segment file was
+   * deleted. After a crash, recovery could not tell that a damaged spare held no batch. Call it
+   * periodically, one call at a time.
    */
   public void checkFileNames(Runnable callback) {
     List<Segment> segments = new ArrayList<>(chain.listSegments());

@@ -168,7 +168,8 @@ final class SegmentFiles {
       if (shouldZeroFill) {
         zeroFill(file);
       }
-      segment = new Segment(number, salt, sectorBytes, directory.describeFile(name), file, null, true);
+      segment =
+          new Segment(number, salt, sectorBytes, directory.describeFile(name), file, null, true);
     } catch (RuntimeException exception) {
       file.close();
       throw exception;
@@ -190,7 +191,8 @@ final class SegmentFiles {
     }
     StorageFile file = directory.openFile(formatName(number));
     try {
-      Segment segment = SegmentFormat.readSegment(number, describeSegment(number), file, sectorBytes);
+      Segment segment =
+          SegmentFormat.readSegment(number, describeSegment(number), file, sectorBytes);
       openSegments.put(number, segment);
       return segment;
     } catch (RuntimeException exception) {

@@ -40,7 +40,8 @@ final class SegmentFormat {
   static void writeHeader(StorageFile file, long number, long salt, int sectorBytes) {
     byte[] sector =
         Arrays.copyOf(
-            FORMAT.encodeEnvelope(new Header(number, salt, sectorBytes)), Math.max(sectorBytes, Segment.HEADER_BYTES));
+            FORMAT.encodeEnvelope(new Header(number, salt, sectorBytes)),
+            Math.max(sectorBytes, Segment.HEADER_BYTES));
     file.writeBytes(0, sector, 0, sector.length);
   }
 
@@ -95,6 +96,9 @@ final class SegmentFormat {
     long salt = BatchFormat.readSalt(reader, Segment.HEADER_BYTES);
     return BatchFormat.readBatch(reader, salt, Segment.HEADER_BYTES) != null
         ? new Header(number, salt, BatchFormat.ALIGNMENT_BYTES)
-        : new Header(number, BatchFormat.readSalt(reader, Math.max(sectorBytes, Segment.HEADER_BYTES)), sectorBytes);
+        : new Header(
+            number,
+            BatchFormat.readSalt(reader, Math.max(sectorBytes, Segment.HEADER_BYTES)),
+            sectorBytes);
   }
 }

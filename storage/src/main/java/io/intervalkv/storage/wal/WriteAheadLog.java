@@ -69,7 +69,13 @@ public final class WriteAheadLog implements AutoCloseable {
     SegmentFiles files = new SegmentFiles(directory, settings, new SplittableRandom(saltSeed));
     try {
       return new WriteAheadLog(
-          files, new EndRecordFile(directory), settings, host, loop, syncExecutor, backgroundExecutor);
+          files,
+          new EndRecordFile(directory),
+          settings,
+          host,
+          loop,
+          syncExecutor,
+          backgroundExecutor);
     } catch (RuntimeException exception) {
       files.closeSegments();
       throw exception;

@@ -420,7 +420,8 @@ class LogDamageTest {
     try (StorageFile file = directory.openFile(name)) {
       SegmentReader reader = new SegmentReader(file, file.getSizeBytes());
       BatchFormat.Batch batch =
-          BatchFormat.readBatch(reader, BatchFormat.readSalt(reader, SETTINGS.sectorBytes()), offset);
+          BatchFormat.readBatch(
+              reader, BatchFormat.readSalt(reader, SETTINGS.sectorBytes()), offset);
       return batch == null ? 0 : batch.sizeBytes();
     }
   }

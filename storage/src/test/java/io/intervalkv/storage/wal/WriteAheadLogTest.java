@@ -276,7 +276,9 @@ class WriteAheadLogTest {
     assertThat(reopenedLog.getCheckState()).containsExactly(7);
     assertThat(reopenedLog.getWitnessedPosition(5).getPosition())
         .isEqualTo(new DurablePosition(1, 9));
-    assertThat(directory.listFiles()).filteredOn(name -> !name.equals(EndRecordFile.NAME)).hasSizeLessThanOrEqualTo(6);
+    assertThat(directory.listFiles())
+        .filteredOn(name -> !name.equals(EndRecordFile.NAME))
+        .hasSizeLessThanOrEqualTo(6);
 
     assertThatThrownBy(() -> openLog(directory, new LogPosition(5, 1)))
         .isInstanceOf(CorruptStorageException.class)
