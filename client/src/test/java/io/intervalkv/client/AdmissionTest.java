@@ -132,6 +132,19 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void backsOffAfterARefusedReservation() {
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    Transaction transaction = database.beginTransaction();
+    transaction.put(KEY_2, new byte[300 << 10]);
+    CompletableFuture<CommitResult> commit = transaction.commitAsync();
+
+    loop.advanceMillis(1000);
+
+    assertThat(commit).isNotDone();
+    assertThat(cluster.getCalls(Request.Reserve.class)).hasSizeBetween(5, 15);
+  }
+
+  @Test
   void reservesLargeCommitLongAfterADeferredRead() {
     Transaction transaction =
         database.beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)));

@@ -57,6 +57,7 @@ class CommitTest extends ScriptedSessionFixture {
         cluster.map.findShard(transaction.getId().attemptId().homePosition()).shardId();
     transaction.put(homeShardId == 1 ? KEY_2 : KEY_1, VALUE);
     var result = transaction.commitAsync();
+    answerRead(homeShardId, createRead(1, 1));
     answerState(Prepare.class, 3 - homeShardId, createVote(5));
     assertThat(answerState(Prepare.class, homeShardId, createVote(6)).accesses()).isEmpty();
     assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(6));

@@ -123,6 +123,19 @@ class FailureIsolationTest extends ScriptedSessionFixture {
     assertThat(getResult(read)).contains(new byte[] {20});
   }
 
+  @Test
+  void endsAReadByItsOwnTimeoutAlthoughALaterOneJoinsIt() {
+    Transaction transaction = database.beginTransaction();
+    var firstRead = transaction.getAsync(KEY_1);
+    loop.advanceMillis(9000);
+    var secondRead = transaction.getAsync(KEY_2);
+    answerRead(1, ABSENT);
+
+    loop.advanceMillis(1100);
+
+    assertThat(List.of(firstRead, secondRead)).allMatch(CompletableFuture::isDone);
+  }
+
   private void assertSessionReads() {
     var read = database.beginTransaction().getAsync(KEY_1);
     answerRead(1, ABSENT);

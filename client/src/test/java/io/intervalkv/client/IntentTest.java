@@ -221,6 +221,33 @@ class IntentTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void claimsBlindWritesWithoutReadingThemAfterTwoConflicts() {
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(KEY_1, VALUE);
+              transaction.delete(OTHER_KEY_1);
+              return CompletableFuture.completedFuture(true);
+            });
+    for (int index = 0; index < 2; index++) {
+      answerState(
+          Request.Prepare.class,
+          1,
+          new ParticipantState.Aborted(AbortReason.WRITE_CONFLICT, KEY_1));
+      loop.advanceMillis(2);
+    }
+
+    Read read = answerRead(1);
+
+    assertThat(read.keys()).containsExactlyInAnyOrder(KEY_1, OTHER_KEY_1);
+    IntentClaim claim = Objects.requireNonNull(read.claim());
+    assertThat(claim.readMode()).isEqualTo(IntentClaim.ReadMode.NEVER);
+    assertThat(claim.getType(1, 2)).isEqualTo(IntentClaim.Type.EXCLUSIVE);
+    answerState(Request.Prepare.class, 1, createVote(5));
+    assertThat(getResult(result)).isTrue();
+  }
+
+  @Test
   void renewsIntentsOnlyAfterProgress() {
     List<Transaction> attempts = new ArrayList<>();
     var result =

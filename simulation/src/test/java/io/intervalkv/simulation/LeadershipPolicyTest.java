@@ -140,6 +140,7 @@ class LeadershipPolicyTest {
     "ISOLATION, 150",
     "NO_INBOUND, 150",
     "SLOW_DISK, 150",
+    "LINK_DELAY_25_MS, 250",
     "LINK_DELAY_100_MS, 250",
     "SLOW_CPU, 250"
   })

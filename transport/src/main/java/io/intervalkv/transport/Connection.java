@@ -32,7 +32,8 @@ public interface Connection {
 
   /**
    * Like {@link #close}, with the arguments for the other side's {@link
-   * ConnectionListener#handleClose}.
+   * ConnectionListener#handleClose}. If the connecting side refuses, later connections get a new
+   * socket, also behind a proxy, because this one may lead to a replaced machine.
    */
   default void closeWithReason(String reason, boolean isRefused) {
     close();

@@ -380,7 +380,8 @@ final class Attempt implements Transaction {
     if (result == null) {
       RandomGenerator random = session.getLoop().getRandom();
       Key firstKey = accesses.getFirstKey();
-      int homePosition = firstKey == null ? random.nextInt() : firstKey.getHashPosition();
+      int homePosition =
+          firstKey == null ? session.selectHomePosition() : firstKey.getHashPosition();
       result =
           new TransactionId(
               session.getClusterId(),

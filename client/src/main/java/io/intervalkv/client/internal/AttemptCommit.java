@@ -33,6 +33,10 @@ final class AttemptCommit {
 
   /** May call {@code resultHandler} before it returns. */
   void commitAccesses() {
+    BlindWriteClaims.claimKeys(attempt, deadlineNanos, this::checkAdds);
+  }
+
+  private void checkAdds() {
     List<KeyEntry> counters = accesses.findUncheckedAdds(attempt.context.getCounterKeyToRead());
     if (counters.isEmpty()) {
       sendPrepares();

@@ -16,9 +16,11 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -77,31 +79,69 @@ final class CommitCoordinator {
       int priority) {
     ShardTable<Participant> participants = groupAccesses(accesses, scans);
     shardIds = participants.copyShardIds();
+    int sizeBytes = accesses.getSizeBytes();
+    Runnable send =
+        () -> {
+          intents.releaseNonParticipants(shardIds);
+          startNanos = session.getLoop().getMonotonicNanos();
+          function = new DecisionFunction(shardIds.length);
+          for (Participant participant : participants.getValues()) {
+            participant.sendRequest(
+                new Request.Prepare(
+                    id.attemptId(),
+                    DecisionFunction.VERSION,
+                    shardIds,
+                    sessionVersion,
+                    startMicros,
+                    attemptNumber,
+                    sizeBytes,
+                    participant.accesses,
+                    participant.scans,
+                    intents.getOwnerId(),
+                    tag),
+                priority);
+          }
+        };
+    probeParticipants(participants.getValues().iterator(), send);
+  }
+
+  /** Runs {@code send} once each doubtful participant has answered, or else aborts. */
+  private void probeParticipants(Iterator<Participant> participants, Runnable send) {
     CommitResult refusal = findRefusal();
     if (refusal != null) {
       completeCommit(refusal);
       return;
     }
-    intents.releaseNonParticipants(shardIds);
-    startNanos = session.getLoop().getMonotonicNanos();
-    function = new DecisionFunction(shardIds.length);
-    int sizeBytes = accesses.getSizeBytes();
-    for (Participant participant : participants.getValues()) {
-      participant.sendRequest(
-          new Request.Prepare(
-              id.attemptId(),
-              DecisionFunction.VERSION,
-              shardIds,
-              sessionVersion,
-              startMicros,
-              attemptNumber,
-              sizeBytes,
-              participant.accesses,
-              participant.scans,
-              intents.getOwnerId(),
-              tag),
-          priority);
+    while (shardIds.length > 1 && participants.hasNext()) {
+      Participant participant = participants.next();
+      if (participant.needsProbe()) {
+        session
+            .getRouter()
+            .probeShard(
+                participant.shardId,
+                deadlineNanos,
+                new ShardRequester.ReplyHandler() {
+                  @Override
+                  public void handleReply(Reply reply) {
+                    probeParticipants(participants, send);
+                  }
+
+                  @Override
+                  public void handleTimeout(String lastError) {
+                    completeCommit(
+                        Objects.requireNonNullElse(
+                            findRefusal(), createUnavailableResult(participant.shardId)));
+                  }
+                });
+        return;
+      }
     }
+    send.run();
+  }
+
+  private static CommitResult createUnavailableResult(int shardId) {
+    return new CommitResult.Aborted(
+        AbortReason.SHARD_UNAVAILABLE, null, "shard " + shardId + " has no reachable leader");
   }
 
   private ShardTable<Participant> groupAccesses(AccessSet accesses, List<ScanCall> scans) {
@@ -141,8 +181,7 @@ final class CommitCoordinator {
     }
     for (int shardId : shardIds) {
       if (session.getRouter().isShardUnavailable(shardId)) {
-        return new CommitResult.Aborted(
-            AbortReason.SHARD_UNAVAILABLE, null, "shard " + shardId + " has no reachable leader");
+        return createUnavailableResult(shardId);
       }
     }
     return null;
@@ -213,6 +252,16 @@ final class CommitCoordinator {
 
     Participant(int shardId) {
       this.shardId = shardId;
+    }
+
+    /**
+     * Returns whether the shard may still be in a known outage, or takes part only because the id
+     * was created before the first access. Its outage must not hold the keys of the other shards.
+     */
+    boolean needsProbe() {
+      ShardRouter router = session.getRouter();
+      return router.wasShardUnavailable(shardId)
+          || (accesses.isEmpty() && scans.isEmpty() && !router.hasRecentReply(shardId));
     }
 
     void sendRequest(Request request, int priority) {

@@ -16,10 +16,11 @@ import java.util.TreeMap;
  * Confined to the session's loop.
  */
 final class CommitReservation {
-  private static final int MIN_PREPARE_BYTES = FlowControlSettings.DEFAULT.minLargeBytes();
+  private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
+  private static final int MIN_PREPARE_BYTES = SETTINGS.minLargeBytes();
 
   /** A smaller attempt saves the round trip, unless a node has reported a backlog. */
-  private static final int MIN_ATTEMPT_BYTES = FlowControlSettings.DEFAULT.minReservedBytes();
+  private static final int MIN_ATTEMPT_BYTES = SETTINGS.minReservedBytes();
 
   private final Attempt attempt;
   private final Session session;
@@ -53,7 +54,9 @@ final class CommitReservation {
     } else {
       var reservation =
           new CommitReservation(attempt, admission, bytesByShardId, deadlineNanos, commit);
-      bytesByShardId.forEach(reservation::sendRequest);
+      bytesByShardId.forEach(
+          (shardId, sizeBytes) ->
+              reservation.sendRequest(shardId, sizeBytes, SETTINGS.minBackoffNanos()));
     }
   }
 
@@ -85,7 +88,9 @@ final class CommitReservation {
     return isNeeded ? bytesByShardId : Map.of();
   }
 
-  private void sendRequest(int shardId, int sizeBytes) {
+  /** After a refusal, the next request follows this one by about {@code backoffNanos} or more. */
+  private void sendRequest(int shardId, int sizeBytes, long backoffNanos) {
+    long sendNanos = session.getLoop().getMonotonicNanos();
     session
         .getRouter()
         .sendRequest(
@@ -100,7 +105,7 @@ final class CommitReservation {
                   return;
                 }
                 if (Replies.hasErrorCode(reply, ErrorCode.NOT_ADMITTED)) {
-                  repeatRequest(shardId, sizeBytes);
+                  repeatRequest(shardId, sizeBytes, sendNanos, backoffNanos);
                 } else if (--missingCount == 0) {
                   commit.run(); // Also after another failure, which the prepare then reports.
                 }
@@ -116,13 +121,23 @@ final class CommitReservation {
             });
   }
 
-  private void repeatRequest(int shardId, int sizeBytes) {
+  private void repeatRequest(int shardId, int sizeBytes, long sendNanos, long backoffNanos) {
     session.getLoad().recordDeferral(session.getLoop().getMonotonicNanos());
     if (session.getLoad().isShedding()) {
       failAttempt(admission.createRefusal());
-    } else {
-      sendRequest(shardId, sizeBytes);
+      return;
     }
+    long dueNanos =
+        sendNanos + session.getLoop().getRandom().nextLong(backoffNanos / 2, backoffNanos);
+    session.schedule(
+        session.getRemainingNanos(Math.min(dueNanos, refusalNanos)),
+        () -> {
+          if (session.isClosed()) {
+            failAttempt(session.createClosedException());
+          } else if (missingCount > 0) {
+            sendRequest(shardId, sizeBytes, Math.min(2 * backoffNanos, SETTINGS.maxBackoffNanos()));
+          }
+        });
   }
 
   private void failAttempt(RuntimeException failure) {
@@ -130,7 +145,7 @@ final class CommitReservation {
       return;
     }
     missingCount = 0;
-    bytesByShardId.keySet().forEach(shardId -> sendRequest(shardId, 0));
+    bytesByShardId.keySet().forEach(shardId -> sendRequest(shardId, 0, 0));
     attempt.reader.failReader(failure);
     commit.run();
   }

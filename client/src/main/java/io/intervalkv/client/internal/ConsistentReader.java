@@ -121,9 +121,17 @@ final class ConsistentReader {
       call.result.completeExceptionally(failure);
       return false;
     }
-    scope.deadlineNanos = Math.min(deadlineNanos, expiryNanos);
+    call.deadlineNanos = Math.min(deadlineNanos, expiryNanos);
     pendingCalls.add(call);
+    updateDeadline();
     return true;
+  }
+
+  /** The requests serve all pending calls, so they must end by the deadline of the oldest one. */
+  private void updateDeadline() {
+    if (!pendingCalls.isEmpty()) {
+      scope.deadlineNanos = pendingCalls.element().deadlineNanos;
+    }
   }
 
   /** Fails the pending calls, and removes what they have read from the view. */
@@ -177,7 +185,9 @@ final class ConsistentReader {
       if (minValidThrough < readVersion) {
         rereadLaggingData();
       } else if (minValidThrough == Long.MAX_VALUE || tryAcknowledgeView()) {
-        pendingCalls.remove().completeCall(readVersion, this::forgetUnusedReads);
+        PendingCall<?> call = pendingCalls.remove();
+        updateDeadline();
+        call.completeCall(readVersion, this::forgetUnusedReads);
       } else {
         return;
       }

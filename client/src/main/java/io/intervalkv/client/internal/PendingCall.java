@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /** A read or scan of an attempt that waits until its data is part of the consistent view. */
 abstract class PendingCall<T> {
   final CompletableFuture<T> result = new CompletableFuture<>();
+  long deadlineNanos;
 
   /**
    * Builds the result, and marks the data that it depends on as observed.

@@ -1,14 +1,19 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A token bucket that bounds the failing retries of a session to a fraction of its transactions, so
- * that they cannot multiply an overload. A retry without a token waits, and the oldest transaction
- * gets the next one. Confined to the event loop.
+ * that they cannot multiply an overload. A retry without a token waits. The causes of the aborts
+ * take turns, so that one held key or unavailable shard cannot starve the others; for each cause,
+ * the oldest transaction goes first. Confined to the event loop.
  */
 final class RetryBudget {
   private static final double CAPACITY = 100;
@@ -18,11 +23,15 @@ final class RetryBudget {
 
   private final Session session;
 
-  /** At most one per running transaction, and none beyond its deadline. */
-  private final TreeSet<Waiter> waiters =
-      new TreeSet<>(
-          Comparator.<Waiter>comparingLong(waiter -> waiter.startMicros)
-              .thenComparingLong(waiter -> waiter.sequenceNumber));
+  private static final Comparator<Waiter> WAITER_ORDER =
+      Comparator.<Waiter>comparingLong(waiter -> waiter.startMicros)
+          .thenComparingLong(waiter -> waiter.sequenceNumber);
+
+  /**
+   * In the order of their next turn, and never empty. A running transaction has at most one waiter,
+   * and none beyond its deadline.
+   */
+  private final Map<Object, TreeSet<Waiter>> waitersByCause = new LinkedHashMap<>();
 
   private double tokenCount = CAPACITY;
   private long refillNanos;
@@ -44,17 +53,25 @@ final class RetryBudget {
   }
 
   /** Runs {@code retry} once it has a token, or {@code timeoutHandler} at the deadline or close. */
-  void acquireToken(AttemptContext context, Runnable retry, Runnable timeoutHandler) {
-    if (waiters.isEmpty() && tryTakeToken()) {
+  void acquireToken(
+      AttemptContext context,
+      CommitResult.Aborted aborted,
+      Runnable retry,
+      Runnable timeoutHandler) {
+    if (waitersByCause.isEmpty() && tryTakeToken()) {
       retry.run();
       return;
     }
-    waiters.add(new Waiter(context, retry, timeoutHandler));
+    // The detail of an abort without a key names its shard, if it has one.
+    Object cause = Objects.requireNonNullElse(aborted.key(), aborted.detail());
+    waitersByCause
+        .computeIfAbsent(cause, ignored -> new TreeSet<>(WAITER_ORDER))
+        .add(new Waiter(context, cause, retry, timeoutHandler));
     schedulePoll();
   }
 
   private void schedulePoll() {
-    if (!isPollScheduled && !waiters.isEmpty() && !session.isClosed()) {
+    if (!isPollScheduled && !waitersByCause.isEmpty() && !session.isClosed()) {
       isPollScheduled = true;
       session.schedule(POLL_INTERVAL_NANOS, this::serveWaiters);
     }
@@ -62,13 +79,25 @@ final class RetryBudget {
 
   private void serveWaiters() {
     isPollScheduled = false;
-    while (!waiters.isEmpty() && tryTakeToken()) {
-      Waiter waiter = waiters.first();
-      waiters.remove(waiter);
+    while (!waitersByCause.isEmpty() && tryTakeToken()) {
+      Waiter waiter = waitersByCause.values().iterator().next().first();
+      removeWaiter(waiter);
+      TreeSet<Waiter> remainingWaiters = waitersByCause.remove(waiter.cause);
+      if (remainingWaiters != null) {
+        waitersByCause.put(waiter.cause, remainingWaiters);
+      }
       waiter.timer.cancel();
       waiter.retry.run();
     }
     schedulePoll();
+  }
+
+  private void removeWaiter(Waiter waiter) {
+    TreeSet<Waiter> waiters = Objects.requireNonNull(waitersByCause.get(waiter.cause));
+    waiters.remove(waiter);
+    if (waiters.isEmpty()) {
+      waitersByCause.remove(waiter.cause);
+    }
   }
 
   private boolean tryTakeToken() {
@@ -89,17 +118,19 @@ final class RetryBudget {
   private final class Waiter {
     final long startMicros;
     final long sequenceNumber = nextSequenceNumber++;
+    final Object cause;
     final Runnable retry;
     final EventLoop.Timer timer;
 
-    Waiter(AttemptContext context, Runnable retry, Runnable timeoutHandler) {
+    Waiter(AttemptContext context, Object cause, Runnable retry, Runnable timeoutHandler) {
+      this.cause = cause;
       this.startMicros = context.getStartMicros();
       this.retry = retry;
       this.timer =
           session.schedule(
               session.getRemainingNanos(context.getDeadlineNanos()),
               () -> {
-                waiters.remove(this);
+                removeWaiter(this);
                 timeoutHandler.run();
               });
     }

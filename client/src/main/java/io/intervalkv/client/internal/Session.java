@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one session share, and the access to their event loop. */
 final class Session {
+  private static final int MAX_HOME_DRAW_COUNT = 64;
+
   private final EventLoop loop;
   private final LoopAccess access;
   private final ShardRouter router;
@@ -205,6 +207,19 @@ final class Session {
 
   int findShardId(int hashPosition) {
     return router.getClusterMap().findShard(hashPosition).shardId();
+  }
+
+  /** Returns a random hash position, if possible in a shard without a known outage. */
+  int selectHomePosition() {
+    int position = loop.getRandom().nextInt();
+    for (int count = 1; count < MAX_HOME_DRAW_COUNT && hasOutage(findShardId(position)); count++) {
+      position = loop.getRandom().nextInt();
+    }
+    return position;
+  }
+
+  private boolean hasOutage(int shardId) {
+    return router.wasShardUnavailable(shardId) || router.isShardUnavailable(shardId);
   }
 
   /** Returns the deadline of a call that starts now, and has no {@link TransactionOptions}. */

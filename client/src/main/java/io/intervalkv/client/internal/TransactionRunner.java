@@ -269,6 +269,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         () ->
             budget.acquireToken(
                 context,
+                aborted,
                 () -> session.submitOperation(result, retry),
                 () -> failWithAbort(aborted)));
   }

@@ -193,7 +193,10 @@ final class NettyConnection
       }
       BinaryReader frame = input.pollFrame(Limits.MAX_FRAME_BYTES);
       if (frame == null) {
-        if (isServingRequests && input.getPayloadBytes() >= FrameDecoder.LARGE_FRAME_BYTES) {
+        // A backlogged connection gets no credit, so its grant would only block the others.
+        if (isServingRequests
+            && input.getPayloadBytes() >= FrameDecoder.LARGE_FRAME_BYTES
+            && (hasLargeFrame || !isBacklogged())) {
           hasLargeFrame = true;
           loop.largeFrameBudget.addPart(this, input.getPayloadBytes());
         }
@@ -392,7 +395,7 @@ final class NettyConnection
       appendQueuedBytes();
       output.appendChunk(ChunkFormat.Type.CLOSE, connectionId, reason);
       if (socket instanceof OpenedSocket opened) {
-        opened.recordLocalClose();
+        opened.recordLocalClose(reason.isRefused());
       }
       releaseResources();
       source.recordChunk(/* isUrgentChunk= */ true);

@@ -71,9 +71,9 @@ final class OpenedSocket extends MultiplexedSocket {
   }
 
   /** Reports that the user of a connection has closed it. */
-  synchronized void recordLocalClose() {
+  synchronized void recordLocalClose(boolean isRefused) {
     // A node also closes a peer connection that works, if it leads to a replaced process.
-    isRetired |= handshake.purpose() != Handshake.Purpose.REQUESTS;
+    isRetired |= isRefused || handshake.purpose() != Handshake.Purpose.REQUESTS;
     if (loop.getMonotonicNanos() - getLastInputNanos() > MIN_SILENCE_NANOS) {
       isSuspected = true;
     }

@@ -94,7 +94,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     earlyFrames.clear();
     session.closeWithReason(reason, isRefused);
     if (node != null) {
-      node.close();
+      node.closeWithReason(reason, isRefused);
     }
   }
 

@@ -49,7 +49,7 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     isActive = true;
     router.sendRequest(
         shardId,
-        new Request.Read(0, Request.Read.LATEST, List.of(findKeyInShard())),
+        createRequest(router.getClusterMap().getShard(shardId).range()),
         loop.getMonotonicNanos() + TIMEOUT_NANOS,
         this);
   }
@@ -70,8 +70,11 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     }
   }
 
-  private Key findKeyInShard() {
-    HashRange range = router.getClusterMap().getShard(shardId).range();
+  static Request createRequest(HashRange range) {
+    return new Request.Read(0, Request.Read.LATEST, List.of(findKeyInRange(range)));
+  }
+
+  private static Key findKeyInRange(HashRange range) {
     for (long candidate = 0; ; candidate++) {
       Key key = Key.of(Long.toString(candidate));
       if (range.contains(key.getHashPosition())) {

@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.protocol.runtime.IntrusiveList;
@@ -45,6 +46,9 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   long earliestSendNanos;
 
   long overloadBackoffNanos;
+
+  /** The last {@code WAIT_EXPIRED}, which the replies to other requests do not outdate. */
+  Reply.@Nullable Failure expiredWait;
 
   private @Nullable Copy firstCopy;
 

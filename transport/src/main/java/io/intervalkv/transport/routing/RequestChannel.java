@@ -175,8 +175,9 @@ final class RequestChannel {
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);
-      if (contradiction.recordReply(reply.reply())) {
-        close();
+      if (contradiction.recordReply(reply.reply()) && connection != null) {
+        connection.closeWithReason("other replicas name this endpoint as their leader", true);
+        discardConnection();
         listener.handleClose(RequestChannel.this);
       }
     }

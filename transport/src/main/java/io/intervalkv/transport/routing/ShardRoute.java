@@ -60,6 +60,9 @@ final class ShardRoute {
 
   private long lastSearchNanos;
 
+  /** Whether the shard was unavailable when its last request expired. */
+  private boolean wasUnavailable;
+
   /** Whether the {@link SweepTimer} lists this route. */
   boolean isActive;
 
@@ -101,6 +104,14 @@ final class ShardRoute {
 
   long getSilenceNanos(long nowNanos) {
     return silenceStartNanos == 0 ? 0 : nowNanos - silenceStartNanos;
+  }
+
+  boolean wasUnavailable() {
+    return wasUnavailable;
+  }
+
+  boolean hasReplySince(long startNanos) {
+    return lastReplyNanos != 0 && lastReplyNanos >= startNanos;
   }
 
   /** Returns how long the pending requests may take on a healthy leader. */
@@ -201,7 +212,10 @@ final class ShardRoute {
       return;
     }
     request.removeCopy(source);
-    lastFailure = failure;
+    // A follower's answer to a search does not explain why the leader has not replied.
+    if (leader == null || source == leader) {
+      lastFailure = failure;
+    }
     if (source == leader) {
       leader = null;
     } else if (leader != null
@@ -241,6 +255,7 @@ final class ShardRoute {
     }
     request.removeCopy(source);
     if (source == leader && failure.code() == ErrorCode.WAIT_EXPIRED) {
+      request.expiredWait = failure;
       nextScanNanos = nowNanos;
     } else if (source == leader) {
       // The silence continues: a former leader that stays overloaded must not end the search.
@@ -289,7 +304,8 @@ final class ShardRoute {
   }
 
   /** Ends the silence of a shard without requests, about which nothing more will be learned. */
-  void resetSilence() {
+  void resetSilence(boolean isUnavailable) {
+    wasUnavailable |= isUnavailable;
     silenceStartNanos = 0;
   }
 
@@ -310,11 +326,12 @@ final class ShardRoute {
     return null;
   }
 
-  /** Describes why requests are not being answered. */
-  String describeErrors() {
+  /** Describes why {@code request} is not being answered. */
+  String describeErrors(PendingRequest request) {
     List<String> errors = new ArrayList<>();
-    if (lastFailure != null) {
-      errors.add("the last reply was " + lastFailure.code() + " (" + lastFailure.message() + ")");
+    Reply.Failure failure = lastFailure == null ? request.expiredWait : lastFailure;
+    if (failure != null) {
+      errors.add("the last reply was " + failure.code() + " (" + failure.message() + ")");
     }
     for (RequestChannel replica : replicas) {
       if (replica.getLastError() != null) {
@@ -328,6 +345,7 @@ final class ShardRoute {
 
   private void recordReply(long nowNanos) {
     lastReplyNanos = nowNanos;
+    wasUnavailable = false;
     silenceStartNanos = requests.isEmpty() ? 0 : nowNanos;
     canFollowHint = true;
     lastFailure = null;

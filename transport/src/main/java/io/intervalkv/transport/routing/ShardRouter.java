@@ -164,8 +164,7 @@ public final class ShardRouter implements ShardRequester {
    */
   public boolean isShardUnavailable(int shardId) {
     ShardRoute route = getRoute(shardId);
-    if (route.getSilenceNanos(loop.getMonotonicNanos())
-        <= UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos()) {
+    if (!isUnavailable(route)) {
       return false;
     }
     AvailabilityProbe probe = probesByShardId.get(shardId);
@@ -173,6 +172,31 @@ public final class ShardRouter implements ShardRequester {
       probe.recordUse();
     }
     return true;
+  }
+
+  private boolean isUnavailable(ShardRoute route) {
+    return route.getSilenceNanos(loop.getMonotonicNanos())
+        > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
+  }
+
+  /** Returns whether the shard was unavailable when the router last had a request for it. */
+  public boolean wasShardUnavailable(int shardId) {
+    return getRoute(shardId).wasUnavailable();
+  }
+
+  /** Returns whether the shard has answered so recently that it cannot count as unavailable. */
+  public boolean hasRecentReply(int shardId) {
+    return getRoute(shardId).hasReplySince(loop.getMonotonicNanos() - UNAVAILABLE_DELAY_NANOS);
+  }
+
+  /** Sends a request that only a leader answers, and that times out if the shard is unavailable. */
+  public void probeShard(int shardId, long deadlineNanos, ReplyHandler handler) {
+    long timeoutNanos = UNAVAILABLE_DELAY_NANOS + getRoute(shardId).getExpectedDelayNanos();
+    sendRequest(
+        shardId,
+        AvailabilityProbe.createRequest(map.getShard(shardId).range()),
+        Math.min(deadlineNanos, loop.getMonotonicNanos() + timeoutNanos),
+        handler);
   }
 
   /** Returns the smoothed time from a request to its reply, without waits for intents. */
@@ -320,11 +344,11 @@ public final class ShardRouter implements ShardRequester {
     }
     expiredRequests.forEach(requests::removeRequest);
     for (PendingRequest request : expiredRequests) {
-      request.handler.handleTimeout(request.route.describeErrors());
+      request.handler.handleTimeout(request.route.describeErrors(request));
     }
     for (PendingRequest request : expiredRequests) {
       if (!request.route.hasRequests()) {
-        request.route.resetSilence();
+        request.route.resetSilence(isUnavailable(request.route));
       }
     }
     sweepTimer.scheduleSweeps(loop.getMonotonicNanos());

@@ -156,6 +156,45 @@ class MultiplexingTest {
   }
 
   @Test
+  void grantsNoLargeFrameToABackloggedConnection() throws Exception {
+    List<Client> backloggedClients = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      Client client = new Client(Handshake.Purpose.REQUESTS, 0, 1);
+      client.sendFrame(new byte[] {BACKLOG_MARKER});
+      client.frames.take();
+      client.sendFrame(new byte[12 << 20]);
+      backloggedClients.add(client);
+    }
+    Client healthy = new Client(Handshake.Purpose.REQUESTS, 0, 1);
+    for (int index = 0; index < 2; index++) {
+      healthy.sendFrame(new byte[1 << 20]);
+      assertThat(healthy.frames.take().length).isEqualTo(1 << 20);
+    }
+
+    isBacklogDrained = true;
+
+    for (Client client : backloggedClients) {
+      assertThat(client.frames.take().length).as("no connection was closed").isEqualTo(12 << 20);
+    }
+  }
+
+  @Test
+  void replacesAResponsiveSocketAfterItsUserHasRefusedAConnection() throws Exception {
+    Client refusing = new Client(Handshake.Purpose.REQUESTS, 0, 0);
+    Client remaining = new Client(Handshake.Purpose.REQUESTS, 0, 1);
+    long firstSessionId = sessionIds.take();
+    assertThat(sessionIds.take()).isEqualTo(firstSessionId);
+
+    refusing.loop.execute(() -> refusing.connection.closeWithReason("wrong machine", true));
+    serverCloseReasons.take();
+    new Client(Handshake.Purpose.REQUESTS, 0, 0).sendFrame(new byte[0]);
+
+    assertThat(sessionIds.take()).isNotEqualTo(firstSessionId);
+    remaining.sendFrame(new byte[1]);
+    assertThat(remaining.frames.take()).hasSize(1);
+  }
+
+  @Test
   void replacesASilentSocketWithTheFirstOfItsConnections() throws Exception {
     try (ServerSocket silentNode = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
       int port = silentNode.getLocalPort();

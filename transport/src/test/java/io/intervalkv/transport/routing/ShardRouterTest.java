@@ -256,6 +256,23 @@ class ShardRouterTest {
   }
 
   @Test
+  void blamesNoFollowerForARequestThatWaitsForAKey() {
+    cluster.script =
+        call -> {
+          if (call.nodeId() != 1 || call.getRequest() instanceof Request.Read) {
+            answerWithLeader(call, 1);
+          } else {
+            loop.schedule(
+                700_000_000,
+                () -> call.sendReply(new Reply.Failure(ErrorCode.WAIT_EXPIRED, "held")));
+          }
+        };
+    sendRequests(1);
+    loop.advanceMillis(20_000);
+    assertThat(timeouts).singleElement().asString().contains("WAIT_EXPIRED");
+  }
+
+  @Test
   void outvotesOneWrongClockAndFollowsAStep() {
     cluster.script = call -> call.sendReply(SUCCESS);
     cluster.clockOffsetMicrosByNodeId.putAll(

@@ -1,0 +1,134 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.ReadResult;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.Request.Prepare;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A held key, or the outage of shard 2, stops only the transactions that need it. */
+class OutageIsolationTest extends ScriptedSessionFixture {
+  private static final Reply ABSENT = new Reply.ReadReply(List.of(new ReadResult(null, 0, 0, 9)));
+
+  @Test
+  void retriesAConflictWhileOlderTransactionsRetryAHeldKey() {
+    cluster.script =
+        call -> {
+          if (call.getRequest() instanceof Prepare prepare) {
+            Key key = prepare.accesses().get(0).key();
+            boolean isRejected = key.equals(KEY_2) || prepare.attemptNumber() == 1;
+            call.sendReply(
+                new Reply.StateReply(
+                    isRejected
+                        ? new ParticipantState.Aborted(AbortReason.WRITE_CONFLICT, key)
+                        : createVote(5)));
+          }
+        };
+    List<CompletableFuture<Boolean>> heldWrites =
+        Stream.generate(() -> writeKey(KEY_2)).limit(100).toList();
+    loop.advanceMillis(2000);
+
+    var write = writeKey(KEY_1);
+    loop.advanceMillis(100);
+
+    assertThat(write).isCompletedWithValue(true);
+    assertThat(heldWrites).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void sendsNoPrepareForAnOutageThatWasKnownBeforeAnIdlePeriod() {
+    answerReadsOf(1);
+    var read = database.beginTransaction().getAsync(KEY_2);
+    loop.advanceMillis(60_000);
+    assertThat(read).isCompletedExceptionally();
+
+    var commit = commitPuts(database.beginTransaction(), KEY_1, KEY_2);
+    loop.advanceMillis(2000);
+
+    assertAbortsWithoutPrepare(commit);
+    answerReadsOf(1, 2);
+    loop.advanceMillis(2000);
+    assertThat(commitPuts(database.beginTransaction(), KEY_1, KEY_2)).isNotDone();
+    takeCall(Prepare.class, 2);
+  }
+
+  @Test
+  void holdsNoKeyForTheHomeShardOfAnEarlyIdAndThenAvoidsThatShard() {
+    answerReadsOf(1);
+    Transaction transaction =
+        Stream.generate(database::beginTransaction)
+            .filter(candidate -> findHomeShardId(candidate) == 2)
+            .findFirst()
+            .orElseThrow();
+
+    var commit = commitPuts(transaction, KEY_1);
+    loop.advanceMillis(2000);
+
+    assertAbortsWithoutPrepare(commit);
+    assertThat(Stream.generate(database::beginTransaction).limit(20).map(this::findHomeShardId))
+        .containsOnly(1);
+  }
+
+  @Test
+  @ExpectedToFail("an id from before the first access can select a shard in an undetected outage")
+  void commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard() {
+    cluster.script =
+        call -> {
+          if (call.getShardId() == 1) {
+            call.sendReply(
+                call.getRequest() instanceof Prepare
+                    ? new Reply.StateReply(createVote(5))
+                    : ABSENT);
+          }
+        };
+    List<Transaction> transactions = Stream.generate(database::beginTransaction).limit(20).toList();
+    transactions.forEach(Transaction::getId);
+
+    var commits = transactions.stream().map(transaction -> commitPuts(transaction, KEY_1)).toList();
+    loop.advanceMillis(2000);
+
+    assertThat(commits).map(this::getResult).allMatch(CommitResult.Committed.class::isInstance);
+  }
+
+  private int findHomeShardId(Transaction transaction) {
+    return cluster.map.findShard(transaction.getId().attemptId().homePosition()).shardId();
+  }
+
+  private void answerReadsOf(Integer... shardIds) {
+    cluster.script =
+        call -> {
+          if (call.getRequest() instanceof Request.Read
+              && List.of(shardIds).contains(call.getShardId())) {
+            call.sendReply(ABSENT);
+          }
+        };
+  }
+
+  private void assertAbortsWithoutPrepare(CompletableFuture<CommitResult> commit) {
+    assertThat(cluster.getCalls(Prepare.class)).isEmpty();
+    assertThat(((CommitResult.Aborted) getResult(commit)).reason())
+        .isEqualTo(AbortReason.SHARD_UNAVAILABLE);
+  }
+
+  private static CompletableFuture<CommitResult> commitPuts(Transaction transaction, Key... keys) {
+    List.of(keys).forEach(key -> transaction.put(key, VALUE));
+    return transaction.commitAsync();
+  }
+
+  private CompletableFuture<Boolean> writeKey(Key key) {
+    return database.runTransactionAsync(
+        transaction -> {
+          transaction.put(key, VALUE);
+          return CompletableFuture.completedFuture(true);
+        });
+  }
+}
