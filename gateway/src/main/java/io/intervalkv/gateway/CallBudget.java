@@ -20,19 +20,25 @@ final class CallBudget extends ServerStreamTracer.Factory {
   /** Charged for each request and row besides its bytes, for the objects that represent it. */
   static final int OBJECT_OVERHEAD_BYTES = 128;
 
-  /** A refused call may receive this much, so that its answer can depend on its first request. */
-  private static final int MAX_REFUSED_BYTES = 16 << 10;
+  /**
+   * The answer to a refused call depends on its first request. Each may receive this much of that,
+   * and more while the bytes of all refused calls are within their own limit.
+   */
+  private static final int FREE_REFUSED_BYTES = 16 << 10;
 
   private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
 
   private final int maxCallCount;
   private final long maxBufferedBytes;
+  private final long maxRefusedBytes;
+  private final AtomicLong refusedBytes = new AtomicLong();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   CallBudget(GatewaySettings settings) {
     this.maxCallCount = settings.maxCallCount();
     this.maxBufferedBytes = settings.maxBufferedBytes();
+    this.maxRefusedBytes = Math.max(GatewaySettings.MAX_MESSAGE_BYTES, maxBufferedBytes / 2);
   }
 
   /** Returns the account of the call whose handler runs on this thread. */
@@ -57,7 +63,10 @@ final class CallBudget extends ServerStreamTracer.Factory {
   final class Account extends ServerStreamTracer {
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
-    private long receivedBytes;
+    private long messageBytes;
+    private long chargedRefusedBytes;
+    private boolean isReceptionRefused;
+    private Runnable oversizeHandler = () -> {};
     private int referenceCount = 1;
     private @Nullable RequestException refusal;
     private Consumer<RequestException> refusalHandler = _ -> {};
@@ -81,11 +90,16 @@ final class CallBudget extends ServerStreamTracer.Factory {
       }
     }
 
+    /** Like {@link #setRefusalHandler}, for a request that has exceeded the message limit. */
+    synchronized void setOversizeHandler(Runnable handler) {
+      oversizeHandler = handler;
+    }
+
     /** Returns whether the call is refused for overload, but may receive its first request. */
     synchronized boolean canAwaitRequest() {
       return refusal != null
           && refusal.getCode() == Code.OVERLOADED
-          && receivedBytes <= MAX_REFUSED_BYTES;
+          && !isReceptionRefused;
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */
@@ -127,6 +141,8 @@ final class CallBudget extends ServerStreamTracer.Factory {
     synchronized void releaseReference() {
       if (--referenceCount == 0) {
         releaseBytes(chargedBytes);
+        refusedBytes.addAndGet(-chargedRefusedBytes);
+        chargedRefusedBytes = 0;
         callCount.decrementAndGet();
       }
     }
@@ -147,18 +163,25 @@ final class CallBudget extends ServerStreamTracer.Factory {
     }
 
     @Override
-    public void inboundMessage(int sequenceNumber) {
+    public synchronized void inboundMessage(int sequenceNumber) {
+      messageBytes = 0;
       chargeBytes(OBJECT_OVERHEAD_BYTES);
     }
 
     @Override
     public synchronized void inboundWireSize(long byteCount) {
-      boolean couldAwaitRequest = canAwaitRequest();
-      receivedBytes += byteCount;
-      if (couldAwaitRequest && !canAwaitRequest()) {
-        refusalHandler.accept(Objects.requireNonNull(refusal));
+      messageBytes += byteCount;
+      if (messageBytes > GatewaySettings.MAX_MESSAGE_BYTES) {
+        oversizeHandler.run();
+      } else if (refusal == null) {
+        chargeBytes(byteCount);
+      } else if (canAwaitRequest() && referenceCount > 0 && messageBytes > FREE_REFUSED_BYTES) {
+        chargedRefusedBytes += byteCount;
+        if (refusedBytes.addAndGet(byteCount) > maxRefusedBytes) {
+          isReceptionRefused = true;
+          refusalHandler.accept(refusal);
+        }
       }
-      chargeBytes(byteCount);
     }
 
     @Override

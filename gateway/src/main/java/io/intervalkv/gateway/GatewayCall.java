@@ -1,5 +1,7 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Status;
+
 /** The events of one call. All of them run on the loop of the call's session. */
 interface GatewayCall {
   void start();
@@ -16,4 +18,7 @@ interface GatewayCall {
 
   /** Ends the call for a cause that is not a transaction's result in the client. */
   void failCall(Throwable failure);
+
+  /** Ends the call with a {@code status} other than OK, which says nothing about any outcome. */
+  void closeWithoutAnswer(Status status);
 }

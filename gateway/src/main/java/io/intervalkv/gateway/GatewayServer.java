@@ -106,7 +106,9 @@ public final class GatewayServer implements AutoCloseable {
             .addService(new GatewayService(sessions))
             .directExecutor()
             .addStreamTracerFactory(budget)
-            .maxInboundMessageSize(GatewaySettings.MAX_MESSAGE_BYTES)
+            // The budget enforces the limit. gRPC would send its trailers concurrently with a
+            // response of the session's loop, which fails the whole connection.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
             // The budget counts bytes on the wire.
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance()

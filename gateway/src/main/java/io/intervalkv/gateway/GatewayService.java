@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Status;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -18,6 +19,10 @@ final class GatewayService implements BindableService {
     GatewayCall createCall(
         SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<T> observer);
   }
+
+  private static final Status OVERSIZED_REQUEST =
+      Status.RESOURCE_EXHAUSTED.withDescription(
+          "the request exceeds the limit of " + GatewaySettings.MAX_MESSAGE_BYTES + " bytes");
 
   private final List<SessionLoop> sessions;
 
@@ -52,6 +57,8 @@ final class GatewayService implements BindableService {
     observer.setOnReadyHandler(() -> loop.execute(call::handleReadiness));
     loop.execute(call::start);
     account.setRefusalHandler(refusal -> loop.execute(() -> call.failCall(refusal)));
+    account.setOversizeHandler(
+        () -> loop.execute(() -> call.closeWithoutAnswer(OVERSIZED_REQUEST)));
     return new StreamObserver<>() {
       @Override
       public void onNext(EncodedRequest request) {

@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.SessionToken;
@@ -77,6 +78,15 @@ final class OutcomeCall implements GatewayCall {
   @Override
   public void failCall(Throwable failure) {
     sendResponse(GetOutcomeResponse.newBuilder().setError(Responses.encodeError(failure)));
+  }
+
+  @Override
+  public void closeWithoutAnswer(Status status) {
+    if (!isClosed && !observer.isCancelled()) {
+      observer.onError(status.asRuntimeException());
+      timer.startDeliveryTimeout(account);
+    }
+    isClosed = true;
   }
 
   private CompletableFuture<CommitResult> queryOutcome(EncodedRequest request) {

@@ -1,5 +1,9 @@
 package io.intervalkv.gateway;
 
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.client.IdempotencyKey;
+import io.intervalkv.protocol.AbortReason;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
@@ -54,6 +58,17 @@ final class TransactionStream implements GatewayCall {
   /** How long a refused stream waits for its first request, which may have an idempotency key. */
   private static final Duration REFUSED_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
+  /** For an attempt whose abort only the client's outcome query has found. */
+  private static final CommitResult.Aborted RESOLVED_ABORT =
+      new CommitResult.Aborted(
+          AbortReason.UNSPECIFIED, null, "an outcome query found that the attempt has aborted");
+
+  private static final CommitResult.Aborted FENCE_ABORT =
+      new CommitResult.Aborted(
+          AbortReason.STALE_READ,
+          null,
+          "a call with this idempotency key has failed, possibly after this request was sent");
+
   private final Database database;
   private final CallBudget.Account account;
   private final CallTimer timer;
@@ -65,6 +80,7 @@ final class TransactionStream implements GatewayCall {
   private boolean isProcessing;
   private boolean hasIdempotencyKey;
   private boolean hasExecutedRequest;
+  private boolean mayPrecedeFence;
   private @Nullable SessionToken callerToken;
   private int retryCount;
   private TransactResponse.@Nullable Builder responseAfterFence;
@@ -72,7 +88,7 @@ final class TransactionStream implements GatewayCall {
   // The present attempt. `view` is a Transaction, unless this is a snapshot transaction.
   private @Nullable ReadView view;
   private CompletableFuture<byte[]> bodyResult = new CompletableFuture<>();
-  private CommitResult.@Nullable Aborted abort;
+  private CommitResult.Aborted abort = RESOLVED_ABORT;
   private String transactionId = "";
 
   TransactionStream(
@@ -145,11 +161,22 @@ final class TransactionStream implements GatewayCall {
       sendError(
           new RequestException(
               Code.OUTCOME_UNKNOWN, "the stream failed during the commit: " + failure));
-    } else if (state == State.NEW && account.canAwaitRequest()) {
-      timer.startTimeout(REFUSED_REQUEST_TIMEOUT, () -> sendError(failure));
+    } else if (state == State.NEW) {
+      // The unread request may have an idempotency key, for which an error needs a fence.
+      Status status = Status.UNAVAILABLE.withDescription(failure.getMessage());
+      if (account.canAwaitRequest()) {
+        timer.startTimeout(REFUSED_REQUEST_TIMEOUT, () -> closeWithoutAnswer(status));
+      } else {
+        closeWithoutAnswer(status);
+      }
     } else {
       rollBackStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     }
+  }
+
+  @Override
+  public void closeWithoutAnswer(Status status) {
+    endStream(() -> observer.onError(status.asRuntimeException()));
   }
 
   @Override
@@ -198,11 +225,37 @@ final class TransactionStream implements GatewayCall {
     }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
+    IdempotencyKey idempotencyKey = options.idempotencyKey();
     CompletableFuture<TransactionResult<byte[]>> result =
-        database.runTransactionForResultAsync(options, ResultCodec.BYTES, this::beginAttempt);
+        database.runTransactionForResultAsync(
+            options,
+            ResultCodec.BYTES,
+            transaction ->
+                idempotencyKey == null || view != null
+                    ? beginAttempt(transaction)
+                    : checkFence(transaction, idempotencyKey).thenCompose(this::beginAttempt));
     hasIdempotencyKey = message.hasIdempotencyKey(); // Only a call that has started ends a fence.
     account.addReference();
-    result.whenComplete(this::finishTransaction);
+    result.whenComplete(this::finishTransaction).whenComplete((_, _) -> account.releaseReference());
+  }
+
+  /**
+   * The first request may have waited for any time, in the network or in a paused gateway. Its
+   * caller may meanwhile have repeated it, and have been told that it cannot commit. So after a
+   * fence, only a later token or the answer to a {@code retry} shows that the caller still waits.
+   */
+  private CompletableFuture<Transaction> checkFence(Transaction transaction, IdempotencyKey key) {
+    // The client has read the row, and runs the body only if that is absent or a fence.
+    return transaction
+        .getAllVersionedAsync(List.of(key.getRowKey()))
+        .thenApply(
+            rows -> {
+              VersionedValue row = rows.getFirst();
+              mayPrecedeFence =
+                  row.typedValue() != null
+                      && (callerToken == null || callerToken.version() < row.writeVersion());
+              return transaction;
+            });
   }
 
   private CompletionStage<byte[]> beginAttempt(Transaction transaction) {
@@ -215,11 +268,8 @@ final class TransactionStream implements GatewayCall {
     transactionId = "";
     state = State.IDLE;
     if (isRetry) {
-      retryCount++;
-      memory.releaseBytes();
-      sendResponse(
-          TransactResponse.newBuilder()
-              .setRetry(Responses.encodeAbort(Objects.requireNonNull(abort))));
+      sendRetry(abort);
+      abort = RESOLVED_ABORT;
     }
     transaction.setResultListener(
         result -> {
@@ -229,6 +279,12 @@ final class TransactionStream implements GatewayCall {
         });
     processRequests();
     return bodyResult;
+  }
+
+  private void sendRetry(CommitResult.Aborted cause) {
+    retryCount++;
+    memory.releaseBytes();
+    sendResponse(TransactResponse.newBuilder().setRetry(Responses.encodeAbort(cause)));
   }
 
   private void executeRequest(EncodedRequest encodedRequest) {
@@ -248,6 +304,10 @@ final class TransactionStream implements GatewayCall {
       memory.releaseBytes();
     }
     memory.retainRequest(encodedRequest.bytes().size(), parsedRequest.fieldCount());
+    if (mayPrecedeFence && retryCount == 0 && !request.hasRollback()) {
+      sendRetry(FENCE_ABORT);
+      return;
+    }
     request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
@@ -332,7 +392,6 @@ final class TransactionStream implements GatewayCall {
     } else {
       reportFailure(Responses.unwrapFailure(Objects.requireNonNull(failure)));
     }
-    account.releaseReference();
   }
 
   private void reportFailure(Throwable failure) {
@@ -410,8 +469,18 @@ final class TransactionStream implements GatewayCall {
     }
   }
 
-  /** Rolls back an attempt that has not begun to commit. */
   private void closeStream(TransactResponse.@Nullable Builder lastResponse) {
+    endStream(
+        () -> {
+          if (lastResponse != null) {
+            sendResponse(lastResponse);
+          }
+          observer.onCompleted();
+        });
+  }
+
+  /** Rolls back an attempt that has not begun to commit. */
+  private void endStream(Runnable trailerSender) {
     if (state == State.CLOSED) {
       return;
     }
@@ -419,12 +488,9 @@ final class TransactionStream implements GatewayCall {
     timer.cancelTimeout();
     requests.clear();
     bodyResult.completeExceptionally(RequestException.createEndedException());
-    // After an oversized request, gRPC has sent trailers. Others would fail the whole connection.
+    // After a malformed frame, gRPC has sent trailers. Others would fail the whole connection.
     if (!observer.isCancelled()) {
-      if (lastResponse != null) {
-        sendResponse(lastResponse);
-      }
-      observer.onCompleted();
+      trailerSender.run();
       timer.startDeliveryTimeout(account);
     }
   }

@@ -106,6 +106,33 @@ class GatewayTransportTest {
   }
 
   @Test
+  void keepsTheConnectionIfAnOversizedRequestFollowsAnUnansweredOne() throws Exception {
+    TestGateway.Stream otherStream = gateway.openStream();
+    otherStream.sendRequest(
+        createRead("key")
+            .setOptions(TransactionOptions.newBuilder().setTimeoutMs(MAX_TIMEOUT_MILLIS)));
+    TransactRequest oversizedRequest =
+        TestGateway.createWrites(
+                createWrite("key")
+                    .setPut(ByteString.copyFrom(new byte[GatewaySettings.MAX_MESSAGE_BYTES])))
+            .build();
+
+    for (int index = 0; index < 30; index++) {
+      TestGateway.Stream stream = gateway.openStream();
+      assertThatThrownBy(
+              () -> {
+                stream.call().write(TransactRequest.getDefaultInstance());
+                stream.call().write(oversizedRequest);
+                stream.readResponse();
+                stream.readResponse();
+              })
+          .hasMessageStartingWith("RESOURCE_EXHAUSTED: the request exceeds the limit");
+    }
+
+    assertThat(otherStream.sendRequest(createRead("key")).hasRows()).isTrue();
+  }
+
+  @Test
   void acceptsTheEncodingIdentityButNoCompression() throws Exception {
     CompressorRegistry compressors = CompressorRegistry.newEmptyInstance();
     compressors.register(new Codec.Gzip());
