@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.cli.server.ForegroundService;
+import java.util.Set;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
@@ -60,6 +62,10 @@ public final class Main {
           ImportCommand.class,
           ClassPathCommand.class);
 
+  /** Commands whose result is their output. For the others, a failure would deny their effect. */
+  private static final Set<String> QUERY_NAMES =
+      Set.of("status", "locate", "undecided", "outcome", "list", "class-path");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -80,9 +86,11 @@ public final class Main {
   public static void runAndExit(List<Class<?>> subcommands, String[] arguments) {
     limitNameCache();
     if (arguments.length > 0 && List.of("server", "proxy", "gateway").contains(arguments[0])) {
+      ForegroundService.beginStartup();
       ServiceOutput.replaceStandardStreams();
     }
     int exitCode = runCommand(subcommands, arguments);
+    ForegroundService.endStartup();
     ServiceOutput.awaitWrites();
     // bin/intervalkv sets this property, because a JVM that fails also exits with 1.
     System.exit(
@@ -111,11 +119,21 @@ public final class Main {
   /** Runs another top-level command with the parsing and error reporting of this one. */
   public static int runCommand(CommandLine commandLine, String[] arguments) {
     try {
-      return configureCommandLine(commandLine).execute(arguments);
+      int exitCode = configureCommandLine(commandLine).execute(arguments);
+      if (exitCode == ExitCode.SUCCESS && isQuery(commandLine) && System.out.checkError()) {
+        ErrorReporter.printError("cannot write the output to stdout");
+        return ExitCode.FAILURE;
+      }
+      return exitCode;
     } catch (Error error) {
       // The JVM's code for an uncaught error is 1, which means that a key is absent.
       return ErrorReporter.reportFailure(error);
     }
+  }
+
+  private static boolean isQuery(CommandLine commandLine) {
+    CommandLine command = commandLine.getParseResult().asCommandLineList().getLast();
+    return QUERY_NAMES.contains(command.getCommandName());
   }
 
   private static CommandLine configureCommandLine(CommandLine commandLine) {

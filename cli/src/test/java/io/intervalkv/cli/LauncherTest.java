@@ -162,6 +162,17 @@ class LauncherTest {
         .isEqualTo(expectedCount);
   }
 
+  /** A JVM that cannot write its class archive at its exit replaces the exit code with 1. */
+  @ParameterizedTest
+  @CsvSource({"get", "put", "delete", "add", "scan", "outcome", "status"})
+  void keepsTheExitCodeIfTheInstallationHasNoFreeSpace(String command) throws IOException {
+    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    writeExecutable(
+        jdk.resolve("bin/java"), "#!/bin/sh\ncase \"$*\" in *ArchiveClassesAtExit*) exit 1 ;; esac");
+
+    runLauncher(project.resolve("bin/intervalkv"), command).assertSuccess();
+  }
+
   @Test
   void reportsAFailedBuild() throws IOException {
     Files.writeString(sourceFile, "invalid syntax");

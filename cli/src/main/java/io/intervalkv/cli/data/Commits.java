@@ -1,5 +1,8 @@
 package io.intervalkv.cli.data;
 
+import io.intervalkv.cli.ErrorReporter;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import com.google.gson.JsonObject;
 import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.client.CommitResult;
@@ -13,6 +16,8 @@ import java.util.function.Consumer;
 
 /** Commits the writes of a command, and prints the results of commits. */
 final class Commits {
+  private static final long REPORT_TIMEOUT_SECONDS = 5;
+
   private Commits() {}
 
   /**
@@ -21,7 +26,26 @@ final class Commits {
    * @return false, without any output, if {@code body} wrote nothing
    */
   static boolean commitWrites(ClientOptions options, Consumer<Transaction> body) {
-    try (Database database = options.connect()) {
+    Database database = options.connect();
+    CompletableFuture<Boolean> reportEnd = new CompletableFuture<>();
+    // After a signal, closing the session ends the call with its outcome, or with its id.
+    Runnable shutdown =
+        () -> {
+          database.close();
+          reportEnd.completeOnTimeout(false, REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        };
+    try {
+      Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "commit-shutdown"));
+      return commitAndReport(options, database, body);
+    } finally {
+      reportEnd.complete(true);
+      runWithoutFailure(database::close);
+    }
+  }
+
+  private static boolean commitAndReport(
+      ClientOptions options, Database database, Consumer<Transaction> body) {
+    try {
       TransactionResult<TransactionId> result =
           database.runTransactionForResult(
               TransactionOptions.DEFAULT,
@@ -32,12 +56,25 @@ final class Commits {
       result
           .commitVersion()
           .ifPresent(
-              version -> printResult(options, result.value(), new CommitResult.Committed(version)));
+              version ->
+                  runWithoutFailure(
+                      () ->
+                          printResult(
+                              options, result.value(), new CommitResult.Committed(version))));
       return result.commitVersion().isPresent();
     } catch (OutcomeUnknownException exception) {
       TransactionId id = exception.getTransactionId();
-      printResult(options, id, new CommitResult.Unknown(id, ""));
+      runWithoutFailure(() -> printResult(options, id, new CommitResult.Unknown(id, "")));
       throw exception;
+    }
+  }
+
+  /** The exit code has to state the outcome of the commit, whatever fails afterwards. */
+  private static void runWithoutFailure(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      ErrorReporter.printError("warning: " + failure);
     }
   }
 

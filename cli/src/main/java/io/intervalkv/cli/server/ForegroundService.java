@@ -9,8 +9,27 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a node or a gateway in the foreground. */
-final class ForegroundService {
+public final class ForegroundService {
+  private static volatile boolean isStarting;
+
   private ForegroundService() {}
+
+  /** Until {@link #endStartup}, a signal ends the process at once, with the code of a clean stop. */
+  public static void beginStartup() {
+    isStarting = true;
+    Runnable shutdown =
+        () -> {
+          if (isStarting) {
+            ServiceOutput.awaitWrites();
+            Runtime.getRuntime().halt(ExitCode.SUCCESS);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "startup-shutdown"));
+  }
+
+  public static void endStartup() {
+    isStarting = false;
+  }
 
   /**
    * Returns the exit code after the service has failed, or after the process {@code parentPid} has
@@ -33,25 +52,17 @@ final class ForegroundService {
           Runtime.getRuntime().halt(code);
         };
     Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "signal-shutdown"));
+    endStartup();
     try {
       startReporter.run();
-      closeAfterExit(parentPid, closer);
+      if (parentPid != null) {
+        ParentMonitor.runAfterExit(parentPid, closer);
+      }
       exitCode.complete(
           terminationWaiter.get().map(ErrorReporter::reportNodeFailure).orElse(ExitCode.SUCCESS));
     } finally {
       exitCode.complete(ExitCode.FAILURE);
     }
     return exitCode.join();
-  }
-
-  private static void closeAfterExit(@Nullable Long parentPid, Runnable closer) {
-    if (parentPid != null) {
-      ProcessHandle.of(parentPid)
-          .ifPresentOrElse(
-              parent -> {
-                var _ = parent.onExit().thenRun(closer);
-              },
-              closer);
-    }
   }
 }
