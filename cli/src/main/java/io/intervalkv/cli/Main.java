@@ -1,7 +1,5 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.cli.server.ForegroundService;
-import java.util.Set;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
@@ -10,6 +8,7 @@ import io.intervalkv.cli.data.PutCommand;
 import io.intervalkv.cli.data.ScanCommand;
 import io.intervalkv.cli.node.NodeCommand;
 import io.intervalkv.cli.output.ServiceOutput;
+import io.intervalkv.cli.server.ForegroundService;
 import io.intervalkv.cli.server.GatewayCommand;
 import io.intervalkv.cli.server.InitCommand;
 import io.intervalkv.cli.server.ProxyCommand;
@@ -24,6 +23,7 @@ import io.intervalkv.cli.transfer.ImportCommand;
 import io.intervalkv.cli.transfer.RestoreCommand;
 import java.security.Security;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

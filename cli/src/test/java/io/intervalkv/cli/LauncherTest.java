@@ -168,7 +168,8 @@ class LauncherTest {
   void keepsTheExitCodeIfTheInstallationHasNoFreeSpace(String command) throws IOException {
     writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
     writeExecutable(
-        jdk.resolve("bin/java"), "#!/bin/sh\ncase \"$*\" in *ArchiveClassesAtExit*) exit 1 ;; esac");
+        jdk.resolve("bin/java"),
+        "#!/bin/sh\ncase \"$*\" in *ArchiveClassesAtExit*) exit 1 ;; esac");
 
     runLauncher(project.resolve("bin/intervalkv"), command).assertSuccess();
   }

@@ -97,9 +97,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
     /** Returns whether the call is refused for overload, but may receive its first request. */
     synchronized boolean canAwaitRequest() {
-      return refusal != null
-          && refusal.getCode() == Code.OVERLOADED
-          && !isReceptionRefused;
+      return refusal != null && refusal.getCode() == Code.OVERLOADED && !isReceptionRefused;
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */

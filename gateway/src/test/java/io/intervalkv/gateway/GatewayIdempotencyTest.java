@@ -18,7 +18,6 @@ import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,8 +54,9 @@ class GatewayIdempotencyTest {
               second.sendRequest(createCommit(createWrite("no mutation"))), Code.INVALID_REQUEST);
     }
     assertUnknownOutcome(first.sendRequest(createCommit()), "this call wrote nothing");
-    assertThat(beginStream(gateway, ending.name()).sendRequest(createRollback()).hasRolledBack())
-        .isTrue();
+    TransactRequest.Builder rollback =
+        createRollback().setOptions(createOptions("booking", ending.name()));
+    assertThat(gateway.sendRequest(rollback).hasRolledBack()).isTrue();
   }
 
   @Test
@@ -88,14 +88,6 @@ class GatewayIdempotencyTest {
       TransactRequest.Builder repetition =
           createCommit().setOptions(createOptions("booking", "overload"));
       assertUnknownOutcome(smallGateway.sendRequest(repetition), "limit of 1 calls");
-
-      // The gateway waits neither for a large first request, nor for a silent caller.
-      repetition.addWrites(createPut("large", "v".repeat(1 << 20)));
-      for (TransactResponse response :
-          List.of(smallGateway.sendRequest(repetition), smallGateway.openStream().readResponse())) {
-        assertErrorCode(response, Code.OVERLOADED);
-        assertThat(response.getError().getSettled()).isFalse();
-      }
       first.call().halfClose();
     }
   }

@@ -1,7 +1,5 @@
 package io.intervalkv.gateway;
 
-import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.protocol.cluster.ConnectString;
 import static io.intervalkv.gateway.TestGateway.createCommit;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createRead;
@@ -13,6 +11,8 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

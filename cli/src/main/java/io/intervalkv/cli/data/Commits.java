@@ -1,10 +1,8 @@
 package io.intervalkv.cli.data;
 
-import io.intervalkv.cli.ErrorReporter;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import com.google.gson.JsonObject;
 import io.intervalkv.cli.ClientOptions;
+import io.intervalkv.cli.ErrorReporter;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.OutcomeUnknownException;
@@ -12,6 +10,8 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Commits the writes of a command, and prints the results of commits. */

@@ -14,7 +14,9 @@ public final class ForegroundService {
 
   private ForegroundService() {}
 
-  /** Until {@link #endStartup}, a signal ends the process at once, with the code of a clean stop. */
+  /**
+   * Until {@link #endStartup}, a signal ends the process at once, with the code of a clean stop.
+   */
   public static void beginStartup() {
     isStarting = true;
     Runnable shutdown =
