@@ -4,7 +4,7 @@ An independent tester submitted 2,000 blocking calls with `supplyAsync`. In our 
 
 **Cause.** `CompletableFuture.join` in a `ForkJoinPool` starts a compensating thread, and throws at the pool's limit. It also runs other tasks of the pool, up to a stack overflow.
 
-**Fix.** Every wait of the client, including `join` and `get` of its futures, uses a latch. Beyond that, every failure of a call that can commit passes
+**Fix.** Every wait of the client, including `join` and `get` of its futures, uses a semaphore. Beyond that, every failure of a call that can commit passes
 `CommitGate.abandonCall`: those of its result, whoever fails it, and those thrown on the caller's stack. Once a prepare request may have left, it becomes
 `OutcomeUnknownException` with the attempt's id. That includes `InternalError`, which had no id.
 

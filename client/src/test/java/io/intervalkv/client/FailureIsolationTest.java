@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,13 +126,14 @@ class FailureIsolationTest extends ScriptedSessionFixture {
 
   @Test
   void endsAReadByItsOwnTimeoutAlthoughALaterOneJoinsIt() {
-    Transaction transaction = database.beginTransaction();
+    Transaction transaction =
+        database.beginTransaction(TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)));
     var firstRead = transaction.getAsync(KEY_1);
-    loop.advanceMillis(9000);
+    loop.advanceMillis(900);
     var secondRead = transaction.getAsync(KEY_2);
     answerRead(1, ABSENT);
 
-    loop.advanceMillis(1100);
+    loop.advanceMillis(200);
 
     assertThat(List.of(firstRead, secondRead)).allMatch(CompletableFuture::isDone);
   }

@@ -139,7 +139,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   public T get() throws InterruptedException, ExecutionException {
     checkWaitAllowed();
     if (!isDone()) {
-      Futures.createLatch(this).await();
+      Futures.createCompletionSignal(this).acquire();
     }
     return super.get();
   }
@@ -149,7 +149,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
       throws InterruptedException, ExecutionException, TimeoutException {
     checkWaitAllowed();
     if (!isDone() && timeout > 0) {
-      boolean unused = Futures.createLatch(this).await(timeout, unit);
+      boolean unused = Futures.createCompletionSignal(this).tryAcquire(timeout, unit);
     }
     return super.get(0, unit);
   }

@@ -3,8 +3,8 @@ package io.intervalkv.client.internal;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Unwraps the exceptions of futures. */
@@ -29,33 +29,21 @@ final class Futures {
 
   /** Ignores interrupts, and leaves the interrupt status set. */
   static void awaitCompletion(CompletableFuture<?> future) {
-    if (future.isDone()) {
-      return;
-    }
-    CountDownLatch latch = createLatch(future);
-    boolean isInterrupted = false;
-    while (latch.getCount() > 0) {
-      try {
-        latch.await();
-      } catch (InterruptedException exception) {
-        isInterrupted = true;
-      }
-    }
-    if (isInterrupted) {
-      Thread.currentThread().interrupt();
+    if (!future.isDone()) {
+      createCompletionSignal(future).acquireUninterruptibly();
     }
   }
 
   /**
-   * Returns a latch that opens when {@code future} completes. The waits of a future itself are
-   * unsafe: in a {@code ForkJoinPool} they run other tasks, and throw if the pool can start no more
-   * threads. They also run the future's callbacks on the waiting thread.
+   * Returns a semaphore that gets a permit when {@code future} completes. The waits of a future
+   * itself are unsafe: in a {@code ForkJoinPool} they run other tasks, and throw if the pool can
+   * start no more threads. They also run the future's callbacks on the waiting thread.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result from future.
-  static CountDownLatch createLatch(CompletableFuture<?> future) {
-    CountDownLatch latch = new CountDownLatch(1);
-    future.whenComplete((value, error) -> latch.countDown());
-    return latch;
+  static Semaphore createCompletionSignal(CompletableFuture<?> future) {
+    Semaphore signal = new Semaphore(0);
+    future.whenComplete((value, error) -> signal.release());
+    return signal;
   }
 
   /** Throws also a checked exception, which a body in another JVM language can have thrown. */
