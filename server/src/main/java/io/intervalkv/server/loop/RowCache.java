@@ -239,11 +239,20 @@ public final class RowCache {
         : UNKNOWN_VERSION;
   }
 
+  /** Leaves a value that is longer than a counter only in the cache, which may drop it. */
+  public void evictValue(long ownerId, CachedRow row) {
+    if (row.isLoaded()
+        && row.getValue() != null
+        && row.getValueLength() > TaggedValues.COUNTER_BYTES) {
+      if (row.needsCaching()) {
+        storeRow(ownerId, row);
+      }
+      row.setRow(row.getVersion(), row.getValueLength(), null);
+    }
+  }
+
   /** Makes {@code row} independent of its entry, which other objects may then replace. */
   public void releaseEntry(CachedRow row) {
-    if (row.isLoaded()) {
-      copyValue(row);
-    }
     row.entryPosition = CachedRow.NO_POSITION;
   }
 

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.damage.DamageMonitor;
 import io.intervalkv.server.formation.KnownCluster;
+import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metadata.MetadataStateMachine;
@@ -63,6 +64,7 @@ final class LoopRuntime
   private final Map<String, long[]> counters = new HashMap<>();
 
   private final RowCache rowCache;
+  private final IntentBudget intentBudget;
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
   private ClusterMap map;
@@ -84,6 +86,7 @@ final class LoopRuntime
     this.storage = storage;
     this.backgroundExecutor = resources.stateExecutors().backgroundExecutor();
     this.rowCache = new RowCache(node.getRowCacheBytesPerLoop());
+    this.intentBudget = new IntentBudget(tuning.requestLimits().maxUnansweredBytes());
     this.peerMonitor =
         new PeerMonitor(
             loop,
@@ -283,6 +286,11 @@ final class LoopRuntime
   @Override
   public RowCache getRowCache() {
     return rowCache;
+  }
+
+  @Override
+  public IntentBudget getIntentBudget() {
+    return intentBudget;
   }
 
   @Override

@@ -35,7 +35,7 @@ final class AdmissionController {
     /** Returns for how long the oldest request has waited for a slice. */
     long getQueueDelayNanos();
 
-    /** Returns the count of the unanswered requests that wait in no {@link TransferQueue}. */
+    /** Returns the count of the unanswered requests that are not blocked or queued as large. */
     int getRunningCount();
   }
 
@@ -48,6 +48,7 @@ final class AdmissionController {
       new DelayController(SETTINGS.logDelayNanos() - IGNORED_LOG_DELAY_NANOS);
   private final LogDelayEstimator logDelay = new LogDelayEstimator();
   private int admittedCount;
+  private int pendingPrepareCount;
   private int threshold;
   private long lastCpuNanos;
 
@@ -83,6 +84,15 @@ final class AdmissionController {
     return true;
   }
 
+  /** Reports the arrival of a small prepare. {@link #finishPrepare} must follow. */
+  void startPrepare() {
+    pendingPrepareCount++;
+  }
+
+  void finishPrepare() {
+    pendingPrepareCount--;
+  }
+
   /** Reports the time from the arrival of a small prepare to its vote. */
   void recordPrepareLatency(long latencyNanos) {
     logDelay.addLatency(latencyNanos);
@@ -93,7 +103,11 @@ final class AdmissionController {
     long logDelayNanos =
         Math.max(
             logDelay.finishPeriod(
-                elapsedNanos, admittedCount, runningCount, logController.getThreshold() > 0),
+                elapsedNanos,
+                admittedCount,
+                runningCount,
+                pendingPrepareCount > 0,
+                logController.getThreshold() > 0),
             SETTINGS.logDelayNanos() * runningCount / targetRunningCount);
     admittedCount = 0;
     long cpuNanos = loop.getCpuNanos();

@@ -48,7 +48,8 @@ final class ClientConnection implements ConnectionListener {
   }
 
   boolean isCongested() {
-    return connection.getQueuedBytes() > CONGESTED_QUEUED_BYTES;
+    return connection.getQueuedBytes() > CONGESTED_QUEUED_BYTES
+        || dispatcher.transfers.replyBacklog.isOverflowing(this);
   }
 
   @Override
@@ -103,6 +104,14 @@ final class ClientConnection implements ConnectionListener {
 
   LargeTransfers getTransfers() {
     return dispatcher.transfers;
+  }
+
+  BlockedRequests getBlockedRequests() {
+    return dispatcher.blockedRequests;
+  }
+
+  AdmissionController getAdmission() {
+    return dispatcher.admission;
   }
 
   long getMonotonicNanos() {

@@ -24,6 +24,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
   boolean isSmallPrepare;
+  private boolean isBlocked;
 
   InboundRequest(
       RequestFrame frame, int frameBytes, int countedBytes, ClientConnection connection) {
@@ -36,9 +37,20 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
 
   /** Returns a copy that replaces this responder, so that a stopped leader's reply is ignored. */
   public InboundRequest detachResponder() {
+    markAnswered();
+    return createSuccessor();
+  }
+
+  private void markAnswered() {
     isAnswered = true;
     releaseTransfer();
-    return createSuccessor();
+    if (isBlocked) {
+      isBlocked = false;
+      connection.getBlockedRequests().removeRequest(countedBytes);
+    }
+    if (isSmallPrepare) {
+      connection.getAdmission().finishPrepare();
+    }
   }
 
   InboundRequest createSuccessor() {
@@ -72,8 +84,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     if (isAnswered) {
       return;
     }
-    isAnswered = true;
-    releaseTransfer();
+    markAnswered();
     removeFromList();
     if (hasReply()) {
       connection.completeRequest(this, frame.requestId(), reply);
@@ -102,6 +113,14 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     } else if (!isAnswered) {
       getConnection().getTransfers().reads.addTransfer(this, getReadRank(), valueBytes, lookup);
     }
+  }
+
+  @Override
+  public boolean tryMarkBlocked() {
+    if (!isAnswered && !isBlocked) {
+      isBlocked = connection.getBlockedRequests().tryAddRequest(countedBytes);
+    }
+    return isBlocked;
   }
 
   @Override

@@ -16,6 +16,10 @@ final class LogDelayEstimator {
   private final long[] latencySamples = new long[SAMPLE_COUNT];
   private int nextSampleIndex;
   private long nanosSinceSample;
+
+  /** The part of {@link #nanosSinceSample} for which prepares have been pending without a gap. */
+  private long pendingNanos;
+
   private int previousRunningCount;
   private double repliesPerNanosecond;
 
@@ -36,10 +40,16 @@ final class LogDelayEstimator {
     latencySamples[nextSampleIndex] = latencyNanos;
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
     nanosSinceSample = 0;
+    pendingNanos = 0;
   }
 
   /** Ends a period, and returns the delay, which may be negative. */
-  long finishPeriod(long elapsedNanos, int admittedCount, int runningCount, boolean isThrottling) {
+  long finishPeriod(
+      long elapsedNanos,
+      int admittedCount,
+      int runningCount,
+      boolean hasPendingPrepare,
+      boolean isThrottling) {
     long[] sortedSamples = latencySamples.clone();
     Arrays.sort(sortedSamples);
     long medianNanos = sortedSamples[SAMPLE_COUNT / 2];
@@ -54,9 +64,14 @@ final class LogDelayEstimator {
     long toleratedNanos = 2 * unloadedLatencyNanos;
     double predictedNanos =
         runningCount / Math.max(repliesPerNanosecond, Double.MIN_NORMAL) - (double) toleratedNanos;
-    long measuredNanos = Math.max(medianNanos, nanosSinceSample) - toleratedNanos;
+    // Without prepares, the absence of samples shows no delay, and old samples expire.
+    pendingNanos = hasPendingPrepare ? pendingNanos : 0;
+    boolean isMedianCurrent =
+        hasPendingPrepare || nanosSinceSample <= STEADY_LATENCY_COUNT * medianNanos;
+    long measuredNanos = Math.max(isMedianCurrent ? medianNanos : 0, pendingNanos) - toleratedNanos;
     raiseUnloadedLatency(elapsedNanos, medianNanos, runningCount, isThrottling);
     nanosSinceSample += elapsedNanos;
+    pendingNanos += elapsedNanos;
     return Math.min((long) predictedNanos, 4 * measuredNanos);
   }
 

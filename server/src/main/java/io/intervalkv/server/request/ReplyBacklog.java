@@ -4,6 +4,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Bounds the unsent replies of all client connections of one loop. */
 final class ReplyBacklog {
@@ -13,16 +14,33 @@ final class ReplyBacklog {
   /** About the delay that large replies add to small ones on the same connection. */
   private static final long MAX_CONNECTION_BYTES = 1 << 20;
 
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A connection that sends nothing between two checks is stalled. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** After this many stalled checks, a connection is closed if others wait for its memory. */
+  private static final int MIN_STALLED_CHECK_COUNT = 3;
+
+  /** After this many, it is closed if the loop's replies exceed {@link #maxBytes}. */
+  private static final int MAX_STALLED_CHECK_COUNT = 30;
 
   private final EventLoop loop;
   private final long maxBytes;
-
-  /** The unsent bytes of each connection at the last check, plus the bytes added since then. */
-  private final Map<ClientConnection, Long> undrainedBytes = new LinkedHashMap<>();
-
+  private final Map<ClientConnection, Progress> progressByConnection = new LinkedHashMap<>();
   private boolean isCheckScheduled;
 
+  /** Whether a reply has waited for the memory of stalled connections since the last check. */
+  private boolean isBlockedByStalls;
+
+  private static final class Progress {
+    /** The unsent bytes at the last check, plus the bytes added since then. */
+    long undrainedBytes;
+
+    int stalledCheckCount;
+  }
+
+  /**
+   * @param maxBytes bounds the connections that make progress, and twice that bounds all
+   */
   ReplyBacklog(EventLoop loop, long maxBytes) {
     this.loop = loop;
     this.maxBytes = maxBytes;
@@ -30,30 +48,54 @@ final class ReplyBacklog {
 
   /** Reports that a reply has raised the unsent bytes of {@code connection}. */
   void addReply(ClientConnection connection, long previousBytes, long queuedBytes) {
-    if (queuedBytes >= MIN_TRACKED_BYTES) {
-      // A new entry cannot count as stalled at the next check, which may follow at once.
-      undrainedBytes.compute(
-          connection,
-          (_, bytes) -> bytes == null ? queuedBytes + 1 : bytes + queuedBytes - previousBytes);
-      scheduleCheck();
+    if (queuedBytes < MIN_TRACKED_BYTES) {
+      return;
     }
+    Progress progress = progressByConnection.get(connection);
+    if (progress == null) {
+      progress = new Progress();
+      // A new entry cannot count as stalled at the next check, which may follow at once.
+      progress.undrainedBytes = queuedBytes + 1;
+      progressByConnection.put(connection, progress);
+    } else {
+      progress.undrainedBytes += queuedBytes - previousBytes;
+    }
+    scheduleCheck();
   }
 
   /** Returns whether a large reply for {@code connection} may be read from the store now. */
   boolean hasCapacity(ClientConnection connection) {
-    return connection.getQueuedBytes() < MAX_CONNECTION_BYTES && sumQueuedBytes() < maxBytes;
+    if (connection.getQueuedBytes() >= MAX_CONNECTION_BYTES
+        || sumQueuedBytes(progress -> progress.stalledCheckCount == 0) >= maxBytes) {
+      return false;
+    }
+    boolean isOverflowing = isOverflowing();
+    isBlockedByStalls |= isOverflowing;
+    return !isOverflowing;
   }
 
-  private long sumQueuedBytes() {
+  /**
+   * Returns whether {@code connection} must get no further replies of any size. Small ones do not
+   * wait for capacity, so many connections could otherwise exceed the bound together.
+   */
+  boolean isOverflowing(ClientConnection connection) {
+    return connection.getQueuedBytes() >= MIN_TRACKED_BYTES && isOverflowing();
+  }
+
+  private boolean isOverflowing() {
+    return sumQueuedBytes(_ -> true) >= 2 * maxBytes;
+  }
+
+  private long sumQueuedBytes(Predicate<Progress> filter) {
     long totalBytes = 0;
-    for (ClientConnection connection : undrainedBytes.keySet()) {
-      totalBytes += connection.getQueuedBytes();
+    for (Map.Entry<ClientConnection, Progress> entry : progressByConnection.entrySet()) {
+      totalBytes += filter.test(entry.getValue()) ? entry.getKey().getQueuedBytes() : 0;
     }
     return totalBytes;
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled && !undrainedBytes.isEmpty()) {
+    if (!isCheckScheduled && !progressByConnection.isEmpty()) {
       isCheckScheduled = true;
       loop.schedule(CHECK_INTERVAL_NANOS, this::closeStalledConnections);
     }
@@ -62,15 +104,28 @@ final class ReplyBacklog {
   /** Clients that do not read would otherwise block the large replies of all others. */
   private void closeStalledConnections() {
     isCheckScheduled = false;
-    boolean isFull = sumQueuedBytes() >= maxBytes;
-    undrainedBytes.keySet().removeIf(connection -> connection.getQueuedBytes() < MIN_TRACKED_BYTES);
-    undrainedBytes.replaceAll(
-        (connection, bytes) -> {
-          if (isFull && connection.getQueuedBytes() >= bytes) {
-            connection.closeUnreadConnection();
-          }
-          return connection.getQueuedBytes();
+    progressByConnection
+        .keySet()
+        .removeIf(connection -> connection.getQueuedBytes() < MIN_TRACKED_BYTES);
+    progressByConnection.forEach(
+        (connection, progress) -> {
+          long queuedBytes = connection.getQueuedBytes();
+          progress.stalledCheckCount =
+              queuedBytes >= progress.undrainedBytes ? progress.stalledCheckCount + 1 : 0;
+          progress.undrainedBytes = queuedBytes;
         });
+    long totalBytes = sumQueuedBytes(_ -> true);
+    for (Map.Entry<ClientConnection, Progress> entry : progressByConnection.entrySet()) {
+      int checkCount = entry.getValue().stalledCheckCount;
+      if ((checkCount >= MAX_STALLED_CHECK_COUNT && totalBytes >= maxBytes)
+          || (checkCount >= MIN_STALLED_CHECK_COUNT
+              && isBlockedByStalls
+              && totalBytes >= 2 * maxBytes)) {
+        totalBytes -= entry.getKey().getQueuedBytes();
+        entry.getKey().closeUnreadConnection();
+      }
+    }
+    isBlockedByStalls = false;
     scheduleCheck();
   }
 }

@@ -70,6 +70,7 @@ public final class RequestDispatcher {
   private final RequestScheduler scheduler;
   final AdmissionController admission;
   final LargeTransfers transfers;
+  final BlockedRequests blockedRequests;
   private final RequestTimer timer;
   private @Nullable Host host;
   private long lastConnectionId;
@@ -81,6 +82,7 @@ public final class RequestDispatcher {
     this.timer =
         new RequestTimer(diagnostics, () -> host == null ? 0 : host.getClusterMap().getClusterId());
     this.limits = limits;
+    this.blockedRequests = new BlockedRequests(limits);
     this.admission =
         new AdmissionController(loop, new LoopBacklog(), limits.maxUnansweredCount() / 4);
     this.scheduler = new RequestScheduler(loop, this::announceRequest, this::serveRequest);
@@ -116,8 +118,8 @@ public final class RequestDispatcher {
             ? limits.maxUnansweredCount()
             : limits.maxUnansweredCount() / 2;
     boolean isOverloaded =
-        unansweredCount - transfers.getWaitingCount() >= maxCount
-            || unansweredBytes >= limits.maxUnansweredBytes()
+        countRunningRequests() >= maxCount
+            || unansweredBytes - blockedRequests.getBytes() >= limits.maxUnansweredBytes()
             || connection.isCongested();
     if (request.hasReply()) {
       unansweredCount++;
@@ -149,6 +151,10 @@ public final class RequestDispatcher {
       }
       default -> scheduler.addRequest(request);
     }
+  }
+
+  private int countRunningRequests() {
+    return unansweredCount - transfers.getWaitingCount() - blockedRequests.getCount();
   }
 
   private static void sendStatus(Host host, ClientConnection connection, InboundRequest request) {
@@ -185,6 +191,7 @@ public final class RequestDispatcher {
     if (frame.request() instanceof Request.Prepare prepare
         && prepare.transactionBytes() < limits.minLargeBytes()) {
       request.isSmallPrepare = true;
+      admission.startPrepare();
       transfers.startLatencySample(request);
     } else if (frame.request() instanceof Request.Decide decide
         && decide.decision() instanceof ParticipantState.Aborted) {
@@ -264,7 +271,7 @@ public final class RequestDispatcher {
 
     @Override
     public int getRunningCount() {
-      return unansweredCount - transfers.getWaitingCount();
+      return countRunningRequests();
     }
   }
 }

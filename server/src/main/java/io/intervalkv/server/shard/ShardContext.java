@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard;
 
+import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.statemachine.LoopContext;
@@ -7,6 +8,8 @@ import io.intervalkv.server.statemachine.LoopContext;
 /** What an event loop provides to its data shards, in addition to a {@link LoopContext}. */
 public interface ShardContext extends LoopContext {
   public RowCache getRowCache();
+
+  public IntentBudget getIntentBudget();
 
   public ProposalScheduler getProposalScheduler();
 }

@@ -42,6 +42,15 @@ public interface Responder {
     sendReply(new Reply.ReadReply(List.of()));
   }
 
+  /**
+   * Reports that the request waits for an overdue decision, and so is no load on the loop.
+   *
+   * @return false if the loop has too many such requests. This one must then be refused.
+   */
+  default boolean tryMarkBlocked() {
+    return true;
+  }
+
   /** Attributes the time since the previous call, or since the arrival, for the slow log. */
   default void endPhase(Phase phase, @Nullable Blocker blocker) {}
 

@@ -29,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestDispatcherTest {
   private static final ClusterMap MAP = ScriptedCluster.createMap(1, List.of(1));
@@ -75,6 +77,34 @@ class RequestDispatcherTest {
     servedRequests.forEach(request -> request.sendReply(REPLY));
     sendRequest(SHARD_ID, READ);
     assertThat(servedRequests).hasSize(6);
+  }
+
+  @Test
+  void boundsBlockedReadsApartFromOthers() {
+    dispatcher.startServing(new SingleShardHost());
+    sendRequest(SHARD_ID, READ);
+    sendRequest(SHARD_ID, READ);
+
+    assertThat(servedRequests.get(0).tryMarkBlocked()).isTrue();
+    assertThat(servedRequests.get(1).tryMarkBlocked()).isFalse();
+    sendRequest(SHARD_ID, READ);
+    assertThat(servedRequests).hasSize(3);
+
+    servedRequests.get(0).detachResponder();
+    assertThat(servedRequests.get(1).tryMarkBlocked()).isTrue();
+  }
+
+  @Test
+  void refusesSmallReadsOfConnectionWhoseRepliesOverflowTheLoop() {
+    dispatcher.startServing(new SingleShardHost());
+    sendRequest(SHARD_ID, READ);
+    queuedBytes = 2 << 20;
+    servedRequests.getFirst().sendReply(REPLY);
+    replies.clear();
+
+    sendRequest(SHARD_ID, READ);
+
+    assertThat(getErrorCodes()).containsExactly(ErrorCode.QUEUE_FULL);
   }
 
   @Test
@@ -204,6 +234,32 @@ class RequestDispatcherTest {
     assertThat(closedConnectionIds).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1500000,0", "4000000,1"})
+  void servesPagesOfOtherConnectionsBesideStalledOne(int stalledBytes, int expectedClosedCount) {
+    dispatcher.startServing(new SingleShardHost());
+    sendRequest(SHARD_ID, READ);
+    queuedBytes = stalledBytes;
+    servedRequests.getFirst().sendReply(REPLY);
+    dispatcher
+        .acceptConnection(
+            new ReplyRecorder() {
+              @Override
+              public long getQueuedBytes() {
+                return 0;
+              }
+            })
+        .handleFrame(new BinaryReader(new RequestFrame(1, SHARD_ID, 1, READ).encodeToBytes()));
+    loop.advanceTime(Duration.ZERO);
+    List<String> lookups = new ArrayList<>();
+
+    servedRequests.getLast().reservePage(() -> lookups.add("page"));
+    loop.advanceTime(Duration.ofMillis(240));
+
+    assertThat(lookups).containsExactly("page");
+    assertThat(closedConnectionIds).hasSize(expectedClosedCount);
+  }
+
   @Test
   void slowsLargeLookupsOnlyWhileThatMayHelpSmallPrepares() {
     dispatcher.startServing(new SingleShardHost());
@@ -258,7 +314,7 @@ class RequestDispatcherTest {
     return replies.stream().map(reply -> ((Reply.Failure) reply).code()).toList();
   }
 
-  private final class ReplyRecorder implements Connection {
+  private class ReplyRecorder implements Connection {
     @Override
     public void send(Encodable frame) {
       replies.add(ReplyFrame.decode(new BinaryReader(frame.encodeToBytes())).reply());

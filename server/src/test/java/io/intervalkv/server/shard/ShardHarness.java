@@ -28,6 +28,7 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
+import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.loop.RowCache;
@@ -74,6 +75,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** A request's reply, which is null until it is sent. */
   static final class Call implements Responder {
     Reply reply;
+    int reservedValueBytes;
     final Map<Phase, Blocker> blockersByPhase = new EnumMap<>(Phase.class);
 
     @Override
@@ -85,6 +87,12 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     public void sendReply(Reply newReply) {
       assertThat(reply).as("earlier reply").isNull();
       reply = newReply;
+    }
+
+    @Override
+    public void reserveValueBytes(int valueBytes, Runnable lookup) {
+      reservedValueBytes = valueBytes;
+      lookup.run();
     }
 
     @Override
@@ -131,6 +139,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   /** A replacement takes effect with the next leader. */
   ShardSettings settings = ShardSettings.DEFAULT;
+
+  /** A replacement takes effect with the next leader. */
+  IntentBudget intentBudget = new IntentBudget(Long.MAX_VALUE);
 
   long roundTripNanos;
 
@@ -288,6 +299,10 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   void closeConnection() {
     leader.handleConnectionClosed(1);
+  }
+
+  int getMaxEntryBytes() {
+    return committedEntries.stream().mapToInt(entry -> entry.length).max().orElse(0);
   }
 
   int getUndecidedCount() {
@@ -481,6 +496,11 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   @Override
   public RowCache getRowCache() {
     return rowCache;
+  }
+
+  @Override
+  public IntentBudget getIntentBudget() {
+    return intentBudget;
   }
 
   @Override

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.ShardHarness.Call;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueStagingTest {
   private static final int FRAGMENT_BYTES = ShardSettings.DEFAULT.valueFragmentBytes();
@@ -37,6 +41,22 @@ class ValueStagingTest {
     shard.sendDecision(id, new Committed(version));
 
     assertValuesWritten();
+  }
+
+  @Test
+  @ExpectedToFail("only values are staged, so 16 MB of keys are one entry, which each stage copies")
+  void logsLongKeysInFragments() {
+    Key partition = shard.createKey();
+    KeyAccess[] accesses = new KeyAccess[1000];
+    Arrays.setAll(
+        accesses,
+        index ->
+            createWrite(
+                partition.withSort(ByteBuffer.allocate(4000).putInt(index).array()), new byte[1]));
+
+    assertThat(shard.sendPrepare(id, accesses).getVote()).isNotNull();
+
+    assertThat(shard.getMaxEntryBytes()).isLessThan(4 * FRAGMENT_BYTES);
   }
 
   @Test

@@ -68,6 +68,10 @@ public final class CommandLog {
       }
     }
 
+    boolean isApplied() {
+      return callbacks == null;
+    }
+
     /** Returns false during the callbacks of {@link #runAfterApplied}: the entry has not ended. */
     boolean isWritten() {
       return index <= store.getAppliedIndex();

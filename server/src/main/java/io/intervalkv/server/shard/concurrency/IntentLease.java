@@ -71,6 +71,12 @@ public class IntentLease {
     extendLease(nowNanos);
   }
 
+  /** Ends a read like {@link #finishRead}, but lets the lease expire now. */
+  public void abandonRead(long nowNanos) {
+    finishRead(nowNanos);
+    expiryNanos = nowNanos;
+  }
+
   public boolean isExpired(long nowNanos) {
     return activeReadCount == 0 && nowNanos >= expiryNanos;
   }

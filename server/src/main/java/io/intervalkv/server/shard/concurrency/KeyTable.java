@@ -99,9 +99,6 @@ public final class KeyTable {
 
   /** Returns the state of {@code key}, possibly not loaded. It stays until {@link #unpinState}. */
   public KeyState pinState(Key key) {
-    while (!unwrittenRows.isEmpty() && unwrittenRows.getFirst().batch().isWritten()) {
-      unpinStates(unwrittenRows.removeFirst().states());
-    }
     KeyState state = states.getValue(key);
     if (state == null) {
       state = new KeyState(key, readVersions[getSlot(key)]);
@@ -112,8 +109,20 @@ public final class KeyTable {
     return state;
   }
 
+  /**
+   * Unpins the states whose rows are applied. It must be the last step in the application of an
+   * entry, because reads of the store see that entry only after its end.
+   */
+  public void unpinAppliedRows() {
+    while (!unwrittenRows.isEmpty() && unwrittenRows.getFirst().batch().isApplied()) {
+      unpinStates(unwrittenRows.removeFirst().states());
+    }
+  }
+
   public void unpinState(KeyState state) {
     if (!state.removePin()) {
+      // An intent or a hold can last for long, and no budget counts the values of their keys.
+      cache.evictValue(cacheOwnerId, state);
       return;
     }
     states.removeEntry(state.getKey());

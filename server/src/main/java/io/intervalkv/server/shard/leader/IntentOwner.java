@@ -29,6 +29,9 @@ final class IntentOwner extends IntentLease {
   /** The requests that are queued for an intent. */
   int queuedRequestCount;
 
+  /** What the intents have added to the loop's budget. */
+  long countedBytes;
+
   boolean isRenewed;
   boolean isReleased;
 

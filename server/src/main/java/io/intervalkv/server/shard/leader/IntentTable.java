@@ -8,6 +8,8 @@ import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.SmallLists;
+import io.intervalkv.server.loop.IntentBudget;
+import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.concurrency.BucketMap;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
 import io.intervalkv.server.shard.concurrency.IntentLease;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An intent passes to the first waiter when its owner votes, releases it, or lets its lease
  * expire. It passes after a shorter delay if an older waiter has other intents, which ends any
- * deadlock.
+ * deadlock. While the loop's {@link IntentBudget} is exhausted, claims of free keys are ignored.
  */
 final class IntentTable {
   private static final long MIN_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -60,7 +62,11 @@ final class IntentTable {
 
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The state of a key, its table entry and its owner's reference, without the key's bytes. */
+  private static final int INTENT_OVERHEAD_BYTES = 256;
+
   private final LoopContext loopContext;
+  private final IntentBudget budget;
   private final LeaderTerm term;
   private final KeyTable keys;
   private final RangeTable ranges;
@@ -76,7 +82,7 @@ final class IntentTable {
   private boolean isSweepScheduled;
 
   IntentTable(
-      LoopContext loopContext,
+      ShardContext loopContext,
       LeaderTerm term,
       KeyTable keys,
       RangeTable ranges,
@@ -84,6 +90,7 @@ final class IntentTable {
       ContentionTracker contention,
       ReadService reads) {
     this.loopContext = loopContext;
+    this.budget = loopContext.getIntentBudget();
     this.term = term;
     this.keys = keys;
     this.ranges = ranges;
@@ -113,7 +120,8 @@ final class IntentTable {
   void claimRange(ScanRange range, IntentClaim claim, Responder responder) {
     IntentOwner owner = getOrCreateOwner(claim, responder);
     owner.markDefinite();
-    if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT) {
+    if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT && !budget.isExhausted()) {
+      countIntent(owner, range.encodeToBytes().length);
       owner.ranges = SmallLists.appendElement(owner.ranges, range);
       ranges.addIntent(owner, range);
     }
@@ -209,7 +217,12 @@ final class IntentTable {
       IntentQueue queue = findQueue(state);
       if (owner.equals(holder)
           || (queue == null && (holder == null || holder.isExpired(term.getMonotonicNanos())))) {
-        grantIntent(owner, state, type);
+        if (owner.equals(holder) || !budget.isExhausted()) {
+          grantIntent(owner, state, type);
+        } else {
+          loopContext.countEvent("intents_over_budget");
+          keys.unpinState(state);
+        }
         continue;
       }
       keys.unpinState(state);
@@ -217,7 +230,10 @@ final class IntentTable {
           && sharedIntents.isShared(key)
           && (queue == null || !queue.hasStarvingWaiter(owner, term.getMonotonicNanos()))) {
         loopContext.countEvent("shared_intents");
-        sharedIntents.addReader(key, owner);
+        if (!budget.isExhausted()) {
+          countIntent(owner, 0);
+          sharedIntents.addReader(key, owner);
+        }
       } else if (type != IntentClaim.Type.TENTATIVE
           || queue == null
           || queue.admitsTentativeWaiter()) {
@@ -261,7 +277,23 @@ final class IntentTable {
     }
     state.setIntentLease(owner);
     owner.addState(state);
+    countIntent(owner, state.getKey().getEncodedLength());
     owner.extendLease(term.getMonotonicNanos());
+  }
+
+  private void countIntent(IntentOwner owner, int keyBytes) {
+    owner.countedBytes += INTENT_OVERHEAD_BYTES + keyBytes;
+    budget.addBytes(INTENT_OVERHEAD_BYTES + keyBytes);
+  }
+
+  /** Returns the memory of all intents to the loop, at the end of the term. */
+  void releaseBudget() {
+    owners.listValues(_ -> true).forEach(this::releaseBytes);
+  }
+
+  private void releaseBytes(IntentOwner owner) {
+    budget.releaseBytes(owner.countedBytes);
+    owner.countedBytes = 0;
   }
 
   private void joinQueue(Acquisition acquisition, int keyIndex) {
@@ -410,6 +442,7 @@ final class IntentTable {
   private void releaseOwner(IntentOwner owner) {
     owners.removeEntry(owner.tableKey);
     owner.isReleased = true;
+    releaseBytes(owner);
     releaseKeys(owner, 0);
     for (int index = 0; index < owner.ranges.size(); index++) {
       ranges.releaseIntents(owner, owner.ranges.get(index));

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.KeyState;
@@ -25,6 +26,12 @@ final class PointRead extends ReadOperation implements Encodable {
   /** Applies to the values from memory and to those from the store separately. */
   private static final int MAX_REPLY_VALUE_BYTES = TaggedValues.MAX_TAGGED_BYTES;
 
+  /**
+   * Values beyond this sum are read from the store, although the cache may have them. The reply
+   * then waits for memory, and holds no copy of them meanwhile.
+   */
+  private static final int MAX_MEMORY_VALUE_BYTES = FlowControlSettings.DEFAULT.minLargeBytes();
+
   /** Saves a second lookup if an older row is somewhat larger than the latest one. */
   private static final int MIN_RESERVED_BYTES = 16 * 1024;
 
@@ -33,6 +40,7 @@ final class PointRead extends ReadOperation implements Encodable {
   private final KeyTable keys;
   private final KeyState[] states;
   private final @Nullable IntentLease intentLease;
+  private boolean isLeaseAbandoned;
 
   PointRead(
       ReadCoordinator coordinator,
@@ -118,7 +126,7 @@ final class PointRead extends ReadOperation implements Encodable {
       }
       valueBytes += Math.max(state.getValueLength(), 0);
     }
-    return valueBytes <= MAX_REPLY_VALUE_BYTES;
+    return valueBytes <= MAX_MEMORY_VALUE_BYTES;
   }
 
   /**
@@ -145,13 +153,22 @@ final class PointRead extends ReadOperation implements Encodable {
     List<StoredRow> rows = new ArrayList<>(states.length);
     StoreLookup lookup = null;
     long valueBytes = 0;
+    long memoryValueBytes = 0;
     for (KeyState state : states) {
-      keys.getCache().copyValue(state);
-      StoredRow row = state.toStoredRow();
       boolean isSelected = isSelected(state);
-      valueBytes += isSelected ? Math.max(row.valueLength(), 0) : 0;
+      int valueLength = isSelected ? Math.max(state.getValueLength(), 0) : 0;
+      valueBytes += valueLength;
       if (valueBytes > MAX_REPLY_VALUE_BYTES) {
         break;
+      }
+      StoredRow row = new StoredRow(state.getVersion(), state.getValueLength(), null);
+      // The store may lack the latest row of a counter.
+      if (isSelected
+          && (valueLength <= TaggedValues.COUNTER_BYTES
+              || memoryValueBytes + valueLength <= MAX_MEMORY_VALUE_BYTES)) {
+        keys.getCache().copyValue(state);
+        row = state.toStoredRow();
+        memoryValueBytes += row.value() == null ? 0 : valueLength;
       }
       if (!isSelected || (!row.isAbsent() && row.value() == null)) {
         if (lookup == null) {
@@ -187,8 +204,17 @@ final class PointRead extends ReadOperation implements Encodable {
     for (KeyState state : states) {
       keys.unpinState(state);
     }
-    if (intentLease != null) {
+    if (intentLease != null && !isLeaseAbandoned) {
       intentLease.finishRead(term.getMonotonicNanos());
+    }
+  }
+
+  /** The lease covers the owner's other keys too, which must not wait for that writer. */
+  @Override
+  void handleStalledWriter() {
+    if (intentLease != null && !isLeaseAbandoned) {
+      isLeaseAbandoned = true;
+      intentLease.abandonRead(term.getMonotonicNanos());
     }
   }
 

@@ -7,6 +7,7 @@ import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * check.
  */
 final class ReadCoordinator {
+  private static final long STALL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final LoopContext loopContext;
   private final ShardStateMachine stateMachine;
   private final VersionBounds bounds;
@@ -51,6 +54,16 @@ final class ReadCoordinator {
   /** The commit of the barrier proves leadership, and binds later leaders to the promise. */
   void waitForBarrier(long version, Runnable callback) {
     bounds.logBarrier(version).runAfterApplied(callback);
+  }
+
+  /** Returns whether {@code writer} has been undecided for so long that recovery has begun. */
+  boolean isOverdue(KeyHolder writer) {
+    return writer.isRecoveryDue(loopContext.getEventLoop().getMonotonicNanos());
+  }
+
+  /** Returns whether recovery has failed to decide {@code writer} for longer than a failover. */
+  boolean isStalled(KeyHolder writer) {
+    return writer.isRecoveryDue(loopContext.getEventLoop().getMonotonicNanos() - STALL_DELAY_NANOS);
   }
 
   void waitForDecision(KeyHolder writer, KeyHolder.DecisionWaiter waiter) {

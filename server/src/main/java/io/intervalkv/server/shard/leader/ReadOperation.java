@@ -29,7 +29,7 @@ abstract class ReadOperation implements Runnable {
   private long maxAwaitedCommitVersion;
   private int pendingStepCount;
   private boolean isStarting;
-  private @Nullable String blockedMessage;
+  private Reply.@Nullable Failure blockedFailure;
 
   ReadOperation(
       ReadCoordinator coordinator, Responder responder, long sessionVersion, long atVersion) {
@@ -55,6 +55,9 @@ abstract class ReadOperation implements Runnable {
 
   /** Releases what the read holds. Called once, after {@link #sendResult} or a failure. */
   void releaseResources() {}
+
+  /** Reports that the read depends on a writer that may stay undecided for a whole outage. */
+  void handleStalledWriter() {}
 
   final long getVersion() {
     return version;
@@ -112,9 +115,26 @@ abstract class ReadOperation implements Runnable {
 
   final void waitForWriter(KeyHolder writer, @Nullable Key key) {
     // A latest read waits for any writer, because its commit may be acknowledged already.
-    if ((isLatest && isFirstRound) || writer.getLower() <= version) {
+    if (!(isLatest && isFirstRound) && writer.getLower() > version) {
+      return;
+    }
+    if (coordinator.isStalled(writer)) {
+      handleStalledWriter();
+    }
+    if (coordinator.isOverdue(writer) && !responder.tryMarkBlocked()) {
+      recordBlockedFailure(ErrorCode.QUEUE_FULL, writer);
+    } else {
       pendingStepCount++;
       coordinator.waitForDecision(writer, new WriterWait(writer.createBlocker(key)));
+    }
+  }
+
+  private void recordBlockedFailure(ErrorCode code, KeyHolder writer) {
+    if (blockedFailure == null) {
+      blockedFailure =
+          new Reply.Failure(
+              code,
+              describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId());
     }
   }
 
@@ -137,8 +157,7 @@ abstract class ReadOperation implements Runnable {
     @Override
     public void handleTimeout(KeyHolder writer) {
       responder.endPhase(Phase.KEY_WAIT, blocker);
-      blockedMessage =
-          describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId();
+      recordBlockedFailure(ErrorCode.WAIT_EXPIRED, writer);
       finishStep();
     }
   }
@@ -147,9 +166,9 @@ abstract class ReadOperation implements Runnable {
     if (--pendingStepCount > 0) {
       return;
     }
-    if (blockedMessage != null) {
+    if (blockedFailure != null) {
       coordinator.countEvent("reads_blocked_too_long");
-      responder.sendReply(new Reply.Failure(ErrorCode.WAIT_EXPIRED, blockedMessage));
+      responder.sendReply(blockedFailure);
     } else if (isLatest
         && isFirstRound
         && maxAwaitedCommitVersion > version

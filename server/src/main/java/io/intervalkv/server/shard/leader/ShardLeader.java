@@ -36,6 +36,7 @@ final class ShardLeader implements LeaderService {
   private final ShardStateMachine stateMachine;
   private final LeaderTerm term;
   private final CommandLog log;
+  private final KeyTable keys;
   private final VersionBounds bounds;
   private final VoteLedger ledger;
   private final RetentionClockDriver retentionClock;
@@ -69,6 +70,7 @@ final class ShardLeader implements LeaderService {
       Proposer proposer,
       Runnable stopCallback) {
     this.stateMachine = stateMachine;
+    this.keys = keys;
     this.stopCallback = stopCallback;
     EventLoop eventLoop = context.getEventLoop();
     int shardId = shard.shardId();
@@ -248,6 +250,7 @@ final class ShardLeader implements LeaderService {
 
   void handleApplied(long index) {
     log.handleApplied(index, prefetcher::prefetchReplies);
+    keys.unpinAppliedRows();
   }
 
   @Override
@@ -287,6 +290,7 @@ final class ShardLeader implements LeaderService {
   public void stop() {
     term.endTerm();
     log.stopProposing();
+    intents.releaseBudget();
     stopCallback.run();
   }
 }

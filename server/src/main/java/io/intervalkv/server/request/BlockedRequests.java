@@ -1,0 +1,39 @@
+package io.intervalkv.server.request;
+
+/**
+ * Counts the requests of one loop that wait for an overdue decision. They have their own bound, so
+ * that the outage of another shard neither throttles this loop nor fills its queues.
+ */
+final class BlockedRequests {
+  private final int maxCount;
+  private final long maxBytes;
+  private int requestCount;
+  private long totalBytes;
+
+  BlockedRequests(RequestLimits limits) {
+    maxCount = limits.maxUnansweredCount() / 4;
+    maxBytes = limits.maxUnansweredBytes() / 4;
+  }
+
+  boolean tryAddRequest(int bytes) {
+    if (requestCount >= maxCount || totalBytes >= maxBytes) {
+      return false;
+    }
+    requestCount++;
+    totalBytes += bytes;
+    return true;
+  }
+
+  void removeRequest(int bytes) {
+    requestCount--;
+    totalBytes -= bytes;
+  }
+
+  int getCount() {
+    return requestCount;
+  }
+
+  long getBytes() {
+    return totalBytes;
+  }
+}

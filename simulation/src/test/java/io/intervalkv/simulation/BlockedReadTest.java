@@ -1,0 +1,102 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Reads of a key that an unavailable shard keeps held must not affect the reads of other keys. */
+class BlockedReadTest extends ScriptedClusterFixture {
+  private final List<Key> freeKeys =
+      IntStream.range(0, 100)
+          .mapToObj(index -> Key.of("free" + index))
+          .filter(key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == 1)
+          .toList();
+
+  @ParameterizedTest
+  @CsvSource({"200,false", "200,true", "9000,false"})
+  void servesOtherKeysWithoutDelay(int blockedReadCount, boolean isForUpdate) {
+    holdKey(keys.getFirst());
+    Database blockedSession = connect();
+    Database session = connect();
+
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      for (int index = 0; step < 100 && index < blockedReadCount / 100; index++) {
+        var transaction = blockedSession.beginTransaction();
+        var _ =
+            isForUpdate
+                ? transaction.getForUpdateAsync(keys.getFirst())
+                : transaction.getAsync(keys.getFirst());
+      }
+      for (int index = 0; index < 10; index++) {
+        reads.add(session.beginTransaction().getAsync(freeKeys.get(index)));
+      }
+      cluster.getScheduler().advanceTime(Duration.ofMillis(10));
+      int dueCount = Math.max(0, reads.size() - 100);
+      assertThat(reads.subList(0, dueCount))
+          .as("reads that started over 100 ms before step %d", step)
+          .allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
+      reads.subList(0, dueCount).clear();
+    }
+  }
+
+  @Test
+  void writesFreeKeyThatBlockedReadHasClaimed() {
+    holdKey(keys.getFirst());
+    Key freeKey = freeKeys.getFirst();
+    var blockedRead =
+        connect().beginTransaction().getAllForUpdateAsync(List.of(freeKey, keys.getFirst()));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1500));
+
+    Transaction writer = connect().beginTransaction();
+    writer.put(freeKey, VALUE);
+
+    assertThat(cluster.waitForResult(writer.commitAsync()))
+        .isInstanceOf(CommitResult.Committed.class);
+    assertThat(blockedRead).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail("a scan waits for the undecided writers of its whole range, not of its page")
+  void scansPageThatEndsBeforeHeldKey() {
+    Key partition = keys.getFirst();
+    Transaction writer = database.beginTransaction();
+    writer.put(partition.withSort(new byte[] {1}), VALUE);
+    writer.put(partition.withSort(new byte[] {2}), VALUE);
+    cluster.waitForResult(writer.commitAsync());
+    holdKey(partition.withSort(new byte[] {9}));
+
+    var page = connect().beginTransaction().scanAsync(ScanQuery.of(partition).withLimit(1));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+
+    assertThat(page).isCompleted();
+  }
+
+  private void holdKey(Key key) {
+    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+    Transaction holder = database.beginTransaction();
+    holder.put(key, VALUE);
+    holder.put(keys.getLast(), VALUE);
+    var _ = holder.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+    assertThat(cluster.getUndecidedVoteCount()).isPositive();
+  }
+
+  private Database connect() {
+    return cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+  }
+}
