@@ -1,5 +1,8 @@
 package io.intervalkv.server.damage;
 
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
@@ -56,6 +59,34 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     if (!nodeDirectory.listFiles().contains(formatName(loopIndex))) {
       new AtomicFile(nodeDirectory, formatName(loopIndex), FORMAT).writeContent(_ -> {});
     }
+  }
+
+  /**
+   * Returns the recorded positions of the replicas that {@code map} has on {@code endpoint}, by shard
+   * id. Any other replica may have been deleted. Blocks, and modifies nothing.
+   */
+  public static Map<Integer, AppliedPosition> readFlushedPositions(
+      StorageDirectory nodeDirectory, ClusterMap map, int endpoint) {
+    Map<Integer, AppliedPosition> positions = new TreeMap<>();
+    try {
+      new AtomicFile(nodeDirectory, formatName(Endpoints.getLoopIndex(endpoint)), FORMAT)
+          .readContent(
+              reader -> {
+                decodePositions(reader, positions);
+                reader.skipBytes(reader.getRemainingBytes());
+                return true;
+              });
+    } catch (CorruptStorageException _) {
+      // The loop reports that when it loads the record.
+    }
+    positions
+        .keySet()
+        .retainAll(
+            map.listAllShards().stream()
+                .filter(shard -> shard.replicas().contains(endpoint))
+                .map(ShardInfo::shardId)
+                .toList());
+    return positions;
   }
 
   private static String formatName(int loopIndex) {
@@ -119,9 +150,10 @@ public final class LoopRecord implements StateStore.PositionRecorder {
         (stored, _) -> stored.position().index() > position.position().index() ? stored : position);
   }
 
-  /** Forgets a deleted replica, with the next write. */
+  /** Forgets a deleted replica, whose position a later replica of its shard need not reach. */
   public void removeShard(int shardId) {
     flushedPositions.remove(shardId);
+    saveFile(() -> {});
   }
 
   private void encodeFields(BinaryWriter writer) {
@@ -136,12 +168,16 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     scrubProgress.encode(writer);
   }
 
+  private static void decodePositions(BinaryReader reader, Map<Integer, AppliedPosition> positions) {
+    int positionCount = reader.hasRemaining() ? reader.readVarInt() : 0;
+    for (int index = 0; index < positionCount; index++) {
+      positions.put(reader.readVarInt(), PositionFormat.decodePosition(reader.readBytes()));
+    }
+  }
+
   private LoopRecord decodeFields(BinaryReader reader) {
     if (reader.hasRemaining()) {
-      for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-        flushedPositions.put(
-            reader.readVarInt(), PositionFormat.decodePosition(reader.readBytes()));
-      }
+      decodePositions(reader, flushedPositions);
       lostLogShardIds.addAll(reader.readList(BinaryReader::readVarInt));
       isStateDamaged = reader.readBoolean();
       scrubProgress = ScrubProgress.decode(reader);

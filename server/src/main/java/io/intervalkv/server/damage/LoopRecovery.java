@@ -1,5 +1,6 @@
 package io.intervalkv.server.damage;
 
+import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -49,6 +50,13 @@ public final class LoopRecovery implements RecoveryHost {
 
   /** Opens each replica that the map lists or that has stored data. Precedes opening the log. */
   public void openReplicas(StateStore store) {
+    long storedClusterId = store.bindCluster(map.getClusterId());
+    if (storedClusterId != map.getClusterId()) {
+      throw new NodeStartupException(
+          ("the state directory of loop %d belongs to cluster %016x, but the node to cluster %016x."
+                  + " Mount the node's own state, or empty that directory to rebuild it")
+              .formatted(Endpoints.getLoopIndex(endpoint), storedClusterId, map.getClusterId()));
+    }
     store.setPositionRecorder(record);
     for (ShardInfo shard : map.listAllShards()) {
       if (shard.listMembers().contains(endpoint) || store.mayHaveReplica(shard.shardId())) {
@@ -63,6 +71,10 @@ public final class LoopRecovery implements RecoveryHost {
     record.flushedPositions.keySet().retainAll(replicas.keySet());
     replicas.forEach(
         (shardId, replica) -> {
+          if (!replica.isInstallInterrupted()) {
+            // An old state that the log brings up to date must pass the check of the next start.
+            record.flushedPositions.remove(shardId);
+          }
           if (replica.appliedPosition() != null) {
             record.advancePosition(shardId, replica.appliedPosition());
           }

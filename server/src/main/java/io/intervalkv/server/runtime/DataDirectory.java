@@ -1,5 +1,9 @@
 package io.intervalkv.server.runtime;
 
+import java.util.Map;
+import io.intervalkv.storage.state.StateCheck;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.server.damage.LoopRecord;
 import io.intervalkv.server.damage.LoopRecovery;
@@ -50,6 +54,7 @@ final class DataDirectory implements AutoCloseable {
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   static final String LOOP_PREFIX = "loop-";
+  private static final String LOG_NAME = "log";
   private static final String LOCK_NAME = "lock";
   private static final String PROBE_NAME = "probe.tmp";
   private static final int PROBE_BYTES = 4096;
@@ -163,9 +168,11 @@ final class DataDirectory implements AutoCloseable {
     Optional<NodeRecord> joinedRecord = storedRecord.filter(record -> record.cluster() != null);
     boolean isAutomatic = config.loopCount() == NodeConfig.AUTOMATIC_LOOP_COUNT;
     if (joinedRecord.isEmpty()) {
-      // The log is first written after the node has joined a cluster.
-      if (Files.isDirectory(getLogPath(0)) && !openLogDirectory(0).listFiles().isEmpty()) {
-        throw createIncompleteException("it has a log, but no record of its cluster");
+      // Logs and tables are first written after the node has joined a cluster.
+      for (String name : openNodeDirectory().listFiles()) {
+        if (name.startsWith(LOOP_PREFIX) && hasLoopData(path.resolve(name))) {
+          throw createIncompleteException("it has data in " + name + ", but no record of its cluster");
+        }
       }
       int formerLoopCount =
           storedRecord.filter(NodeRecord::isLostMember).isPresent()
@@ -192,6 +199,13 @@ final class DataDirectory implements AutoCloseable {
       }
     }
     return loopCount;
+  }
+
+  private static boolean hasLoopData(Path loopPath) {
+    Path logPath = loopPath.resolve(LOG_NAME);
+    return (Files.isDirectory(logPath)
+            && !LocalDirectory.openDirectory(logPath).listFiles().isEmpty())
+        || (Files.isDirectory(loopPath) && RocksDbDirectory.hasTables(loopPath));
   }
 
   private boolean hasSpaceForCopy() {
@@ -315,12 +329,26 @@ final class DataDirectory implements AutoCloseable {
         findCluster()
             .filter(cluster -> cluster.founding().settings().replicationFactor() == 1)
             .isEmpty();
+    Map<Integer, AppliedPosition> flushedPositions =
+        NodeRecordFile.readIntactRecord(openNodeDirectory())
+            .filter(record -> record.cluster() != null)
+            .map(
+                record ->
+                    LoopRecord.readFlushedPositions(
+                        openNodeDirectory(),
+                        record.requireCluster().map(),
+                        Endpoints.createEndpoint(record.nodeId(), loopIndex)))
+            .orElse(Map.of());
     return new ReplaceableEngine(
-        new RocksDbDirectory(path.resolve(LOOP_PREFIX + loopIndex), resources, isRebuildable));
+        new RocksDbDirectory(
+            path.resolve(LOOP_PREFIX + loopIndex),
+            resources,
+            isRebuildable,
+            new StateCheck(flushedPositions)));
   }
 
   private Path getLogPath(int loopIndex) {
-    return path.resolve(LOOP_PREFIX + loopIndex, "log");
+    return path.resolve(LOOP_PREFIX + loopIndex, LOG_NAME);
   }
 
   private Path getStatePath(int loopIndex) {

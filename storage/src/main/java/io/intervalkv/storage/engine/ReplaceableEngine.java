@@ -1,5 +1,8 @@
 package io.intervalkv.storage.engine;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.nio.ByteBuffer;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
@@ -29,6 +32,7 @@ public final class ReplaceableEngine implements StorageEngine {
 
   private final EngineDirectory directory;
   private final Queue<Generation> openPredecessors = new ConcurrentLinkedQueue<>();
+  private final Set<ByteBuffer> withheldKeys = ConcurrentHashMap.newKeySet();
   private volatile Generation current;
   private volatile @Nullable StorageEngine replacement;
   private Generation cachedCursorGeneration;
@@ -53,6 +57,15 @@ public final class ReplaceableEngine implements StorageEngine {
     return Objects.requireNonNull(replacement);
   }
 
+  /** Selects whether the replacement gets the puts of a {@link KeySpace#METADATA} key. */
+  public void setMirrored(byte[] key, boolean isMirrored) {
+    if (isMirrored) {
+      withheldKeys.remove(ByteBuffer.wrap(key));
+    } else {
+      withheldKeys.add(ByteBuffer.wrap(key));
+    }
+  }
+
   /** Returns the size of the puts that went to both engines since the previous call. */
   public long takeMirroredBytes() {
     long sizeBytes = mirroredBytes;
@@ -69,6 +82,7 @@ public final class ReplaceableEngine implements StorageEngine {
       current = new Generation(engine, new AtomicInteger());
     }
     replacement = null;
+    withheldKeys.clear();
     if (isReclamationUrgent) {
       engine.setReclamationUrgent(true);
     }
@@ -123,6 +137,7 @@ public final class ReplaceableEngine implements StorageEngine {
       EngineBatch operations = new EngineBatch();
       batch.accept(operations);
       current.engine.write(operations);
+      withheldKeys.forEach(key -> operations.delete(KeySpace.METADATA, key.array()));
       secondEngine.write(operations);
       mirroredBytes += operations.getPutBytes();
     }

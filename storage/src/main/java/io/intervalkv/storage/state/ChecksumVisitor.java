@@ -30,7 +30,7 @@ final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
     switch (keySpace) {
       case METADATA -> {
         int type = ReplicaKeys.getType(key);
-        if (type != ReplicaKeys.GC_QUEUE && type != ReplicaKeys.DELETED_RANGE) {
+        if (type < ReplicaKeys.GC_QUEUE) {
           addItem(key, value);
         }
       }

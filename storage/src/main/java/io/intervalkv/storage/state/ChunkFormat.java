@@ -67,7 +67,7 @@ final class ChunkFormat {
   /** An installed entry that cannot be loaded would stop the node at every start. */
   private static void checkMetadata(byte[] key, byte[] value) {
     int type = ReplicaKeys.getType(key);
-    if (type == ReplicaKeys.DELETED_RANGE) {
+    if (type == ReplicaKeys.DELETED_RANGE || type == ReplicaKeys.RANGE_HINT) {
       DeletedRange.decodeEntry(key, value);
     } else if (key.length != ReplicaKeys.getKeyBytes(type)) {
       throw new MalformedDataException(

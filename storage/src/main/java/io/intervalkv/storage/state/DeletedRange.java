@@ -33,9 +33,9 @@ record DeletedRange(byte[] startKey, byte[] endKey, long maxVersion, long keyCou
     return range;
   }
 
-  byte[] encodeKey(ReplicaKeys keys) {
+  byte[] encodeKey(ReplicaKeys keys, int type) {
     return ByteBuffer.allocate(ReplicaKeys.PREFIX_BYTES + startKey.length)
-        .put(keys.createKey(ReplicaKeys.DELETED_RANGE))
+        .put(keys.createKey(type))
         .put(startKey)
         .array();
   }

@@ -78,18 +78,23 @@ final class DeletedRangeIndex {
       removedRanges.remove(replacedRange);
       byte[] value = range.encodeValue();
       if (replacedRange == null || !Arrays.equals(value, replacedRange.encodeValue())) {
-        batch.put(KeySpace.METADATA, range.encodeKey(keys), value);
+        batch.put(KeySpace.METADATA, range.encodeKey(keys, ReplicaKeys.DELETED_RANGE), value);
       }
     }
     removedRanges.forEach(range -> removeRange(range, batch));
-    long maxBytes = memoryLimit.getAsLong();
-    if (memoryBytes > maxBytes) {
-      // The margin amortizes the sort.
-      evictRanges(maxBytes - maxBytes / 4, batch);
-    }
   }
 
-  private void evictRanges(long targetBytes, EngineWriter batch) {
+  /**
+   * Enforces the memory limit. A probe derives versions from the ranges that it has skipped, so this
+   * must not run during one.
+   */
+  void evictRanges(EngineWriter batch) {
+    long maxBytes = memoryLimit.getAsLong();
+    if (memoryBytes <= maxBytes) {
+      return;
+    }
+    // The margin amortizes the sort.
+    long targetBytes = maxBytes - maxBytes / 4;
     List<DeletedRange> ranges = new ArrayList<>(rangesByStart.values());
     ranges.sort(Comparator.comparingLong(DeletedRange::keyCount));
     for (int index = 0; memoryBytes > targetBytes; index++) {
@@ -108,7 +113,7 @@ final class DeletedRangeIndex {
     // An earlier change of the same batch may have evicted the range.
     if (rangesByStart.remove(range.startKey(), range)) {
       memoryBytes -= range.getMemoryBytes();
-      batch.delete(KeySpace.METADATA, range.encodeKey(keys));
+      batch.delete(KeySpace.METADATA, range.encodeKey(keys, ReplicaKeys.DELETED_RANGE));
     }
   }
 

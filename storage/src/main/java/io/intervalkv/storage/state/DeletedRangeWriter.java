@@ -87,6 +87,7 @@ final class DeletedRangeWriter {
                 new DeletedRange(part.startKey(), part.endKey(), range.maxVersion(), keyCount));
           }
           index.replaceRanges(List.of(range), newRanges, batch);
+          index.evictRanges(batch);
         });
     writtenKeysByRange.clear();
   }
@@ -125,8 +126,7 @@ final class DeletedRangeWriter {
       return;
     }
     EngineBatch batch = new EngineBatch();
-    try (EngineCursor cursor =
-        new SkippingCursor(engine.openCursor(KeySpace.ROWS), index, Long.MAX_VALUE)) {
+    try (EngineCursor cursor = openProbeCursor()) {
       for (byte[] userKey : sampledKeys) {
         if (index.findContainingRange(userKey) == null) {
           removeObsoleteRanges(gcVersion, batch);
@@ -138,6 +138,24 @@ final class DeletedRangeWriter {
     }
     sampledKeys.clear();
     engine.write(batch);
+  }
+
+  /**
+   * Probes at {@code startKey}, unless a range covers it, and returns the end of the keys that need
+   * no further probe. {@code batch} must be written even after an exception.
+   */
+  byte[] probeFromKey(byte[] startKey, long gcVersion, EngineWriter batch) {
+    DeletedRange range = index.findContainingRange(startKey);
+    if (range != null) {
+      return range.endKey();
+    }
+    try (EngineCursor cursor = openProbeCursor()) {
+      return probeNeighbors(cursor, startKey, gcVersion, batch);
+    }
+  }
+
+  private EngineCursor openProbeCursor() {
+    return new SkippingCursor(engine.openCursor(KeySpace.ROWS), index, Long.MAX_VALUE);
   }
 
   /** A range outlives its tombstones, because the engine steps over them until it compacts. */
@@ -155,7 +173,8 @@ final class DeletedRangeWriter {
     }
   }
 
-  private void probeNeighbors(
+  /** Returns the end of the probed keys. */
+  private byte[] probeNeighbors(
       EngineCursor cursor, byte[] sampledKey, long gcVersion, EngineWriter batch) {
     KeyRange partition = RowFormat.createSortedKeyRange(sampledKey);
     List<ProbedKey> keys = new ArrayList<>();
@@ -175,8 +194,12 @@ final class DeletedRangeWriter {
         parts.add(new DeletedRange(key.userKey, key.getEndKey(), key.version, 1));
         continue;
       }
+      KeyRange run = new KeyRange(KeySpace.ROWS, runStart, key.userKey);
+      if (parts.isEmpty() && run.contains(KeySpace.ROWS, sampledKey)) {
+        // All tombstones of a hinted run were collected, and the engine may have their markers.
+        parts.add(new DeletedRange(sampledKey, key.userKey, gcVersion, minKeyCount));
+      }
       if (!parts.isEmpty()) {
-        KeyRange run = new KeyRange(KeySpace.ROWS, runStart, key.userKey);
         List<DeletedRange> oldRanges = index.listRanges(run);
         // The last condition finds a run whose earlier tombstones were collected already.
         if (!oldRanges.isEmpty()
@@ -189,6 +212,8 @@ final class DeletedRangeWriter {
       }
       runStart = key.getEndKey();
     }
+    index.evictRanges(batch);
+    return endKey;
   }
 
   /** Appends the keys of one direction of a probe, and returns whether no further one exists. */

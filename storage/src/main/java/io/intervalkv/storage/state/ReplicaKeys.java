@@ -19,7 +19,11 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   static final int HEADER = 3;
   static final int VOTE = 4;
   static final int GC_QUEUE = 5;
-  static final int DELETED_RANGE = 6;
+
+  /** A deleted range of format version 4. No read trusts it, and a probe replaces it. */
+  static final int RANGE_HINT = 6;
+
+  static final int DELETED_RANGE = 7;
   private static final int END_TYPE = 0xFF;
 
   /** The shard id and the type. */
@@ -33,6 +37,11 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
       buffer.putLong(field);
     }
     return buffer.array();
+  }
+
+  /** Returns the lowest metadata key of {@code shardId}. */
+  static byte[] createPositionKey(int shardId) {
+    return new ReplicaKeys(shardId, HashRange.EMPTY).createKey(POSITION);
   }
 
   byte[] createVoteKey(AttemptId id) {
@@ -49,7 +58,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     return key[Integer.BYTES];
   }
 
-  /** Returns the size of the metadata keys of {@code type}, other than a deleted range. */
+  /** Returns the size of the metadata keys of {@code type}, other than a range. */
   static int getKeyBytes(int type) {
     int fieldCount =
         switch (type) {

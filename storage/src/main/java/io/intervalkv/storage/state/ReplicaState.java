@@ -499,6 +499,10 @@ public final class ReplicaState implements ShardState {
     return appliedBounds;
   }
 
+  ReplicaStorage getStorage() {
+    return storage;
+  }
+
   ReplicaKeys getKeys() {
     return keys;
   }

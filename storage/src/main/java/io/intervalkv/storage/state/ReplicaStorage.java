@@ -37,6 +37,7 @@ final class ReplicaStorage {
   private final DeletedRangeIndex deletedRanges;
   private final DeletedRangeWriter deletedRangeWriter;
 
+  private final RangeHints rangeHints;
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
 
@@ -59,6 +60,7 @@ final class ReplicaStorage {
     this.deletedRanges = new DeletedRangeIndex(keys, indexMemoryLimit);
     this.deletedRangeWriter =
         new DeletedRangeWriter(engine, deletedRanges, settings.minDeletedRangeKeyCount());
+    this.rangeHints = new RangeHints(engine, keys, deletedRangeWriter);
     this.engine = engine;
     this.keys = keys;
     this.garbageCollector = new GarbageCollector(keys);
@@ -91,6 +93,7 @@ final class ReplicaStorage {
       }
     }
     deletedRanges.loadRanges(engine);
+    rangeHints.restartSearch();
     byte[] header = getMetadata(ReplicaKeys.HEADER);
     return new LoadedState(
         position, storedBounds, new ShardState.MemoryImage(header, votes), voteIds, false);
@@ -106,7 +109,7 @@ final class ReplicaStorage {
   }
 
   /**
-   * Runs a bounded step of garbage collection, and returns whether a further one is needed.
+   * Runs a bounded step of garbage collection and of {@link RangeHints}, and returns whether a further one is needed.
    *
    * @param readBounds those of the oldest unfinished read, which limit the deletions
    */
@@ -119,7 +122,8 @@ final class ReplicaStorage {
       garbageCollector = new GarbageCollector(keys);
       throw exception;
     }
-    return garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
+    return rangeHints.probeNextHint(storedBounds.gcVersion())
+        || garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
   }
 
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {

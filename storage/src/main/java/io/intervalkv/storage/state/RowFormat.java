@@ -79,13 +79,17 @@ final class RowFormat {
     writer.writeByte(terminator);
   }
 
-  /** Decodes a user key or a row key. It overwrites {@code scratch}. */
-  static Key decodeKey(byte[] rowKey, BinaryWriter scratch) {
+  private static int findSortOffset(byte[] rowKey) {
     BinaryReader reader = new BinaryReader(rowKey);
     reader.skipBytes(StorageEngine.ROW_PREFIX_BYTES);
     reader.skipBytes(reader.readVarInt());
     reader.skipBytes(reader.readVarInt());
-    int sortOffset = reader.getPosition();
+    return reader.getPosition();
+  }
+
+  /** Decodes a user key or a row key. It overwrites {@code scratch}. */
+  static Key decodeKey(byte[] rowKey, BinaryWriter scratch) {
+    int sortOffset = findSortOffset(rowKey);
     int sortLength = 0;
     int endOffset = sortOffset;
     for (; rowKey[endOffset] != 0 || rowKey[endOffset + 1] != SORT_TERMINATOR; sortLength++) {
@@ -101,9 +105,17 @@ final class RowFormat {
     return Key.decode(new BinaryReader(scratch.getBuffer(), 0, scratch.getSize()));
   }
 
-  /** Returns the row keys of the partition of {@code userKey}, apart from the empty sort key. */
-  static KeyRange createSortedKeyRange(byte[] userKey) {
-    Key partition = decodeKey(userKey, new BinaryWriter()).withSort(new byte[0]);
+  /**
+   * Returns the row keys of a partition, apart from the empty sort key.
+   *
+   * @param key a user key, a row key or a bound in that partition
+   */
+  static KeyRange createSortedKeyRange(byte[] key) {
+    int sortOffset = findSortOffset(key);
+    byte[] userKey = Arrays.copyOf(key, sortOffset + 2);
+    userKey[sortOffset] = 0;
+    userKey[sortOffset + 1] = SORT_TERMINATOR;
+    Key partition = decodeKey(userKey, new BinaryWriter());
     return createKeyRange(new ScanRange(partition, new byte[] {0}, null));
   }
 

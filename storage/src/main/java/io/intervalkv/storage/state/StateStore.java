@@ -25,10 +25,13 @@ import java.util.TreeMap;
  * engine after it has stopped the loop and the executors.
  */
 public final class StateStore {
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
-  /** Has no deleted ranges. Its programs would not maintain them, and so must refuse the store. */
-  private static final int UPGRADABLE_FORMAT_VERSION = 3;
+  /** Version 3 has no deleted ranges. Those of version 4 may be wrong, and are only hints. */
+  private static final int MIN_FORMAT_VERSION = 3;
+
+  /** The cluster id of a store that is new, or that an earlier version has written. */
+  private static final long NO_CLUSTER_ID = 0;
 
   /** Is shorter than, and therefore distinct from, the keys of every replica. */
   static final byte[] FORMAT_VERSION_KEY = {0};
@@ -46,6 +49,7 @@ public final class StateStore {
   private volatile int replicaCount;
 
   private final StoreDamage damage = new StoreDamage();
+  private long clusterId = NO_CLUSTER_ID;
   private PositionRecorder positionRecorder = (_, onDurable) -> onDurable.run();
 
   /** Keeps a second copy of the applied positions, with which a replica can outlive its state. */
@@ -72,26 +76,47 @@ public final class StateStore {
     StateStore store = new StateStore(loop, engine, executors, settings);
     try {
       byte[] storedVersion = engine.get(KeySpace.METADATA, FORMAT_VERSION_KEY);
-      if (storedVersion == null) {
-        // No flush is needed: whichever batches survive a crash include this first one.
-        writeFormatVersion(engine);
-      } else {
-        int formatVersion = new BinaryReader(storedVersion).readInt();
-        if (formatVersion == UPGRADABLE_FORMAT_VERSION) {
-          writeFormatVersion(engine);
-        } else if (formatVersion != FORMAT_VERSION) {
+      if (storedVersion != null) {
+        BinaryReader reader = new BinaryReader(storedVersion);
+        int formatVersion = reader.readInt();
+        if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
           throw new UnknownFormatVersionException(engine.toString(), formatVersion, FORMAT_VERSION);
         }
+        if (formatVersion == FORMAT_VERSION) {
+          store.clusterId = reader.readLong();
+          return store;
+        }
       }
+      // No flush is needed: whichever later batches survive a crash include this one.
+      store.writeFormatVersion(engine);
     } catch (CorruptStorageException exception) {
       store.damage.reportDamage(exception);
     }
     return store;
   }
 
-  static void writeFormatVersion(StorageEngine engine) {
-    byte[] version = ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array();
-    engine.write(batch -> batch.put(KeySpace.METADATA, FORMAT_VERSION_KEY, version));
+  /**
+   * Assigns a store without a cluster to {@code expectedClusterId}. Precedes all writes. Blocks.
+   *
+   * @return the id of the cluster whose data the store holds
+   */
+  public long bindCluster(long expectedClusterId) {
+    if (clusterId == NO_CLUSTER_ID) {
+      clusterId = expectedClusterId;
+      if (damage.getFirstError() == null) {
+        writeFormatVersion(engine);
+      }
+    }
+    return clusterId;
+  }
+
+  void writeFormatVersion(StorageEngine target) {
+    byte[] value =
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+            .putInt(FORMAT_VERSION)
+            .putLong(clusterId)
+            .array();
+    target.write(batch -> batch.put(KeySpace.METADATA, FORMAT_VERSION_KEY, value));
   }
 
   public void setPositionRecorder(PositionRecorder recorder) {
@@ -156,9 +181,10 @@ public final class StateStore {
 
   /**
    * Makes a replica that was just opened wait for a snapshot at {@code position} or later. Its
-   * stored entries stay until the install.
+   * stored entries stay until the install. Blocks.
    */
   public static RecoveredReplica requireSnapshot(ReplicaState replica, AppliedPosition position) {
+    replica.getStorage().markIncomplete(position);
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(position);
     replica.restoreState(loaded);
     return new RecoveredReplica(replica, position, loaded.memoryImage(), true, true);
@@ -171,7 +197,7 @@ public final class StateStore {
    */
   public boolean mayHaveReplica(int shardId) {
     try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
-      return cursor.seek(createShardPrefix(shardId), createShardPrefix(shardId + 1));
+      return cursor.seek(ReplicaKeys.createPositionKey(shardId), ReplicaKeys.createPositionKey(shardId + 1));
     } catch (CorruptStorageException exception) {
       damage.reportDamage(exception);
       return true;
@@ -181,18 +207,14 @@ public final class StateStore {
   /** Returns the ids of the shards that have stored data, in ascending order. Blocks. */
   public static List<Integer> listStoredShardIds(StorageEngine engine) {
     List<Integer> shardIds = new ArrayList<>();
-    byte[] endKey = createShardPrefix(Integer.MAX_VALUE);
+    byte[] endKey = ReplicaKeys.createPositionKey(Integer.MAX_VALUE);
     try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
       while (cursor.seek(
-          createShardPrefix(shardIds.isEmpty() ? 0 : shardIds.getLast() + 1), endKey)) {
+          ReplicaKeys.createPositionKey(shardIds.isEmpty() ? 0 : shardIds.getLast() + 1), endKey)) {
         shardIds.add(ByteBuffer.wrap(cursor.getKey()).getInt());
       }
     }
     return shardIds;
-  }
-
-  private static byte[] createShardPrefix(int shardId) {
-    return new ReplicaKeys(shardId, HashRange.EMPTY).createKey(ReplicaKeys.POSITION);
   }
 
   /** Returns an estimate of the memory held by mutations and chunks that are not yet written. */

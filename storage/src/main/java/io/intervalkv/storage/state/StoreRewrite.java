@@ -73,6 +73,8 @@ public final class StoreRewrite {
         isStarted -> {
           if (isStarted) {
             remainingReplicas.addAll(store.getReplicas());
+            // The replacement flushes by itself, and must never hold a position ahead of its rows.
+            remainingReplicas.forEach(replica -> setPositionMirrored(replica.getKeys(), false));
             copyNextReplica();
           } else {
             LOGGER.error(
@@ -92,7 +94,7 @@ public final class StoreRewrite {
         0,
         () -> {
           damage.removeLostReplicas(engine.getReplacement());
-          StateStore.writeFormatVersion(engine.getReplacement());
+          store.writeFormatVersion(engine.getReplacement());
           engine.finishReplacement();
         },
         () -> {
@@ -144,11 +146,16 @@ public final class StoreRewrite {
         readPosition(keys, batch);
       }
       engine.getReplacement().write(batch);
+      setPositionMirrored(keys, isComplete);
       if (isComplete || backlogBytes <= 0) {
         return isComplete;
       }
       backlogBytes -= scannedBytes;
     }
+  }
+
+  private void setPositionMirrored(ReplicaKeys keys, boolean isMirrored) {
+    engine.setMirrored(keys.createKey(ReplicaKeys.POSITION), isMirrored);
   }
 
   /** Returns whether {@code scanner} has reached its end. */

@@ -204,7 +204,7 @@ class BitFlipRepairTest {
     OpenStore(Path directory) {
       engine =
           new ReplaceableEngine(
-              new RocksDbDirectory(directory, resources, /* isRebuildable= */ true));
+              new RocksDbDirectory(directory, resources, /* isRebuildable= */ true, new StateCheck(Map.of())));
       store =
           StateStore.openStore(
               runtime,

@@ -156,11 +156,65 @@ class DeletedRangeTest {
     DeletedRange range = new DeletedRange(new byte[] {1}, new byte[] {2}, 1, 1);
     EngineBatch batch = new EngineBatch();
     index.replaceRanges(List.of(), List.of(range), batch);
+    index.evictRanges(batch);
     index.replaceRanges(List.of(range), List.of(), batch);
 
     index.replaceRanges(List.of(), List.of(range), batch);
+    index.evictRanges(batch);
 
     assertThat(index.findContainingRange(range.startKey())).isNull();
+  }
+
+  @Test
+  void trustsNoRangeOfFormatVersion4AndSkipsItsRowsAgainAfterAProbe() {
+    MemoryEngine engine = new MemoryEngine();
+    openReplica(engine);
+    List<Key> keys = createKeys(QUEUE, ROW_COUNT);
+    writeRows(keys, new byte[1], ROW_COUNT);
+    writeRows(keys, null, ROW_COUNT);
+    storeWrongRangeOfVersion4(engine);
+
+    openReplica(engine);
+    assertThat(scanKeys(1, false)).isEqualTo(keys.subList(0, 10));
+    writeRows(List.of(Key.of("other")), new byte[1], 1);
+
+    assertThat(scanKeys(1, false)).isEqualTo(keys.subList(0, 10));
+    assertCheapScans(lastVersion, List.of());
+    assertThat(engine.listKeys(KeySpace.METADATA))
+        .noneMatch(key -> key.length > 1 && ReplicaKeys.getType(key) == ReplicaKeys.RANGE_HINT);
+  }
+
+  @Test
+  void avoidsTheDeletionMarkersInARangeOfFormatVersion4(@TempDir Path directory) {
+    try (RocksDbResources resources = new RocksDbResources(256L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      openReplica(engine);
+      consumeQueue(QUEUE, 2000, 2000);
+      state.setGcVersion(lastVersion);
+      writeRows(List.of(Key.of("other")), new byte[1], 1);
+      storeWrongRangeOfVersion4(engine);
+
+      openReplica(engine);
+      writeRows(List.of(Key.of("other")), new byte[1], 1);
+
+      seekRanges.clear();
+      assertThat(scanKeys(lastVersion, false)).isEmpty();
+      byte[] collectedKey = RowFormat.encodeUserKey(createKey(QUEUE, 500));
+      assertThat(seekRanges).noneMatch(range -> range.contains(KeySpace.ROWS, collectedKey));
+    }
+  }
+
+  /** Leaves one range, which claims that the queue was empty at version 1. */
+  private void storeWrongRangeOfVersion4(StorageEngine engine) {
+    ReplicaKeys keys = state.getKeys();
+    KeyRange bounds = RowFormat.createSortedKeyRange(RowFormat.encodeUserKey(QUEUE));
+    DeletedRange range = new DeletedRange(bounds.startKey(), bounds.endKey(), 1, ROW_COUNT);
+    engine.write(
+        batch -> {
+          batch.deleteRange(KeySpace.METADATA, keys.createKey(6), keys.createKey(8));
+          batch.put(KeySpace.METADATA, range.encodeKey(keys, 6), range.encodeValue());
+          batch.put(KeySpace.METADATA, StateStore.FORMAT_VERSION_KEY, new byte[] {0, 0, 0, 4});
+        });
   }
 
   @Test
@@ -221,7 +275,7 @@ class DeletedRangeTest {
     return partition.withSort(ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
   }
 
-  private static long countStoredRanges(MemoryEngine engine) {
+  static long countStoredRanges(MemoryEngine engine) {
     return engine.listKeys(KeySpace.METADATA).stream()
         .filter(key -> key.length > 1 && ReplicaKeys.getType(key) == ReplicaKeys.DELETED_RANGE)
         .count();

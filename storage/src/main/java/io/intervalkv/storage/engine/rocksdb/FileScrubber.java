@@ -29,10 +29,7 @@ import org.rocksdb.SstFileReader;
  * manifest.
  */
 final class FileScrubber {
-  private static final Pattern DATA_FILE_NAME = Pattern.compile("/(([0-9]+)\\.(sst|blob))");
-
-  /** RocksDB's minimum, with which opening a database reads few tables. */
-  private static final int MIN_OPEN_FILE_COUNT = 20;
+  static final Pattern DATA_FILE_NAME = Pattern.compile("/(([0-9]+)\\.(sst|blob))");
 
   private final RocksDbEngine engine;
   private final RocksDB database;
@@ -72,11 +69,7 @@ final class FileScrubber {
       if (!listLiveFiles().containsKey(number)) {
         return ScrubStep.createStep(number, 0, 0, 0);
       }
-      // A lack of descriptors or of a permission is no damage.
-      if (exception instanceof FileSystemException && !(exception instanceof NoSuchFileException)) {
-        throw new StorageIoException("cannot open " + path + ": " + exception, exception);
-      }
-      throw new CorruptStorageException(path.toString(), exception.toString());
+      throw UncachedFile.translateException(path, exception);
     }
   }
 
@@ -123,9 +116,15 @@ final class FileScrubber {
   private void verifyManifest() throws RocksDBException {
     // Otherwise the database could delete the manifest that this call is about to read.
     database.disableFileDeletions();
-    try (Options options =
-        new Options().setParanoidChecks(false).setMaxOpenFiles(MIN_OPEN_FILE_COUNT)) {
-      RocksDB.openReadOnly(options, directory.toString()).close();
+    try {
+      RocksDB.LiveFiles liveFiles = database.getLiveFiles(/* flushMemtable= */ false);
+      for (String name : liveFiles.files) {
+        if (name.startsWith("/MANIFEST-")) {
+          ManifestFormat.verifySyncedRecords(
+              directory.resolve(name.substring(1)), liveFiles.manifestFileSize);
+        }
+      }
+      ManifestFormat.findManifest(directory);
     } finally {
       database.enableFileDeletions();
     }

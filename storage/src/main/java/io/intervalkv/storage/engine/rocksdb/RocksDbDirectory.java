@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.ContentCheck;
 import io.intervalkv.storage.engine.EngineDirectory;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
@@ -31,6 +32,7 @@ public final class RocksDbDirectory implements EngineDirectory {
   private final RocksDbResources resources;
   private final StorageDirectory directory;
   private final boolean isRebuildable;
+  private final ContentCheck check;
   private int generation;
   private @Nullable RocksDbEngine engine;
   private @Nullable RocksDbEngine replacement;
@@ -40,7 +42,8 @@ public final class RocksDbDirectory implements EngineDirectory {
    *
    * @param isRebuildable if false, {@link #openEngine} throws instead of starting an empty database
    */
-  public RocksDbDirectory(Path path, RocksDbResources resources, boolean isRebuildable) {
+  public RocksDbDirectory(Path path, RocksDbResources resources, boolean isRebuildable, ContentCheck check) {
+    this.check = check;
     this.isRebuildable = isRebuildable;
     this.path = path;
     this.resources = resources;
@@ -55,6 +58,15 @@ public final class RocksDbDirectory implements EngineDirectory {
       }
       RocksDbEngine.deleteTrashFiles(path.resolve(formatName(number)));
     }
+  }
+
+  /** Returns whether any database in the loop directory {@code path} has a table. */
+  public static boolean hasTables(Path path) {
+    return listGenerations(LocalDirectory.openDirectory(path)).stream()
+        .map(number -> path.resolve(formatName(number)))
+        .filter(Files::isDirectory)
+        .flatMap(database -> LocalDirectory.openDirectory(database).listFiles().stream())
+        .anyMatch(name -> name.endsWith(".sst"));
   }
 
   @Override
@@ -114,13 +126,7 @@ public final class RocksDbDirectory implements EngineDirectory {
 
   private RocksDbEngine openDatabase(int number) {
     Path databasePath = path.resolve(formatName(number));
-    List<String> names = LocalDirectory.openDirectory(databasePath).listFiles();
-    // RocksDB might create a new database, and delete the tables.
-    if (!names.contains(RocksDbEngine.CURRENT_FILE_NAME)
-        && names.stream().anyMatch(name -> name.endsWith(".sst"))) {
-      throw new CorruptStorageException(
-          databasePath.toString(), RocksDbEngine.CURRENT_FILE_NAME + " is missing");
-    }
+    DatabaseVerifier.verifyDatabase(databasePath, check);
     return RocksDbEngine.openEngine(databasePath, resources);
   }
 

@@ -375,6 +375,11 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   RuntimeException translateException(String operation, RocksDBException exception) {
+    return translateException(directory, operation, exception);
+  }
+
+  static RuntimeException translateException(
+      Path directory, String operation, RocksDBException exception) {
     Status status = exception.getStatus();
     String problem = operation + " failed: " + exception.getMessage();
     boolean isFileDamaged = DAMAGE_MESSAGE.matcher(problem).find() && Files.isDirectory(directory);

@@ -1,5 +1,9 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import java.nio.file.NoSuchFileException;
+import java.nio.file.FileSystemException;
+import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.CorruptStorageException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,6 +54,13 @@ final class UncachedFile implements AutoCloseable {
       // Some file systems have no direct I/O. Any other error occurs again below.
     }
     return FileChannel.open(path, StandardOpenOption.READ);
+  }
+
+  /** Classifies a failed read of a database file. A lack of descriptors or permissions is no damage. */
+  static RuntimeException translateException(Path path, Exception exception) {
+    return exception instanceof FileSystemException && !(exception instanceof NoSuchFileException)
+        ? new StorageIoException("cannot open " + path + ": " + exception, exception)
+        : new CorruptStorageException(path.toString(), exception.toString());
   }
 
   /** Returns a little-endian copy of a range of the file. */

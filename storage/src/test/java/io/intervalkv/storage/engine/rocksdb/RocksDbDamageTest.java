@@ -1,5 +1,7 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import java.util.function.Function;
+import io.intervalkv.storage.engine.ContentCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +39,20 @@ import org.rocksdb.RocksDB;
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class RocksDbDamageTest {
   private static final int KEY_COUNT = 100;
+
+  /** These databases hold no state store. */
+  private static final ContentCheck NO_CHECK =
+      new ContentCheck() {
+        @Override
+        public boolean isPartialCopy(Function<byte[], byte[]> metadata) {
+          return false;
+        }
+
+        @Override
+        public String findLostFlush(Function<byte[], byte[]> metadata) {
+          return null;
+        }
+      };
 
   private final RocksDbResources resources =
       new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
@@ -212,7 +228,7 @@ class RocksDbDamageTest {
 
   private ReplaceableEngine openEngine() {
     return new ReplaceableEngine(
-        new RocksDbDirectory(directory, resources, /* isRebuildable= */ true));
+        new RocksDbDirectory(directory, resources, /* isRebuildable= */ true, NO_CHECK));
   }
 
   private static void writeTables(StorageEngine engine) {

@@ -1,0 +1,35 @@
+package io.intervalkv.storage.state;
+
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.storage.engine.ContentCheck;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the engine of a {@link StateStore} before it is opened.
+ *
+ * @param flushedPositions by shard id, from the {@link StateStore.PositionRecorder}
+ */
+public record StateCheck(Map<Integer, AppliedPosition> flushedPositions) implements ContentCheck {
+  /** The format version is the first entry of a new store, and the last one of a rewrite. */
+  @Override
+  public boolean isPartialCopy(Function<byte[], byte @Nullable []> metadata) {
+    return metadata.apply(StateStore.FORMAT_VERSION_KEY) == null;
+  }
+
+  @Override
+  public @Nullable String findLostFlush(Function<byte[], byte @Nullable []> metadata) {
+    for (Map.Entry<Integer, AppliedPosition> entry : flushedPositions.entrySet()) {
+      byte[] stored = metadata.apply(ReplicaKeys.createPositionKey(entry.getKey()));
+      long storedIndex =
+          stored == null ? 0 : PositionFormat.decodePosition(stored).position().index();
+      long flushedIndex = entry.getValue().position().index();
+      if (storedIndex < flushedIndex) {
+        return "shard %d is at index %d, but was flushed through index %d"
+            .formatted(entry.getKey(), storedIndex, flushedIndex);
+      }
+    }
+    return null;
+  }
+}
