@@ -1,8 +1,8 @@
 package io.intervalkv.server.damage;
 
-import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
@@ -62,8 +62,8 @@ public final class LoopRecord implements StateStore.PositionRecorder {
   }
 
   /**
-   * Returns the recorded positions of the replicas that {@code map} has on {@code endpoint}, by shard
-   * id. Any other replica may have been deleted. Blocks, and modifies nothing.
+   * Returns the recorded positions of the replicas that {@code map} has on {@code endpoint}, by
+   * shard id. Any other replica may have been deleted. Blocks, and modifies nothing.
    */
   public static Map<Integer, AppliedPosition> readFlushedPositions(
       StorageDirectory nodeDirectory, ClusterMap map, int endpoint) {
@@ -168,7 +168,8 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     scrubProgress.encode(writer);
   }
 
-  private static void decodePositions(BinaryReader reader, Map<Integer, AppliedPosition> positions) {
+  private static void decodePositions(
+      BinaryReader reader, Map<Integer, AppliedPosition> positions) {
     int positionCount = reader.hasRemaining() ? reader.readVarInt() : 0;
     for (int index = 0; index < positionCount; index++) {
       positions.put(reader.readVarInt(), PositionFormat.decodePosition(reader.readBytes()));

@@ -1,12 +1,12 @@
 package io.intervalkv.server.damage;
 
-import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.RecoveredReplica;

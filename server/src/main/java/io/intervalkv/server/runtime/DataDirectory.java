@@ -1,10 +1,8 @@
 package io.intervalkv.server.runtime;
 
-import java.util.Map;
-import io.intervalkv.storage.state.StateCheck;
-import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.file.PrivateFiles;
+import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.server.damage.LoopRecord;
 import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.formation.KnownCluster;
@@ -21,6 +19,7 @@ import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
+import io.intervalkv.storage.state.StateCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -32,6 +31,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -171,7 +171,8 @@ final class DataDirectory implements AutoCloseable {
       // Logs and tables are first written after the node has joined a cluster.
       for (String name : openNodeDirectory().listFiles()) {
         if (name.startsWith(LOOP_PREFIX) && hasLoopData(path.resolve(name))) {
-          throw createIncompleteException("it has data in " + name + ", but no record of its cluster");
+          throw createIncompleteException(
+              "it has data in " + name + ", but no record of its cluster");
         }
       }
       int formerLoopCount =

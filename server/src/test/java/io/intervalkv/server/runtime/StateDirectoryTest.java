@@ -1,31 +1,25 @@
 package io.intervalkv.server.runtime;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.server.formation.ClusterSettings;
-import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeConfig;
-import io.intervalkv.storage.file.CorruptStorageException;
-import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a node without other replicas on a state directory that it must not use. */
 class StateDirectoryTest {

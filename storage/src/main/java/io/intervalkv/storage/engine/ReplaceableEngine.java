@@ -1,15 +1,15 @@
 package io.intervalkv.storage.engine;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.nio.ByteBuffer;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,7 +32,7 @@ public final class ReplaceableEngine implements StorageEngine {
 
   private final EngineDirectory directory;
   private final Queue<Generation> openPredecessors = new ConcurrentLinkedQueue<>();
-  private final Set<ByteBuffer> withheldKeys = ConcurrentHashMap.newKeySet();
+  private final Set<byte[]> withheldKeys = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
   private volatile Generation current;
   private volatile @Nullable StorageEngine replacement;
   private Generation cachedCursorGeneration;
@@ -60,9 +60,9 @@ public final class ReplaceableEngine implements StorageEngine {
   /** Selects whether the replacement gets the puts of a {@link KeySpace#METADATA} key. */
   public void setMirrored(byte[] key, boolean isMirrored) {
     if (isMirrored) {
-      withheldKeys.remove(ByteBuffer.wrap(key));
+      withheldKeys.remove(key);
     } else {
-      withheldKeys.add(ByteBuffer.wrap(key));
+      withheldKeys.add(key);
     }
   }
 
@@ -137,7 +137,7 @@ public final class ReplaceableEngine implements StorageEngine {
       EngineBatch operations = new EngineBatch();
       batch.accept(operations);
       current.engine.write(operations);
-      withheldKeys.forEach(key -> operations.delete(KeySpace.METADATA, key.array()));
+      withheldKeys.forEach(key -> operations.delete(KeySpace.METADATA, key));
       secondEngine.write(operations);
       mirroredBytes += operations.getPutBytes();
     }

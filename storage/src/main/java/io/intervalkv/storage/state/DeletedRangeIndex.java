@@ -85,8 +85,8 @@ final class DeletedRangeIndex {
   }
 
   /**
-   * Enforces the memory limit. A probe derives versions from the ranges that it has skipped, so this
-   * must not run during one.
+   * Enforces the memory limit. A probe derives versions from the ranges that it has skipped, so
+   * this must not run during one.
    */
   void evictRanges(EngineWriter batch) {
     long maxBytes = memoryLimit.getAsLong();

@@ -109,7 +109,8 @@ final class ReplicaStorage {
   }
 
   /**
-   * Runs a bounded step of garbage collection and of {@link RangeHints}, and returns whether a further one is needed.
+   * Runs a bounded step of garbage collection and of {@link RangeHints}, and returns whether a
+   * further one is needed.
    *
    * @param readBounds those of the oldest unfinished read, which limit the deletions
    */
@@ -123,7 +124,8 @@ final class ReplicaStorage {
       throw exception;
     }
     return rangeHints.probeNextHint(storedBounds.gcVersion())
-        || garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
+        || garbageCollector.hasDeletableRows(storedBounds)
+        || !bounds.equals(storedBounds);
   }
 
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {

@@ -197,7 +197,8 @@ public final class StateStore {
    */
   public boolean mayHaveReplica(int shardId) {
     try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
-      return cursor.seek(ReplicaKeys.createPositionKey(shardId), ReplicaKeys.createPositionKey(shardId + 1));
+      return cursor.seek(
+          ReplicaKeys.createPositionKey(shardId), ReplicaKeys.createPositionKey(shardId + 1));
     } catch (CorruptStorageException exception) {
       damage.reportDamage(exception);
       return true;

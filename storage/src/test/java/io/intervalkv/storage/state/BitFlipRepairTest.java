@@ -204,7 +204,8 @@ class BitFlipRepairTest {
     OpenStore(Path directory) {
       engine =
           new ReplaceableEngine(
-              new RocksDbDirectory(directory, resources, /* isRebuildable= */ true, new StateCheck(Map.of())));
+              new RocksDbDirectory(
+                  directory, resources, /* isRebuildable= */ true, new StateCheck(Map.of())));
       store =
           StateStore.openStore(
               runtime,

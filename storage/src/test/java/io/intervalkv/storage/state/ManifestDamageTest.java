@@ -2,6 +2,7 @@ package io.intervalkv.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.raft.AppliedPosition;
@@ -185,7 +186,8 @@ class ManifestDamageTest {
         rewrite.startIfRequired();
         for (int flushIndex = 0; flushIndex < FLUSH_COUNT; flushIndex++) {
           writeEntry(store, state);
-          assertThat(engine.getReplacement().get(KeySpace.METADATA, ReplicaKeys.createPositionKey(1)))
+          assertThat(
+                  engine.getReplacement().get(KeySpace.METADATA, ReplicaKeys.createPositionKey(1)))
               .as("the position before the rows are copied")
               .isNull();
           engine.getReplacement().flush();
@@ -219,14 +221,16 @@ class ManifestDamageTest {
       ReplicaState state = openReplica(openStore(engine)).state();
       PageLimits limits = new PageLimits(Integer.MAX_VALUE, Integer.MAX_VALUE);
       RowPage page =
-          runtime.awaitResult(callback -> state.enumerateRows(null, null, lastIndex, limits, callback));
+          runtime.awaitResult(
+              callback -> state.enumerateRows(null, null, lastIndex, limits, callback));
       assertThat(page.rows()).hasSize(lastIndex * ROWS_PER_ENTRY);
     }
   }
 
   private ReplaceableEngine openEngine(boolean isRebuildable) {
     return new ReplaceableEngine(
-        new RocksDbDirectory(directory, resources, isRebuildable, new StateCheck(flushedPositions)));
+        new RocksDbDirectory(
+            directory, resources, isRebuildable, new StateCheck(flushedPositions)));
   }
 
   private StateStore openStore(StorageEngine engine) {
@@ -267,7 +271,9 @@ class ManifestDamageTest {
     assertThat(content).hasSizeLessThan(BLOCK_BYTES - HEADER_BYTES);
     ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
     List<Integer> offsets = new ArrayList<>();
-    for (int offset = 0; offset < content.length; offset += HEADER_BYTES + buffer.getShort(offset + 4)) {
+    for (int offset = 0;
+        offset < content.length;
+        offset += HEADER_BYTES + buffer.getShort(offset + 4)) {
       offsets.add(offset);
     }
     return offsets;

@@ -1,14 +1,12 @@
 package io.intervalkv.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.memory.MemoryEngine;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +17,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Evicts deleted ranges constantly, and compares every kind of range read with point reads at every
@@ -143,7 +144,8 @@ class RangeEvictionModelTest {
     assertThat(nextVersion).as("the version after %d", version).isEqualTo(expectedNextVersion);
   }
 
-  private void verifyEnumeration(@Nullable String namespace, long version, Map<Key, Long> expectedRows) {
+  private void verifyEnumeration(
+      @Nullable String namespace, long version, Map<Key, Long> expectedRows) {
     verifyPage(
         callback -> state.enumerateRows(namespace, null, version, NO_LIMITS, callback),
         expectedRows);

@@ -30,8 +30,8 @@ final class DatabaseVerifier {
   private DatabaseVerifier() {}
 
   /**
-   * Accepts a database that is merely old or lacks a file, because opening that deletes nothing. Its
-   * replicas are then judged one by one.
+   * Accepts a database that is merely old or lacks a file, because opening that deletes nothing.
+   * Its replicas are then judged one by one.
    *
    * @throws CorruptStorageException if the database must not be opened for writing
    */
@@ -107,8 +107,6 @@ final class DatabaseVerifier {
   }
 
   private static Set<String> selectDataFiles(Stream<String> names) {
-    return names
-        .filter(FileScrubber.DATA_FILE_NAME.asMatchPredicate())
-        .collect(Collectors.toSet());
+    return names.filter(FileScrubber.DATA_FILE_NAME.asMatchPredicate()).collect(Collectors.toSet());
   }
 }

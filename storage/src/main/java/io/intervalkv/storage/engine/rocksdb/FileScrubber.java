@@ -1,15 +1,11 @@
 package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
-import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPass;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
-import io.intervalkv.storage.file.StorageIoException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -13,12 +13,12 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
- * Verifies the records of a {@code MANIFEST} before RocksDB reads it. RocksDB takes a damaged length
- * for a torn tail, skips a zeroed header, and loops forever on some damaged record types.
+ * Verifies the records of a {@code MANIFEST} before RocksDB reads it. RocksDB takes a damaged
+ * length for a torn tail, skips a zeroed header, and loops forever on some damaged record types.
  *
- * <p>The file is a sequence of 32 KiB blocks. A record is a masked CRC-32C (4), a length (2), a type
- * (1) and the data, little-endian. The checksum covers the type and the data. No record crosses a
- * block boundary, and zeros fill a remainder that is shorter than a header.
+ * <p>The file is a sequence of 32 KiB blocks. A record is a masked CRC-32C (4), a length (2), a
+ * type (1) and the data, little-endian. The checksum covers the type and the data. No record
+ * crosses a block boundary, and zeros fill a remainder that is shorter than a header.
  */
 final class ManifestFormat {
   static final int BLOCK_BYTES = 32 << 10;
@@ -94,7 +94,7 @@ final class ManifestFormat {
       return false;
     }
     CRC32C checksum = new CRC32C();
-    checksum.update(block.array(), offset + TYPE_OFFSET, 1 + getLength(block, offset));
+    checksum.update(block.slice(offset + TYPE_OFFSET, 1 + getLength(block, offset)));
     return maskChecksum(checksum) == block.getInt(offset);
   }
 

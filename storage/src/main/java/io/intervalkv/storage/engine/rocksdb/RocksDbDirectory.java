@@ -42,7 +42,8 @@ public final class RocksDbDirectory implements EngineDirectory {
    *
    * @param isRebuildable if false, {@link #openEngine} throws instead of starting an empty database
    */
-  public RocksDbDirectory(Path path, RocksDbResources resources, boolean isRebuildable, ContentCheck check) {
+  public RocksDbDirectory(
+      Path path, RocksDbResources resources, boolean isRebuildable, ContentCheck check) {
     this.check = check;
     this.isRebuildable = isRebuildable;
     this.path = path;

@@ -62,7 +62,7 @@ public final class RocksDbEngine implements StorageEngine {
    * A missing file, and an unreadable sector. The Java binding lacks the subcodes of I/O errors.
    */
   private static final Pattern DAMAGE_MESSAGE =
-      Pattern.compile("No such file or directory$|While pread.*Input/output error$");
+      Pattern.compile("No such file or directory$|While (pread|reading file).*Input/output error$");
 
   private record Backlog(long sizeBytes, long excessTableCount) {}
 

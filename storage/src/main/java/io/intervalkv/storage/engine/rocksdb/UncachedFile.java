@@ -1,15 +1,15 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import java.nio.file.NoSuchFileException;
-import java.nio.file.FileSystemException;
-import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -56,7 +56,9 @@ final class UncachedFile implements AutoCloseable {
     return FileChannel.open(path, StandardOpenOption.READ);
   }
 
-  /** Classifies a failed read of a database file. A lack of descriptors or permissions is no damage. */
+  /**
+   * Classifies a failed read of a database file. A lack of descriptors or permissions is no damage.
+   */
   static RuntimeException translateException(Path path, Exception exception) {
     return exception instanceof FileSystemException && !(exception instanceof NoSuchFileException)
         ? new StorageIoException("cannot open " + path + ": " + exception, exception)

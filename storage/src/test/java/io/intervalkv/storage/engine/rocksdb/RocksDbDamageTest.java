@@ -1,10 +1,9 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import java.util.function.Function;
-import io.intervalkv.storage.engine.ContentCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.storage.engine.ContentCheck;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.KeySpace;
@@ -25,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +34,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Checks what the repair of a store assumes about RocksDB. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -153,6 +155,19 @@ class RocksDbDamageTest {
       engine.deletePredecessors();
       assertThat(directory.resolve("state")).doesNotExist();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"While pread offset 0 len 9", "While reading file sequentially"})
+  void unreadableSectorCountsAsDamage(String operation) {
+    Status status =
+        new Status(
+            Status.Code.IOError,
+            Status.SubCode.None,
+            operation + ": state/IDENTITY: Input/output error");
+
+    assertThat(RocksDbEngine.translateException(directory, "open", new RocksDBException(status)))
+        .isInstanceOf(CorruptStorageException.class);
   }
 
   @Test
