@@ -82,7 +82,8 @@ final class AppendStream {
         return;
       }
       long previousIndex = nextIndex - 1;
-      if (previousIndex >= entries.getBaseIndex()) {
+      if (previousIndex >= entries.getBaseIndex()
+          && !(hasEntriesToSend && nextIndex <= context.log.getLastUnloadedIndex())) {
         sendAppend(
             entries.getTerm(previousIndex),
             hasEntriesToSend
@@ -216,6 +217,9 @@ final class AppendStream {
     if (nextIndex == 1) {
       knownIndex = 0;
       knownTerm = 0;
+    } else if (nextIndex > entries.getBaseIndex()) {
+      knownIndex = nextIndex - 1;
+      knownTerm = entries.getTerm(knownIndex);
     }
     long readEpoch = epoch;
     long readNextIndex = nextIndex;
@@ -224,7 +228,7 @@ final class AppendStream {
     isReadingStore = true;
     context.store.readEntries(
         knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1,
-        entries.getBaseIndex(),
+        Math.max(entries.getBaseIndex(), context.log.getLastUnloadedIndex()),
         (int) readBytes,
         stored -> {
           isReadingStore = false;

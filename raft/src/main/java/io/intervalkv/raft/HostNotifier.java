@@ -8,6 +8,7 @@ package io.intervalkv.raft;
 final class HostNotifier {
   private final ReplicaContext context;
   private final RoleMachine roles;
+  private final ReplayReader replayReader;
   private RaftRole reportedRole = RaftRole.FOLLOWER;
   private long reportedTerm;
   private int reportedLeaderId;
@@ -17,6 +18,7 @@ final class HostNotifier {
   HostNotifier(ReplicaContext context, RoleMachine roles) {
     this.context = context;
     this.roles = roles;
+    replayReader = new ReplayReader(context);
     reportedTerm = context.getTerm();
   }
 
@@ -84,9 +86,11 @@ final class HostNotifier {
   private boolean applyNextEntry() {
     RaftLog log = context.log;
     long index = log.getAppliedIndex() + 1;
-    if (index > log.getCommitIndex()
-        || !context.isStateMachineUsable()
-        || !context.host.applyEntry(log.getEntries().getEntry(index))) {
+    if (index > log.getCommitIndex() || !context.isStateMachineUsable()) {
+      return false;
+    }
+    LogEntry entry = replayReader.findNextEntry();
+    if (entry == null || !context.host.applyEntry(entry)) {
       return false;
     }
     log.advanceAppliedIndex(index);

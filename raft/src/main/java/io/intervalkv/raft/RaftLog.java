@@ -38,6 +38,7 @@ final class RaftLog {
   /** The index of the entry of {@link #appliedMembership}, or 0 if a durable snapshot holds it. */
   private long appliedMembershipIndex;
 
+  private long lastUnloadedIndex;
   private long commitIndex;
   private long appliedIndex;
   private long durableIndex;
@@ -52,6 +53,12 @@ final class RaftLog {
     commitIndex = appliedIndex;
     startup.log().entries().forEach(this::bufferEntry);
     durableIndex = entries.getLastIndex();
+    lastUnloadedIndex = startup.log().arePayloadsLoaded() ? 0 : durableIndex;
+  }
+
+  /** Returns the index through which only the store has the payloads of commands, or 0. */
+  long getLastUnloadedIndex() {
+    return lastUnloadedIndex;
   }
 
   /** Returns the entries in memory, which the caller must not modify. */
@@ -207,6 +214,7 @@ final class RaftLog {
     entries.removeEntriesAfter(index);
     unappliedChanges.removeIf(change -> change.index() > index);
     durableIndex = Math.min(durableIndex, index);
+    lastUnloadedIndex = Math.min(lastUnloadedIndex, index);
     // An earlier sync covers the discarded entries, not those that replace them.
     for (PendingSync sync : pendingSyncs) {
       sync.index = Math.min(sync.index, index);

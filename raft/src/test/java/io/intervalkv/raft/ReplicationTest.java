@@ -71,6 +71,20 @@ class ReplicationTest {
   }
 
   @Test
+  void appliesAndReplicatesEntriesWhosePayloadsAreNotLoaded() {
+    cluster.isolateMember(follower.id);
+    long index = cluster.proposeCommands(leader, 3 * SimulatedDisk.MAX_LOADED_ENTRY_COUNT, 40);
+    cluster.waitUntilApplied(leader, index);
+    assertThat(leader.disk.readStartupState().log().arePayloadsLoaded()).isFalse();
+
+    cluster.listMembers().forEach(cluster::restartMember);
+    cluster.unblockLinks();
+    cluster.listMembers().forEach(member -> cluster.waitUntilApplied(member, index));
+    assertThat(cluster.installCount).isZero();
+    assertThat(cluster.getMember(follower.id).disk.entries.get(index).payload()).hasSize(40);
+  }
+
+  @Test
   void commitsWithoutTheLeadersDisk() {
     leader.store.isStalled = true;
     long index = cluster.proposeCommands(leader, 1, 4);

@@ -5,6 +5,9 @@ import java.util.TreeMap;
 
 /** Everything of one member that survives a crash. */
 final class SimulatedDisk {
+  /** A longer log starts without its payloads. */
+  static final int MAX_LOADED_ENTRY_COUNT = 10;
+
   final TreeMap<Long, LogEntry> entries = new TreeMap<>();
   long lastIndex;
   HardState hardState = HardState.INITIAL;
@@ -56,6 +59,11 @@ final class SimulatedDisk {
     boolean isConflicting = appliedEntry != null && appliedEntry.term() != position.term();
     List<LogEntry> tail =
         isConflicting ? List.of() : List.copyOf(entries.tailMap(position.index(), false).values());
-    return new StartupState(applied, new RecoveredLog(hardState, tail), isInstalling);
+    RecoveredLog log =
+        tail.size() <= MAX_LOADED_ENTRY_COUNT
+            ? new RecoveredLog(hardState, tail)
+            : new RecoveredLog(
+                hardState, tail.stream().map(RecoveredLog::removePayload).toList(), false);
+    return new StartupState(applied, log, isInstalling);
   }
 }

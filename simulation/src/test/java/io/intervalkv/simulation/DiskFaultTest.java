@@ -18,6 +18,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.storage.memory.InMemoryDirectory.Fault;
@@ -192,6 +193,26 @@ class DiskFaultTest {
       assertThat(faultyNode.isConfirmationRequired()).isFalse();
       verifyValue();
     }
+  }
+
+  /** Only the restarted node could collect all votes, and its log is behind. */
+  @Test
+  void servesAfterConfirmationOfRestartBesideBrokenLink() {
+    faultyNode.kill();
+    commitNextValue();
+    advanceTime(Duration.ofSeconds(1));
+    cluster
+        .getNetwork()
+        .addPartition(
+            new Partition(List.of(holder.getMachine()), List.of(outsider.getMachine()), true, true));
+    advanceTime(OBSERVATION_PERIOD);
+    restartFaultyNode(OBSERVATION_PERIOD);
+    assertThat(cluster.findLeader(SHARD_ID)).isEmpty();
+    assertThat(faultyNode.isConfirmationRequired()).isTrue();
+
+    faultyNode.confirmDisk();
+    verifyValue();
+    commitNextValue();
   }
 
   @Test

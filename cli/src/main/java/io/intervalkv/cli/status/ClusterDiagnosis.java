@@ -132,7 +132,7 @@ final class ClusterDiagnosis {
         addFinding(
             Kind.DISK_UNCONFIRMED,
             node,
-            "has restarted, and its shards wait for an unreachable member. Start that member; or, if this node's disk was not rolled back, cloned or replaced, run 'intervalkv node confirm-disk %d'%s"
+            "has restarted, and its shards wait for an unreachable member. Start that member or repair its links; or, if this node's disk was not rolled back, cloned or replaced, run 'intervalkv node confirm-disk %d'%s"
                 .formatted(
                     node.nodeId(),
                     LogTailWarning.findWarning(nodeStatus).map(text -> ". " + text).orElse("")));

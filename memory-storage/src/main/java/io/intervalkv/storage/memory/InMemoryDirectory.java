@@ -91,6 +91,11 @@ public final class InMemoryDirectory implements StorageDirectory {
     getInode(name).corruptByte(Math.toIntExact(fileOffset), 1 << bitIndex);
   }
 
+  /** Makes each read of one byte fail, for as long as its file exists. */
+  public void makeUnreadable(String name, long fileOffset) {
+    getInode(name).unreadableOffset = fileOffset;
+  }
+
   /** Inverts one bit in the first byte of the latest synced write, which must exist. */
   public void flipBitOfLastWrite() {
     Objects.requireNonNull(lastWrittenInode).corruptByte(lastWriteOffset, 1);
@@ -217,6 +222,9 @@ public final class InMemoryDirectory implements StorageDirectory {
       if (fileOffset + length > getSizeBytes()) {
         throw new StorageIoException(
             describeFile(name) + " ends before offset " + (fileOffset + length));
+      }
+      if (inode.unreadableOffset >= fileOffset && inode.unreadableOffset < fileOffset + length) {
+        throw new StorageIoException("injected read error on " + describeFile(name));
       }
       inode.readBytes(Math.toIntExact(fileOffset), destination, offset, length);
     }

@@ -40,6 +40,9 @@ final class InMemoryInode {
   private final Content durable = new Content();
   private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
 
+  /** Each read of the byte at this offset fails, unless it is negative. */
+  long unreadableOffset = -1;
+
   int getSizeBytes() {
     return cached.size;
   }

@@ -1,5 +1,7 @@
 package io.intervalkv.server.damage;
 
+import io.intervalkv.storage.file.FileCopy;
+import io.intervalkv.storage.file.SalvagingFile;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import java.util.List;
@@ -10,7 +12,6 @@ import java.util.List;
 final class LogCopy {
   private static final String PREFIX = "damaged-";
   private static final String TEMPORARY_NAME = PREFIX + "copy.tmp";
-  private static final int BUFFER_BYTES = 1 << 20;
 
   private LogCopy() {}
 
@@ -19,18 +20,9 @@ final class LogCopy {
     List<String> names = directory.listFiles();
     for (String name : names) {
       if (name.startsWith("segment-") && !names.contains(PREFIX + name)) {
-        try (StorageFile source = directory.openFile(name);
-            StorageFile target = directory.createFile(TEMPORARY_NAME)) {
-          long sizeBytes = source.getSizeBytes();
-          byte[] buffer = new byte[(int) Math.min(sizeBytes, BUFFER_BYTES)];
-          for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
-            int length = (int) Math.min(buffer.length, sizeBytes - offset);
-            source.readBytes(offset, buffer, 0, length);
-            target.writeBytes(offset, buffer, 0, length);
-          }
-          target.syncData();
+        try (StorageFile source = new SalvagingFile(directory.openFile(name))) {
+          FileCopy.copyFile(directory, source, source.getSizeBytes(), TEMPORARY_NAME, PREFIX + name);
         }
-        directory.renameFile(TEMPORARY_NAME, PREFIX + name);
       }
     }
     directory.syncDirectory();

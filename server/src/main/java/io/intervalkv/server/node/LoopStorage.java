@@ -222,6 +222,7 @@ final class LoopStorage {
                   log.reportFlushedIndex(
                       shardId,
                       Math.min(state.getFlushedIndex(), retainedIndexes.applyAsLong(shardId))));
+          log.relocateStalledEntries();
         });
   }
 

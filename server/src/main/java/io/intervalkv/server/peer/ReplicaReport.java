@@ -10,12 +10,14 @@ import io.intervalkv.raft.Membership;
  * The state of one replica, for a member that has restarted or knows no leader.
  *
  * @param isLost whether the replica is known to lack data
+ * @param areVotersReachable whether all other voters of {@code membership} respond to its loop
  * @param membership the one at {@code lastPosition}, the end of its log
  */
 public record ReplicaReport(
     int shardId,
     boolean isLost,
     boolean isLeader,
+    boolean areVotersReachable,
     LogPosition lastPosition,
     Membership membership,
     long commitIndex)
@@ -25,6 +27,7 @@ public record ReplicaReport(
     writer.writeVarLong(shardId);
     writer.writeBoolean(isLost);
     writer.writeBoolean(isLeader);
+    writer.writeBoolean(areVotersReachable);
     writer.writeVarLong(lastPosition.index());
     writer.writeVarLong(lastPosition.term());
     writer.writeBytes(membership.encodeToBytes());
@@ -34,6 +37,7 @@ public record ReplicaReport(
   static ReplicaReport decode(BinaryReader reader) {
     return new ReplicaReport(
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         new LogPosition(reader.readVarLong(), reader.readVarLong()),

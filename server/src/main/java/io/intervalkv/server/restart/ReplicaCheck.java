@@ -75,6 +75,9 @@ final class ReplicaCheck {
         shardId,
         isKnownToLackData(),
         raft.getRole() == RaftRole.LEADER,
+        listOtherMembers().stream()
+            .filter(raft.getMembership().voters()::contains)
+            .allMatch(voterId -> witnesses.apply(voterId).peer.isResponsive()),
         raft.getLastPosition(),
         raft.getMembership(),
         raft.getCommitIndex());
@@ -132,8 +135,18 @@ final class ReplicaCheck {
         && reports.values().stream().noneMatch(ReplicaReport::isLeader)
         && !confirmedIncarnations.containsAll(listIncarnations(reports))
         && membership.voters().contains(raft.getMemberId())
-        && !reports.keySet().containsAll(membership.voters())
+        && !(reports.keySet().containsAll(membership.voters()) && canWinUnanimously(reports))
         && membership.isQuorum(id -> reports.containsKey(id) && !reports.get(id).isLost());
+  }
+
+  /** Returns whether a member with the longest log reaches all voters. */
+  private static boolean canWinUnanimously(Map<Integer, ReplicaReport> reports) {
+    return reports.values().stream()
+        .filter(ReplicaReport::areVotersReachable)
+        .anyMatch(
+            candidate ->
+                reports.values().stream()
+                    .noneMatch(other -> candidate.lastPosition().isBehind(other.lastPosition())));
   }
 
   private static Membership findLatestMembership(Map<Integer, ReplicaReport> reports) {

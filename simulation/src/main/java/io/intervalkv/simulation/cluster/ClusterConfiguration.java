@@ -128,7 +128,7 @@ public record ClusterConfiguration(
     // The sectors shrink by the same factor, so that as many batches fit into a segment.
     return new NodeTuning(
         defaults.raft(),
-        new LogSettings(64 << 10, 256 << 10, /* sectorBytes= */ 8),
+        new LogSettings(64 << 10, 256 << 10).withSectorBytes(8),
         defaults.stateStore(),
         defaults.failureDetection().withLeadership(leadership),
         defaults.shard(),
@@ -150,7 +150,7 @@ public record ClusterConfiguration(
             drawInt(random, 2 << 10, 1 << 20)),
         new LogSettings(
             drawInt(random, LogSettings.MIN_SEGMENT_BYTES, 32 << 10),
-            drawLogUniform(random, 256, 128 << 10)),
+            drawLogUniform(random, 256, 128 << 10)).withMaxLoadedBytes(2 << 10),
         new StateStoreSettings(
             drawDuration(random, 1, 10_000).toNanos(),
             batchBytes,

@@ -437,6 +437,13 @@ public final class SimulatedNode {
       rebuildDisk();
       return true;
     }
+    if (isDamageLatent && exception instanceof CorruptStorageException) {
+      // The replay has met damage of the open log, which only a start can record.
+      trace.recordEvent("node.restarted_after_damaged_replay", exception);
+      kill();
+      machine.getScheduler().schedule(0, this::start);
+      return true;
+    }
     return false;
   }
 

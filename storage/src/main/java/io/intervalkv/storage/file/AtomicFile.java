@@ -25,7 +25,7 @@ public final class AtomicFile {
   /**
    * Returns the decoded content, or empty if the file does not exist.
    *
-   * @throws CorruptStorageException if the file is damaged
+   * @throws CorruptStorageException if the file is damaged, or opens but cannot be read
    * @throws UnknownFormatVersionException if the file has another format version
    */
   public <T> Optional<T> readContent(Function<BinaryReader, T> decoder) {
@@ -40,7 +40,11 @@ public final class AtomicFile {
             path, "its " + sizeBytes + " bytes exceed the limit of " + MAX_FILE_BYTES);
       }
       byte[] bytes = new byte[(int) sizeBytes];
-      file.readBytes(0, bytes, 0, bytes.length);
+      try {
+        file.readBytes(0, bytes, 0, bytes.length);
+      } catch (StorageIoException exception) {
+        throw new CorruptStorageException(path, exception);
+      }
       return Optional.of(format.decodeEnvelope(path, bytes, decoder));
     }
   }

@@ -11,4 +11,8 @@ public final class CorruptStorageException extends RuntimeException {
   public CorruptStorageException(String path, MalformedDataException cause) {
     super(path + " is corrupt: " + cause.getMessage(), cause);
   }
+
+  public CorruptStorageException(String path, StorageIoException cause) {
+    super(path + " is unreadable: " + cause.getMessage(), cause);
+  }
 }

@@ -3,6 +3,7 @@ package io.intervalkv.storage.file;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -18,15 +19,31 @@ public final class MirroredFile {
     copy = new AtomicFile(directory, name + COPY_SUFFIX, format);
   }
 
-  /** See {@link AtomicFile#readContent}. */
+  /**
+   * See {@link AtomicFile#readContent}.
+   *
+   * @throws StorageIoException if no copy is intact and one is unreadable, which may be temporary
+   */
   public <T> Optional<T> readContent(Function<BinaryReader, T> decoder) {
-    Optional<T> content;
-    try {
-      content = original.readContent(decoder);
-    } catch (CorruptStorageException exception) {
-      return Optional.of(copy.readContent(decoder).orElseThrow(() -> exception));
+    RuntimeException error = null;
+    for (AtomicFile file : List.of(original, copy)) {
+      try {
+        Optional<T> content = file.readContent(decoder);
+        if (content.isPresent()) {
+          return content;
+        }
+      } catch (CorruptStorageException exception) {
+        if (exception.getCause() instanceof StorageIoException readError) {
+          error = readError;
+        } else if (error == null) {
+          error = exception;
+        }
+      }
     }
-    return content.or(() -> copy.readContent(decoder));
+    if (error != null) {
+      throw error;
+    }
+    return Optional.empty();
   }
 
   /** Returns whether both copies are intact and equal. */

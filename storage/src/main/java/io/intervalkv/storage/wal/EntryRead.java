@@ -71,8 +71,8 @@ final class EntryRead {
       if (reader == null || segment.number != segments[offset - 1].number) {
         reader = new SegmentReader(segment.file, segmentEndOffsets[offset]);
       }
-      int start = reader.loadRange(segment.getFileOffset(addresses[offset]), recordSizes[offset]);
       try {
+        int start = reader.loadRange(segment.getFileOffset(addresses[offset]), recordSizes[offset]);
         entries.add(
             LogRecords.readEntry(
                 reader.getBuffer(), start, recordSizes[offset], groupId, firstIndex + offset));
@@ -98,11 +98,17 @@ final class EntryRead {
     segments[0].readerCount--;
     if (error != null) {
       chain.markDamaged(segments[entries.size()], error);
+      long damagedIndex = firstIndex + entries.size();
+      if (damagedIndex >= group.getFirstUnflushedIndex()
+          && damagedIndex <= Math.min(group.lastUnloadedIndex, group.getLastIndex())) {
+        // The node restarts, and recovery then reports the loss.
+        throw error;
+      }
     }
     int validCount = 0;
     while (validCount < entries.size()
         && group.containsEntry(firstIndex + validCount)
-        && group.getAddress(firstIndex + validCount) == addresses[validCount]) {
+        && group.getTerm(firstIndex + validCount) == entries.get(validCount).term()) {
       validCount++;
     }
     return validCount == entries.size() ? entries : List.copyOf(entries.subList(0, validCount));

@@ -4,6 +4,7 @@ import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogPosition;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory state of one group: its hard state, and the address and size of each stored entry
@@ -22,6 +23,12 @@ final class GroupLog {
 
   /** During recovery: whether a record after the latest damage has shown the last position. */
   boolean isEndKnown;
+
+  /** During recovery: the entries that an {@link EntryRelocator} has copied so far. */
+  @Nullable GroupLog copy;
+
+  /** The replica has no copy in memory of the entries that it recovered through this index. */
+  long lastUnloadedIndex;
 
   /** The first index of each run of equal terms, from {@link #baseIndex} on. */
   private final TreeMap<Long, Long> termsByFirstIndex = new TreeMap<>();
@@ -79,8 +86,29 @@ final class GroupLog {
 
   /** Returns the address of the first entry that is not flushed, or {@link Long#MAX_VALUE}. */
   long getRequiredAddress() {
-    long index = Math.max(flushedIndex, baseIndex) + 1;
+    long index = getFirstUnflushedIndex();
     return index <= lastIndex ? getAddress(index) : Long.MAX_VALUE;
+  }
+
+  long getFirstUnflushedIndex() {
+    return Math.max(flushedIndex, baseIndex) + 1;
+  }
+
+  long countUnflushedBytes() {
+    long sizeBytes = 0;
+    for (long index = getFirstUnflushedIndex(); index <= lastIndex; index++) {
+      sizeBytes += getRecordSize(index);
+    }
+    return sizeBytes;
+  }
+
+  /** Takes over the entries of {@code source}, which has the same last position. */
+  void adoptEntries(GroupLog source) {
+    baseIndex = source.baseIndex;
+    addresses = source.addresses;
+    recordSizes = source.recordSizes;
+    termsByFirstIndex.clear();
+    termsByFirstIndex.putAll(source.termsByFirstIndex);
   }
 
   /** Adds an entry and discards those at or after its index. Requires {@link #canAppendAt}. */
@@ -88,6 +116,7 @@ final class GroupLog {
     if (index <= lastIndex) {
       lastTerm = getTerm(index - 1);
       lastIndex = index - 1;
+      lastUnloadedIndex = Math.min(lastUnloadedIndex, lastIndex);
       termsByFirstIndex.tailMap(index, true).clear();
     }
     if (index - baseIndex > addresses.length) {

@@ -8,6 +8,7 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.Checksums;
 import java.util.List;
+import java.util.Set;
 
 /** The encoding and the replay of the records inside a batch. See docs/storage.md. */
 final class LogRecords {
@@ -22,10 +23,16 @@ final class LogRecords {
     WITNESSED_POSITION,
     CHECK_STATE,
     /** Follows the hard state that it belongs to. */
-    VOTE_FLOOR
+    VOTE_FLOOR,
+    /** An entry of a group's copy, which has no effect before {@link #ADOPT_COPY}. */
+    COPIED_ENTRY,
+    /** Follows the group's last position. */
+    ADOPT_COPY
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
+  private static final Set<RecordType> ENTRY_RECORD_TYPES =
+      Set.of(RecordType.ENTRY, RecordType.COPIED_ENTRY);
   private static final LogEntry.Type[] ENTRY_TYPES = LogEntry.Type.values();
 
   /** Selects the entry records that a replay applies. */
@@ -43,8 +50,26 @@ final class LogRecords {
    * follower need not load the whole batch.
    */
   static void writeEntry(BinaryWriter writer, int groupId, LogEntry entry, long previousTerm) {
+    writeEntry(writer, RecordType.ENTRY, groupId, entry, previousTerm);
+  }
+
+  static void writeCopiedEntry(
+      BinaryWriter writer, int groupId, LogEntry entry, long previousTerm) {
+    writeEntry(writer, RecordType.COPIED_ENTRY, groupId, entry, previousTerm);
+  }
+
+  /** Replaces the entries of {@code group} with its copied ones. */
+  static void writeAdoption(BinaryWriter writer, int groupId, GroupLog group) {
+    // The originals, and the first checkpoint that would replace them, may not precede this batch.
+    writeGroupState(writer, groupId, group);
+    writer.writeEnum(RecordType.ADOPT_COPY);
+    writer.writeVarLong(groupId);
+  }
+
+  private static void writeEntry(
+      BinaryWriter writer, RecordType type, int groupId, LogEntry entry, long previousTerm) {
     int start = writer.getSize();
-    writePosition(writer, RecordType.ENTRY, groupId, entry.index(), entry.term());
+    writePosition(writer, type, groupId, entry.index(), entry.term());
     writer.writeVarLong(previousTerm);
     writer.writeEnum(entry.type());
     writer.writeBytes(entry.payload());
@@ -62,7 +87,7 @@ final class LogRecords {
   static LogEntry readEntry(byte[] bytes, int offset, int recordSize, int groupId, long index) {
     BinaryReader reader = new BinaryReader(bytes, offset, recordSize - Integer.BYTES);
     if (!hasValidChecksum(bytes, offset, recordSize)
-        || reader.readEnum(RECORD_TYPES) != RecordType.ENTRY
+        || !ENTRY_RECORD_TYPES.contains(reader.readEnum(RECORD_TYPES))
         || reader.readVarInt() != groupId
         || reader.readVarLong() != index) {
       throw new MalformedDataException(
@@ -126,12 +151,13 @@ final class LogRecords {
     writeIncarnation(writer, state.incarnation);
     writeCheckState(writer, state.checkState);
     state.witnessedPositions.forEach(witnessed -> writeWitnessedPosition(writer, witnessed));
-    state.groups.forEach(
-        (groupId, group) -> {
-          writeHardState(writer, groupId, group.hardState);
-          LogPosition last = group.getLastPosition();
-          writePosition(writer, RecordType.LAST_POSITION, groupId, last.index(), last.term());
-        });
+    state.groups.forEach((groupId, group) -> writeGroupState(writer, groupId, group));
+  }
+
+  private static void writeGroupState(BinaryWriter writer, int groupId, GroupLog group) {
+    writeHardState(writer, groupId, group.hardState);
+    LogPosition last = group.getLastPosition();
+    writePosition(writer, RecordType.LAST_POSITION, groupId, last.index(), last.term());
   }
 
   /**
@@ -143,7 +169,9 @@ final class LogRecords {
     while (reader.hasRemaining()) {
       long address = endAddress - reader.getRemainingBytes();
       switch (reader.readEnum(RECORD_TYPES)) {
-        case ENTRY -> replayEntry(reader, address, endAddress, state, filter);
+        case ENTRY -> replayEntry(reader, address, endAddress, state, filter, false);
+        case COPIED_ENTRY -> replayEntry(reader, address, endAddress, state, filter, true);
+        case ADOPT_COPY -> replayAdoption(state.getOrCreateGroup(reader.readVarInt()));
         case HARD_STATE -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
           group.hardState = new HardState(reader.readVarLong(), reader.readVarInt());
@@ -180,8 +208,19 @@ final class LogRecords {
     }
   }
 
+  /** The originals and the copy are equal, so the one that reaches further back is kept. */
+  private static void replayAdoption(GroupLog group) {
+    GroupLog copy = group.copy;
+    group.copy = null;
+    if (copy != null
+        && copy.getLastPosition().equals(group.getLastPosition())
+        && copy.getBaseIndex() <= group.getBaseIndex()) {
+      group.adoptEntries(copy);
+    }
+  }
+
   private static void replayEntry(
-      BinaryReader reader, long address, long endAddress, LogState state, EntryFilter filter) {
+      BinaryReader reader, long address, long endAddress, LogState state, EntryFilter filter, boolean isCopy) {
     int groupId = reader.readVarInt();
     long index = reader.readVarLong();
     long term = reader.readVarLong();
@@ -203,6 +242,12 @@ final class LogRecords {
       throw new MalformedDataException("entry has the index " + index);
     }
     GroupLog group = state.getOrCreateGroup(groupId);
+    if (isCopy) {
+      if (group.copy == null) {
+        group.copy = new GroupLog();
+      }
+      group = group.copy;
+    }
     group.isEndKnown = true;
     if (!group.canAppendAt(index, previousTerm)) {
       // The preceding entry was in a recycled segment, or is damaged.

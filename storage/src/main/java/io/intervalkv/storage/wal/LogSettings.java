@@ -9,8 +9,9 @@ package io.intervalkv.storage.wal;
  *     machines have flushed it
  * @param sectorBytes the unit that a power loss can destroy while any byte of it is written. No two
  *     batches share one.
+ * @param maxLoadedBytes how much of the unflushed entries recovery keeps in memory
  */
-public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes) {
+public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes, long maxLoadedBytes) {
   public static final int MIN_SEGMENT_BYTES = 512;
   public static final LogSettings DEFAULT = new LogSettings(32 << 20, 256 << 20);
 
@@ -18,6 +19,7 @@ public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes)
   static final int MAX_SECTOR_BYTES = 4096;
 
   private static final int MIN_SCALED_SECTOR_BYTES = 64;
+  private static final long DEFAULT_MAX_LOADED_BYTES = 4 << 20;
   private static final int MIN_SECTORS_PER_SEGMENT = 128;
 
   public LogSettings {
@@ -45,6 +47,15 @@ public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes)
         Math.clamp(
             Integer.highestOneBit(segmentBytes / MIN_SECTORS_PER_SEGMENT),
             MIN_SCALED_SECTOR_BYTES,
-            MAX_SECTOR_BYTES));
+            MAX_SECTOR_BYTES),
+        DEFAULT_MAX_LOADED_BYTES);
+  }
+
+  public LogSettings withSectorBytes(int newSectorBytes) {
+    return new LogSettings(segmentBytes, retainedBytes, newSectorBytes, maxLoadedBytes);
+  }
+
+  public LogSettings withMaxLoadedBytes(long newMaxLoadedBytes) {
+    return new LogSettings(segmentBytes, retainedBytes, sectorBytes, newMaxLoadedBytes);
   }
 }

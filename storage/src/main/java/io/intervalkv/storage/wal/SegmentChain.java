@@ -100,7 +100,7 @@ final class SegmentChain {
     return false;
   }
 
-  /** Loses nothing, because all entries that the state lacks are also in memory. */
+  /** Loses nothing if all entries that the state lacks are also in memory. */
   void markDamaged(Segment segment, RuntimeException cause) {
     if (segment.equals(nextSegment)) {
       LOGGER.error("{}. The segment holds no batch, and is replaced", cause.getMessage());

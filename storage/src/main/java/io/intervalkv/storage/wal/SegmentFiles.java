@@ -7,6 +7,7 @@ import io.intervalkv.storage.file.AtomicFile;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileCopy;
 import io.intervalkv.storage.file.FileFormat;
+import io.intervalkv.storage.file.SalvagingFile;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
@@ -158,7 +159,7 @@ final class SegmentFiles {
   Segment addSegment(boolean shouldZeroFill) {
     long number = manifest.endNumber();
     String name = formatName(number);
-    StorageFile file = recycleOrCreateFile(name);
+    StorageFile file = new SalvagingFile(recycleOrCreateFile(name));
     // The number makes the salt differ from the file's previous one even if a seed is repeated.
     long salt = saltGenerator.nextLong() + number;
     Segment segment;
@@ -189,7 +190,7 @@ final class SegmentFiles {
     if (!directory.listFiles().contains(formatName(number))) {
       return null;
     }
-    StorageFile file = directory.openFile(formatName(number));
+    StorageFile file = new SalvagingFile(directory.openFile(formatName(number)));
     try {
       Segment segment =
           SegmentFormat.readSegment(number, describeSegment(number), file, sectorBytes);
@@ -226,7 +227,7 @@ final class SegmentFiles {
         name);
     directory.syncDirectory();
     segment.file.close();
-    segment.file = directory.openFile(name);
+    segment.file = new SalvagingFile(directory.openFile(name));
   }
 
   /** Removes the last segment, which holds no batch, from the log. */

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WriteAheadLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final int RECOVERY_READ_BYTES = 1 << 20;
 
   private final LogState state = new LogState();
   private final TaskGuard guard = new TaskGuard();
@@ -43,6 +44,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final SegmentChain segments;
   private final GroupCommitter committer;
   private final LogScrubber scrubber;
+  private final EntryRelocator relocator;
   private final EndRecordFile endRecord;
   private volatile boolean hasUnverifiedTail;
 
@@ -120,8 +122,12 @@ public final class WriteAheadLog implements AutoCloseable {
     scrubber =
         new LogScrubber(
             segments, files, this.backgroundExecutor, () -> saveCheckState(state.checkState));
-    appliedPositions.forEach(
-        (groupId, applied) -> recoverGroup(groupId, state.getOrCreateGroup(groupId), applied));
+    relocator = new EntryRelocator(settings, state, segments, committer, this.backgroundExecutor);
+    long remainingLoadedBytes = settings.maxLoadedBytes();
+    for (Map.Entry<Integer, LogPosition> applied : appliedPositions.entrySet()) {
+      remainingLoadedBytes -=
+          recoverGroup(applied.getKey(), applied.getValue(), remainingLoadedBytes);
+    }
     endRecord.openFile(recovery.getLastSequence());
   }
 
@@ -236,6 +242,14 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Starts to move the entries of stalled groups to the end of the log, if they keep much more than
+   * the retained bytes on disk. Call it after the flushed indexes of all groups were reported.
+   */
+  public void relocateStalledEntries() {
+    relocator.startIfRequired();
+  }
+
   /** Returns whether unflushed entries keep segments beyond the retained bytes on disk. */
   public boolean isTruncationBlocked() {
     return state.getRequiredAddress() < segments.getRetentionAddress();
@@ -328,7 +342,10 @@ public final class WriteAheadLog implements AutoCloseable {
     files.closeSegments();
   }
 
-  private void recoverGroup(int groupId, GroupLog group, LogPosition applied) {
+  /** Returns the size of the entries whose payloads it has kept: all of them, or none. */
+  private long recoverGroup(int groupId, LogPosition applied, long maxLoadedBytes) {
+    GroupLog group = state.getOrCreateGroup(groupId);
+    group.copy = null;
     group.flushedIndex = applied.index();
     if (group.getLastIndex() < applied.index()
         || group.getBaseIndex() > applied.index()
@@ -339,13 +356,19 @@ public final class WriteAheadLog implements AutoCloseable {
       LogRecords.writeReset(committer.startDeferredRecord(), groupId, applied);
       group.resetTo(applied);
     }
+    long sizeBytes = group.countUnflushedBytes();
+    boolean arePayloadsLoaded = sizeBytes <= maxLoadedBytes;
+    group.lastUnloadedIndex = arePayloadsLoaded ? 0 : group.getLastIndex();
     List<LogEntry> entries = new ArrayList<>();
     long nextIndex;
     while ((nextIndex = applied.index() + entries.size() + 1) <= group.getLastIndex()) {
       EntryRead read =
-          new EntryRead(segments, groupId, group, nextIndex, Long.MAX_VALUE, Integer.MAX_VALUE);
-      entries.addAll(read.readAllEntries());
+          new EntryRead(segments, groupId, group, nextIndex, Long.MAX_VALUE, RECOVERY_READ_BYTES);
+      for (LogEntry entry : read.readAllEntries()) {
+        entries.add(arePayloadsLoaded ? entry : RecoveredLog.removePayload(entry));
+      }
     }
-    recoveredLogs.put(groupId, new RecoveredLog(group.hardState, entries));
+    recoveredLogs.put(groupId, new RecoveredLog(group.hardState, entries, arePayloadsLoaded));
+    return arePayloadsLoaded ? sizeBytes : 0;
   }
 }

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.storage.memory.InMemoryDirectory.Fault;
+import io.intervalkv.storage.wal.DurablePosition;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,25 @@ class AtomicFileTest {
       assertThatThrownBy(() -> file.readContent(BinaryReader::readLong))
           .isInstanceOf(CorruptStorageException.class);
     }
+  }
+
+  @Test
+  void replacesOneUnreadableCopyButTakesTwoForADiskError() {
+    InMemoryDirectory directory = new InMemoryDirectory(1);
+    MirroredFile file = new MirroredFile(directory, "identity", FORMAT);
+    DurablePosition content = new DurablePosition(1, 2);
+    file.writeContent(content);
+    for (String name : directory.listFiles()) {
+      directory.makeUnreadable(name, 0);
+      assertThat(file.readContent(DurablePosition::decode)).contains(content);
+      assertThat(file.hasEqualCopies(DurablePosition::decode)).isFalse();
+      file.writeContent(content);
+      assertThat(file.hasEqualCopies(DurablePosition::decode)).isTrue();
+    }
+
+    directory.listFiles().forEach(name -> directory.makeUnreadable(name, 0));
+    assertThatThrownBy(() -> file.readContent(DurablePosition::decode))
+        .isInstanceOf(StorageIoException.class);
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages a log whose batches each hold the entries of several groups. */
 class LogDamageTest {
@@ -247,6 +248,27 @@ class LogDamageTest {
     reopenLog(directory, 0);
     assertThat(lostGroupIds).isEmpty();
     GROUP_IDS.forEach(this::assertComplete);
+  }
+
+  @Test
+  void eachGroupIsCompleteOrReportedAfterAnyUnreadableFile() {
+    for (String name : directory.listFiles()) {
+      InMemoryDirectory copy = directory.copyBlocks();
+      copy.makeUnreadable(name, 1);
+      reopenLog(copy, 0);
+      assertThat(name.endsWith(".log") || lostGroupIds.isEmpty()).as(name).isTrue();
+      GROUP_IDS.stream().filter(id -> !lostGroupIds.contains(id)).forEach(this::assertComplete);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("damage outside an entry may have hit a record of any group")
+  void losesOnlyTheGroupsOfABatchWithADestroyedHeader() {
+    LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
+    appendBatch(2, entry);
+    overwriteRecord(entry, -BatchFormat.HEADER_BYTES, new byte[BatchFormat.HEADER_BYTES]);
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).containsExactly(2);
   }
 
   /** Version 1 has no end record, and aligns batches to 8 bytes. */

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WriteAheadLogTest {
-  private static final LogSettings SETTINGS = new LogSettings(1024, 2048);
+  private static final LogSettings SETTINGS = new LogSettings(1024, 2048).withMaxLoadedBytes(Long.MAX_VALUE);
   private static final int GROUP_ID = 7;
   private static final String FIRST_SEGMENT = "segment-0000000000000001.log";
 
@@ -333,6 +333,35 @@ class WriteAheadLogTest {
     directory.corruptByte(FIRST_SEGMENT, 150);
     assertThat(readEntries(1, 2, 0)).isEmpty();
     assertThat(log.getScrubber().hasDamagedSegment()).isTrue();
+  }
+
+  @Test
+  void leavesPayloadsBeyondTheLimitInTheFiles() {
+    for (int index = 1; index <= 5; index++) {
+      appendedEntries.add(new LogEntry(index, 1, LogEntry.Type.COMMAND, new byte[200]));
+      for (int groupId = 1; groupId <= 3; groupId++) {
+        log.getLogStore(groupId).appendEntry(appendedEntries.getLast());
+      }
+    }
+    LogEntry membership = new LogEntry(6, 1, LogEntry.Type.MEMBERSHIP, new byte[7]);
+    log.getLogStore(3).appendEntry(membership);
+    scheduler.runUntilIdle();
+
+    log = scheduler.openLog(directory, SETTINGS.withMaxLoadedBytes(1500), Map.of());
+    assertSameEntries(log.takeRecoveredLog(1).entries(), appendedEntries);
+    assertThat(log.takeRecoveredLog(2).arePayloadsLoaded()).isFalse();
+    assertThat(log.takeRecoveredLog(3).entries())
+        .map(entry -> entry.payload().length)
+        .containsExactly(0, 0, 0, 0, 0, 7);
+  }
+
+  @Test
+  void failsAtADamagedEntryThatWasNeverLoaded() {
+    appendEntries(2, 200);
+    log = scheduler.openLog(directory, SETTINGS.withMaxLoadedBytes(0), Map.of());
+    assertSameEntries(readEntries(1, 2, 1000), appendedEntries);
+    directory.corruptByte(FIRST_SEGMENT, 150);
+    assertThatThrownBy(() -> readEntries(1, 2, 0)).isInstanceOf(CorruptStorageException.class);
   }
 
   @Test

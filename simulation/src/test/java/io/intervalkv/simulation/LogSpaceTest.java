@@ -1,0 +1,52 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.Transaction;
+import io.intervalkv.raft.RaftMessage;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.file.StorageFile;
+import io.intervalkv.storage.memory.InMemoryDirectory;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LogSpaceTest extends ScriptedClusterFixture {
+  @Test
+  void truncatesTheLogBesideAShardThatCannotCommit() {
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    FrameRule appends =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                        && raftFrame.shardId() == 1
+                        && raftFrame.message() instanceof RaftMessage.AppendRequest);
+    Transaction stalled = database.beginTransaction();
+    stalled.put(keys.getFirst(), VALUE);
+    var _ = stalled.commitAsync();
+
+    for (int index = 0; index < 200; index++) {
+      Transaction transaction = database.beginTransaction();
+      transaction.put(keys.getLast(), new byte[20_000]);
+      cluster.waitForResult(transaction.commitAsync());
+      cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+    }
+
+    assertThat(measureBytes(leader.getDisk().logDirectories().getFirst())).isLessThan(1_500_000);
+    appends.remove();
+    cluster.waitUntilHealthy();
+  }
+
+  private static long measureBytes(InMemoryDirectory directory) {
+    long sizeBytes = 0;
+    for (String name : directory.listFiles()) {
+      try (StorageFile file = directory.openFile(name)) {
+        sizeBytes += file.getSizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+}

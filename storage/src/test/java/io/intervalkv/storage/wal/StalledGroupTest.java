@@ -1,0 +1,135 @@
+package io.intervalkv.storage.wal;
+
+import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
+import static io.intervalkv.storage.wal.TestEntries.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
+import io.intervalkv.raft.RecoveredLog;
+import io.intervalkv.storage.memory.InMemoryDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Two groups flush nothing, while a third one writes many times the retained bytes. */
+class StalledGroupTest {
+  private static final LogSettings SETTINGS = new LogSettings(1024, 2048);
+  private static final int ACTIVE_GROUP_ID = 9;
+  private static final int PAYLOAD_BYTES = 200;
+  private static final HardState HARD_STATE = new HardState(1000, 2);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final Map<Integer, List<LogEntry>> stalledEntries = new TreeMap<>();
+  private final Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
+  private InMemoryDirectory directory = new InMemoryDirectory(0);
+  private WriteAheadLog log = scheduler.openLog(directory, SETTINGS, Map.of());
+
+  @Test
+  void boundsTheLog() {
+    createStalledGroups(0);
+    for (int index = 0; index < 1000; index++) {
+      appendActiveEntry();
+      scheduler.runUntilIdle();
+      assertThat(directory.listFiles()).hasSizeLessThan(30);
+    }
+    verifyReads();
+    restartAndVerify();
+  }
+
+  @Test
+  void keepsAllEntriesThroughCrashesAndChangesDuringACopy() {
+    for (int seed = 0; seed < 100; seed++) {
+      createStalledGroups(seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      for (int step = 0; step < 400; step++) {
+        appendActiveEntry();
+        for (int taskCount = random.nextInt(30); taskCount > 0; taskCount--) {
+          scheduler.runRandomTask(random);
+        }
+        switch (random.nextInt(100)) {
+          case 0, 1, 2 -> restartAndVerify();
+          case 3 -> verifyReads();
+          case 4 -> replaceLastEntry(random.nextInt(1, 3));
+          case 5 -> flushFirstEntry(random.nextInt(1, 3));
+          default -> {}
+        }
+      }
+      restartAndVerify();
+    }
+  }
+
+  private void createStalledGroups(long seed) {
+    directory = new InMemoryDirectory(seed);
+    log = scheduler.openLog(directory, SETTINGS, Map.of());
+    appliedPositions.put(ACTIVE_GROUP_ID, LogPosition.START);
+    for (int groupId = 1; groupId <= 2; groupId++) {
+      appliedPositions.put(groupId, LogPosition.START);
+      log.getLogStore(groupId).saveHardState(HARD_STATE);
+      List<LogEntry> entries = new ArrayList<>();
+      stalledEntries.put(groupId, entries);
+      for (int index = 1; index <= 10; index++) {
+        entries.add(createEntry(index, groupId + index / 4, PAYLOAD_BYTES));
+        log.getLogStore(groupId).appendEntry(entries.getLast());
+        scheduler.runUntilIdle();
+      }
+    }
+  }
+
+  private void appendActiveEntry() {
+    LogEntry entry =
+        createEntry(appliedPositions.get(ACTIVE_GROUP_ID).index() + 1, 1, PAYLOAD_BYTES);
+    log.getLogStore(ACTIVE_GROUP_ID).appendEntry(entry);
+    appliedPositions.put(ACTIVE_GROUP_ID, entry.getPosition());
+    log.reportFlushedIndex(ACTIVE_GROUP_ID, entry.index());
+    log.relocateStalledEntries();
+  }
+
+  private void replaceLastEntry(int groupId) {
+    List<LogEntry> entries = stalledEntries.get(groupId);
+    LogEntry replaced = entries.removeLast();
+    entries.add(createEntry(replaced.index(), replaced.term() + 1, PAYLOAD_BYTES));
+    log.getLogStore(groupId).appendEntry(entries.getLast());
+    scheduler.runSyncs();
+  }
+
+  private void flushFirstEntry(int groupId) {
+    List<LogEntry> entries = stalledEntries.get(groupId);
+    if (entries.size() > 1) {
+      LogPosition position = entries.removeFirst().getPosition();
+      appliedPositions.put(groupId, position);
+      log.reportFlushedIndex(groupId, position.index());
+    }
+  }
+
+  /** The reads overlap a running copy. */
+  private void verifyReads() {
+    Map<Integer, List<LogEntry>> results = new TreeMap<>();
+    stalledEntries.forEach(
+        (groupId, entries) ->
+            log.getLogStore(groupId)
+                .readEntries(
+                    entries.getFirst().index(),
+                    entries.getFirst().index(),
+                    1,
+                    stored -> results.put(groupId, stored)));
+    scheduler.runUntilIdle();
+    stalledEntries.forEach(
+        (groupId, entries) -> assertSameEntries(results.get(groupId), entries.subList(0, 1)));
+  }
+
+  private void restartAndVerify() {
+    directory.simulatePowerLoss();
+    log = scheduler.openLog(directory, SETTINGS, appliedPositions);
+    stalledEntries.forEach(
+        (groupId, entries) -> {
+          RecoveredLog recovered = log.takeRecoveredLog(groupId);
+          assertThat(recovered.hardState()).isEqualTo(HARD_STATE);
+          assertSameEntries(recovered.entries(), entries);
+        });
+  }
+}
