@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -12,6 +13,7 @@ import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several disks or processes with one node id, and members that a restart need not wait for. */
 class DiskIdentityTest {
@@ -83,6 +86,42 @@ class DiskIdentityTest {
 
     getNode(1).cutPower();
     cluster.waitUntil("the admission", duplicate::isRecovered);
+  }
+
+  @Test
+  void keepsFirstProcessThroughShortPauseBesideSecondOne() {
+    SimulatedNode duplicate = startDuplicate(getNode(1), /* isClone= */ false);
+    advanceTime(OBSERVATION_PERIOD);
+    getNode(1).getLoops().forEach(loop -> loop.pause(Duration.ofSeconds(2)));
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(getNode(1).isReplaced()).isFalse();
+    assertThat(duplicate.isRecovered()).isFalse();
+  }
+
+  /** Each process is admitted by the leader of one shard, and then replaces the other there. */
+  @Test
+  @ExpectedToFail("two processes that have replaced each other in different shards both exit")
+  void keepsOneOfTwoProcessesAfterAPartition() {
+    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+    SimulatedNode first = getNode(1);
+    first.kill();
+    cluster.waitUntil(
+        "different leaders",
+        () -> isLeading(getNode(2)) && isLeading(getNode(3)));
+    first.start();
+    SimulatedNode second = startDuplicate(first, /* isClone= */ true);
+    List<SimulatedNode> processes = List.of(first, second);
+    for (List<SimulatedNode> order : List.of(processes, processes.reversed())) {
+      List<Partition> partitions =
+          List.of(
+              separateNodes(List.of(order.getFirst()), List.of(getNode(2))),
+              separateNodes(List.of(order.getLast()), List.of(getNode(3))));
+      advanceTime(OBSERVATION_PERIOD.multipliedBy(2));
+      partitions.forEach(cluster.getNetwork()::removePartition);
+      holdAppendsBetween(getNode(2), getNode(3));
+    }
+    advanceTime(OBSERVATION_PERIOD);
+    assertThat(processes).anyMatch(SimulatedNode::isRunning);
   }
 
   /** Node 3 has the highest id, so its peers open the connections. */
@@ -206,6 +245,17 @@ class DiskIdentityTest {
             true);
     cluster.getNetwork().addPartition(partition);
     return partition;
+  }
+
+  private void holdAppendsBetween(SimulatedNode first, SimulatedNode second) {
+    List<Machine> machines = List.of(first.getMachine(), second.getMachine());
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                machines.containsAll(List.of(frame.source(), frame.target()))
+                    && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.message() instanceof RaftMessage.AppendRequest);
   }
 
   private List<Frame> recordRaftFramesTo(SimulatedNode node) {

@@ -77,6 +77,17 @@ class FormationTest {
   }
 
   @Test
+  void formsNothingFromARequestThatWaitedForAPausedFounder() {
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    CompletableFuture<Long> result = runInit(addresses);
+    scheduler.advanceTime(Duration.ofSeconds(1));
+    nodes.getFirst().getLoops().forEach(loop -> loop.pause(INIT_TIMEOUT.multipliedBy(2)));
+    nodes.getLast().start();
+    verifyFailure(result, "no node has confirmed the new cluster");
+    verifyNoClusterForms();
+  }
+
+  @Test
   void refusesContradictingFlags() {
     nodes.forEach(SimulatedNode::start);
     restartEmpty(2, new ClusterSettings(addresses, 7));

@@ -11,12 +11,14 @@ import java.util.List;
  *
  * @param clusterId 0 if the node knows of no cluster
  * @param nonce random for each start of the node
+ * @param replyNanos the node's monotonic clock
  * @param initialNodes sorted; empty, and both counts 0, for a node with {@code --join}
  */
 public record InitReply(
     State state,
     long clusterId,
     long nonce,
+    long replyNanos,
     List<NodeAddress> initialNodes,
     int shardCount,
     int replicationFactor)
@@ -42,6 +44,7 @@ public record InitReply(
     writer.writeEnum(state);
     writer.writeLong(clusterId);
     writer.writeLong(nonce);
+    writer.writeLong(replyNanos);
     writer.writeList(initialNodes);
     writer.writeVarLong(shardCount);
     writer.writeVarLong(replicationFactor);
@@ -52,6 +55,7 @@ public record InitReply(
         new InitReply(
             reader.readEnum(State.values()),
             reader.readNonNegativeLong(),
+            reader.readLong(),
             reader.readLong(),
             reader.readList(NodeAddress::decode),
             reader.readVarInt(),

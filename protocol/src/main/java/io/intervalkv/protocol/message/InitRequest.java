@@ -9,18 +9,20 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param clusterId the id of the cluster to form, or 0 for no authorization
  * @param nonce from that node's reply, so that a delayed request has no effect on a later process
+ * @param replyNanos from that reply too, so that it has no effect after a pause of the node
  */
-public record InitRequest(long clusterId, long nonce) implements Encodable {
-  public static final InitRequest QUERY = new InitRequest(0, 0);
+public record InitRequest(long clusterId, long nonce, long replyNanos) implements Encodable {
+  public static final InitRequest QUERY = new InitRequest(0, 0, 0);
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(clusterId);
     writer.writeLong(nonce);
+    writer.writeLong(replyNanos);
   }
 
   public static InitRequest decode(BinaryReader reader) {
-    InitRequest request = new InitRequest(reader.readNonNegativeLong(), reader.readLong());
+    InitRequest request = new InitRequest(reader.readNonNegativeLong(), reader.readLong(), reader.readLong());
     reader.requireEnd();
     return request;
   }

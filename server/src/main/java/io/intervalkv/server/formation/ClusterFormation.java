@@ -190,17 +190,18 @@ public final class ClusterFormation {
           pendingClusterId);
     }
     if (founder != null && request.clusterId() != 0 && request.nonce() == nonce) {
-      founder.authorizeCluster(request.clusterId());
+      founder.authorizeCluster(request.clusterId(), request.replyNanos());
       tryCreateCluster(record);
     }
     return createInitReply(InitReply.State.WAITING, 0);
   }
 
   private Optional<Encodable> createInitReply(InitReply.State state, long clusterId) {
+    long nowNanos = loop.getMonotonicNanos();
     return Optional.of(
         source instanceof ClusterSettings(var initialNodes, int shardCount, int replicationFactor)
-            ? new InitReply(state, clusterId, nonce, initialNodes, shardCount, replicationFactor)
-            : new InitReply(state, clusterId, nonce, List.of(), 0, 0));
+            ? new InitReply(state, clusterId, nonce, nowNanos, initialNodes, shardCount, replicationFactor)
+            : new InitReply(state, clusterId, nonce, nowNanos, List.of(), 0, 0));
   }
 
   private void tryCreateCluster(NodeRecord record) {

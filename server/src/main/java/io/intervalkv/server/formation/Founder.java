@@ -34,14 +34,23 @@ final class Founder {
     this.authorizationEndNanos = loop.getMonotonicNanos();
   }
 
-  /** Starts or renews the authorization. Of concurrent requests, the first one keeps it. */
-  void authorizeCluster(long requestedClusterId) {
+  /**
+   * Starts or renews the authorization. Of concurrent requests, the first one keeps it.
+   *
+   * @param replyNanos when this node sent the reply that the request follows. The request itself may
+   *     have waited for any time.
+   */
+  void authorizeCluster(long requestedClusterId, long replyNanos) {
+    long endNanos = replyNanos + AUTHORIZATION_NANOS;
+    if (endNanos - loop.getMonotonicNanos() <= 0) {
+      return;
+    }
     if (!isAuthorized()) {
       clusterId = requestedClusterId;
       startRound(List.of());
     }
     if (clusterId == requestedClusterId) {
-      authorizationEndNanos = loop.getMonotonicNanos() + AUTHORIZATION_NANOS;
+      authorizationEndNanos = endNanos;
     }
   }
 

@@ -109,7 +109,10 @@ public final class Peer {
 
           @Override
           public boolean admitContender(PeerFrame.Ping ping, Connection contender) {
-            boolean isAdmitted = ping.incarnation() == incarnation || !isProcessAlive();
+            boolean isAdmitted = 
+                ping.incarnation() == incarnation
+                    || !(isProcessAlive()
+                        || (isContested() && ping.incarnation() == refusedIncarnation));
             if (!isAdmitted && isControl) {
               refuseContender(ping.incarnation(), contender);
             }
@@ -162,6 +165,14 @@ public final class Peer {
     return isReachable && !detector.isTimedOut();
   }
 
+  /**
+   * Returns whether a second process was seen while the connected one responded. It is then no
+   * restart, and takes over only once that connection has ended, not after a short pause.
+   */
+  private boolean isContested() {
+    return isReachable && refusalCount > 1 && refusedIncarnation != incarnation;
+  }
+
   /** Sends the admissions, from which a replaced process learns that it must stop. */
   private void refuseContender(long contenderIncarnation, Connection contender) {
     // Silence is counted in ticks, so an idle loop would be slow to notice a dead process.
@@ -209,7 +220,7 @@ public final class Peer {
     }
     PeerChannel channel = purpose == Handshake.Purpose.CONTROL ? control : replication;
     nextKeepaliveNanos = 0;
-    return isProcessAlive()
+    return isProcessAlive() || isContested()
         ? channel.acceptContender(connection)
         : channel.acceptConnection(connection);
   }

@@ -221,7 +221,7 @@ public final class ClusterInitializer {
         long clusterId =
             clusterIdsByNonce.computeIfAbsent(
                 reply.nonce(), nonce -> loop.getRandom().nextLong(1, Long.MAX_VALUE));
-        connection.sendPoll(new InitRequest(clusterId, reply.nonce()));
+        connection.sendPoll(new InitRequest(clusterId, reply.nonce(), reply.replyNanos()));
       } else {
         connection.sendPoll(InitRequest.QUERY);
       }
