@@ -204,7 +204,8 @@ class DiskFaultTest {
     cluster
         .getNetwork()
         .addPartition(
-            new Partition(List.of(holder.getMachine()), List.of(outsider.getMachine()), true, true));
+            new Partition(
+                List.of(holder.getMachine()), List.of(outsider.getMachine()), true, true));
     advanceTime(OBSERVATION_PERIOD);
     restartFaultyNode(OBSERVATION_PERIOD);
     assertThat(cluster.findLeader(SHARD_ID)).isEmpty();

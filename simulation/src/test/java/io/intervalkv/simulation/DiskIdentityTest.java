@@ -105,9 +105,7 @@ class DiskIdentityTest {
     cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
     SimulatedNode first = getNode(1);
     first.kill();
-    cluster.waitUntil(
-        "different leaders",
-        () -> isLeading(getNode(2)) && isLeading(getNode(3)));
+    cluster.waitUntil("different leaders", () -> isLeading(getNode(2)) && isLeading(getNode(3)));
     first.start();
     SimulatedNode second = startDuplicate(first, /* isClone= */ true);
     List<SimulatedNode> processes = List.of(first, second);

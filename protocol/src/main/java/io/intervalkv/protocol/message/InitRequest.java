@@ -22,7 +22,8 @@ public record InitRequest(long clusterId, long nonce, long replyNanos) implement
   }
 
   public static InitRequest decode(BinaryReader reader) {
-    InitRequest request = new InitRequest(reader.readNonNegativeLong(), reader.readLong(), reader.readLong());
+    InitRequest request =
+        new InitRequest(reader.readNonNegativeLong(), reader.readLong(), reader.readLong());
     reader.requireEnd();
     return request;
   }

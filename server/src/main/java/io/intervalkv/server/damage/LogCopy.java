@@ -21,7 +21,8 @@ final class LogCopy {
     for (String name : names) {
       if (name.startsWith("segment-") && !names.contains(PREFIX + name)) {
         try (StorageFile source = new SalvagingFile(directory.openFile(name))) {
-          FileCopy.copyFile(directory, source, source.getSizeBytes(), TEMPORARY_NAME, PREFIX + name);
+          FileCopy.copyFile(
+              directory, source, source.getSizeBytes(), TEMPORARY_NAME, PREFIX + name);
         }
       }
     }

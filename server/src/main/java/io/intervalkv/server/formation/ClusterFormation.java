@@ -200,7 +200,8 @@ public final class ClusterFormation {
     long nowNanos = loop.getMonotonicNanos();
     return Optional.of(
         source instanceof ClusterSettings(var initialNodes, int shardCount, int replicationFactor)
-            ? new InitReply(state, clusterId, nonce, nowNanos, initialNodes, shardCount, replicationFactor)
+            ? new InitReply(
+                state, clusterId, nonce, nowNanos, initialNodes, shardCount, replicationFactor)
             : new InitReply(state, clusterId, nonce, nowNanos, List.of(), 0, 0));
   }
 

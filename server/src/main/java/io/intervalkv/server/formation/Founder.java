@@ -37,8 +37,8 @@ final class Founder {
   /**
    * Starts or renews the authorization. Of concurrent requests, the first one keeps it.
    *
-   * @param replyNanos when this node sent the reply that the request follows. The request itself may
-   *     have waited for any time.
+   * @param replyNanos when this node sent the reply that the request follows. The request itself
+   *     may have waited for any time.
    */
   void authorizeCluster(long requestedClusterId, long replyNanos) {
     long endNanos = replyNanos + AUTHORIZATION_NANOS;

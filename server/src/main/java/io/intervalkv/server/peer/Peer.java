@@ -109,7 +109,7 @@ public final class Peer {
 
           @Override
           public boolean admitContender(PeerFrame.Ping ping, Connection contender) {
-            boolean isAdmitted = 
+            boolean isAdmitted =
                 ping.incarnation() == incarnation
                     || !(isProcessAlive()
                         || (isContested() && ping.incarnation() == refusedIncarnation));

@@ -56,7 +56,8 @@ class PeerFrameTest {
             List.of(
                 new ReplicaReport(
                     130,
-                    true, true,
+                    true,
+                    true,
                     false,
                     new LogPosition(900, 4),
                     new Membership(

@@ -149,8 +149,9 @@ public record ClusterConfiguration(
             drawInt(random, 1, 64 << 10),
             drawInt(random, 2 << 10, 1 << 20)),
         new LogSettings(
-            drawInt(random, LogSettings.MIN_SEGMENT_BYTES, 32 << 10),
-            drawLogUniform(random, 256, 128 << 10)).withMaxLoadedBytes(2 << 10),
+                drawInt(random, LogSettings.MIN_SEGMENT_BYTES, 32 << 10),
+                drawLogUniform(random, 256, 128 << 10))
+            .withMaxLoadedBytes(2 << 10),
         new StateStoreSettings(
             drawDuration(random, 1, 10_000).toNanos(),
             batchBytes,

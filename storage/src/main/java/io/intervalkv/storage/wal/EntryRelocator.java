@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Copies the unflushed entries of a stalled group, such as one without a majority, to the end of the
- * log. They would otherwise keep all later segments on disk. The copy is written in bounded steps,
- * and one record then replaces the originals with it. Confined to the loop.
+ * Copies the unflushed entries of a stalled group, such as one without a majority, to the end of
+ * the log. They would otherwise keep all later segments on disk. The copy is written in bounded
+ * steps, and one record then replaces the originals with it. Confined to the loop.
  */
 final class EntryRelocator {
   private static final int MAX_STEP_BYTES = 1 << 20;
 
-  /** Other records must outweigh the copies by this factor, so that copies cause no further ones. */
+  /**
+   * Other records must outweigh the copies by this factor, so that copies cause no further ones.
+   */
   private static final int MIN_SPAN_FACTOR = 2;
 
   private final LogSettings settings;
@@ -93,7 +95,8 @@ final class EntryRelocator {
               copy.getLastIndex() + 1,
               lastPosition.index(),
               Math.min(MAX_STEP_BYTES, settings.segmentBytes()));
-      backgroundExecutor.submit(read::loadEntries, entries -> copyEntries(read.finishRead(entries)));
+      backgroundExecutor.submit(
+          read::loadEntries, entries -> copyEntries(read.finishRead(entries)));
     }
 
     private void copyEntries(List<LogEntry> entries) {

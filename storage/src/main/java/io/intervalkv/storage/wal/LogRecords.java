@@ -220,7 +220,12 @@ final class LogRecords {
   }
 
   private static void replayEntry(
-      BinaryReader reader, long address, long endAddress, LogState state, EntryFilter filter, boolean isCopy) {
+      BinaryReader reader,
+      long address,
+      long endAddress,
+      LogState state,
+      EntryFilter filter,
+      boolean isCopy) {
     int groupId = reader.readVarInt();
     long index = reader.readVarLong();
     long term = reader.readVarLong();

@@ -11,7 +11,8 @@ package io.intervalkv.storage.wal;
  *     batches share one.
  * @param maxLoadedBytes how much of the unflushed entries recovery keeps in memory
  */
-public record LogSettings(int segmentBytes, long retainedBytes, int sectorBytes, long maxLoadedBytes) {
+public record LogSettings(
+    int segmentBytes, long retainedBytes, int sectorBytes, long maxLoadedBytes) {
   public static final int MIN_SEGMENT_BYTES = 512;
   public static final LogSettings DEFAULT = new LogSettings(32 << 20, 256 << 20);
 

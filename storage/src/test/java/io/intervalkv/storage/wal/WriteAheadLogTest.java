@@ -31,7 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WriteAheadLogTest {
-  private static final LogSettings SETTINGS = new LogSettings(1024, 2048).withMaxLoadedBytes(Long.MAX_VALUE);
+  private static final LogSettings SETTINGS =
+      new LogSettings(1024, 2048).withMaxLoadedBytes(Long.MAX_VALUE);
   private static final int GROUP_ID = 7;
   private static final String FIRST_SEGMENT = "segment-0000000000000001.log";
 
