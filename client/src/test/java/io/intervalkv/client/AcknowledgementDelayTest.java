@@ -46,7 +46,8 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
     cluster.maxClockSkewMicros = 50_000;
     cluster.clockOffsetMicrosByNodeId.put(1, -HOUR_MICROS);
     CompletableFuture<?> result = answerCall(kind, 10_000);
-    loop.advanceMillis(59);
+    // The monotonic clock of the client may run 1/7 faster than the cluster time.
+ loop.advanceMillis(68);
     assertThat(result).isNotDone();
     loop.advanceMillis(2);
     assertThat(result).isCompleted();
@@ -56,9 +57,10 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
   @EnumSource
   void waitsOnlyOnceAndBrieflyForVersionsFarInTheFuture(CallKind kind) {
     CompletableFuture<?> result = answerCall(kind, HOUR_MICROS);
-    loop.advanceMillis(MAX_LEAD_MILLIS + 2);
+    long maxDelayMillis = MAX_LEAD_MILLIS * 8 / 7 + 2;
+ loop.advanceMillis(maxDelayMillis);
     assertThat(result).isCompleted();
-    assertThat(answerCall(kind, HOUR_MICROS - (MAX_LEAD_MILLIS + 2) * 1000)).isCompleted();
+    assertThat(answerCall(kind, HOUR_MICROS - maxDelayMillis * 1000)).isCompleted();
   }
 
   @ParameterizedTest

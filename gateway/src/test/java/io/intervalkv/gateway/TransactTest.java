@@ -100,7 +100,7 @@ class TransactTest {
     // Ahead of the clock, so that only the token can cause this order.
     SessionToken token =
         SessionToken.parse(gateway.commitWrites(createPut("token", "1")).getSessionToken());
-    SessionToken laterToken = new SessionToken(token.clusterId(), token.version() + 3_000_000);
+    SessionToken laterToken = FutureTokens.createToken(CLUSTER, token.version() + 3_000_000);
     TransactResponse response =
         gateway.sendRequest(
             createCommit(createPut("unrelated", "1"))
@@ -118,7 +118,7 @@ class TransactTest {
           SessionToken.parse(writer.commitWrites(createPut("other", "0")).getSessionToken());
       for (int index = 1; index <= 6; index++) {
         // Ahead of the clock, like a commit on a shard whose clock is fast.
-        token = new SessionToken(token.clusterId(), token.version() + 1_000_000);
+        token = FutureTokens.createToken(cluster, token.version() + 1_000_000);
         writer.sendRequest(
             createCommit(createPut("parcel" + index, "1"))
                 .setOptions(TransactionOptions.newBuilder().setSessionToken(token.toString())));

@@ -23,6 +23,9 @@ public final class Limits {
    */
   public static final long MAX_VERSION_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
 
+  /** A shard refuses a version or an id that is further ahead of its cluster time. */
+  public static final long MAX_CLOCK_LEAD_MICROS = 10_000_000;
+
   /** The most rows in one reply to a scan or an enumeration. */
   public static final int MAX_PAGE_ROW_COUNT = 10_000;
 
@@ -42,4 +45,6 @@ public final class Limits {
       throw new LimitExceededException(quantity, actual, limit);
     }
   }
+
+
 }

@@ -65,7 +65,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   void writesAboveReadAfterTwoLeaderChanges() {
     // The token puts the promise ahead of the clocks, which would otherwise keep it by themselves.
     SessionToken token =
-        new SessionToken(database.getSessionToken().clusterId(), commitWrite(database) + 8_000_000);
+        createFutureToken(commitWrite(database) + 8_000_000);
     long validThrough =
         readKey(database.beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token)), key)
             .validThrough();

@@ -1,5 +1,7 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.client.SessionToken;
+
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
@@ -33,6 +35,13 @@ abstract class ScriptedClusterFixture {
             key -> database.getClusterMap().findShard(key.getHashPosition()).shardId() == shardId)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns a valid token for {@code version}, like that of a shard whose clock was fast. */
+  SessionToken createFutureToken(long version) {
+    Request request = new Request.Read(version, Request.Read.LATEST, List.of(findKey(3).withSort(VALUE)));
+    cluster.waitForResult(client.sendRequest(database.getClusterMap(), 3, request));
+    return new SessionToken(database.getSessionToken().clusterId(), version);
   }
 
   FrameRule holdPrepares(int shardId) {

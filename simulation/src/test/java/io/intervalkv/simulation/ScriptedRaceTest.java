@@ -109,9 +109,9 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
 
     // The token gives the first writer a lower bound that is far above the second writer's.
     SessionToken token =
-        new SessionToken(database.getSessionToken().clusterId(), readVersion + 5_000_000);
+        createFutureToken(readVersion + 5_000_000);
     Transaction firstWriter =
-        database.beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)).beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
     keys.forEach(key -> firstWriter.put(key, VALUE));
     CompletableFuture<CommitResult> firstResult = firstWriter.commitAsync();
     waitForReply("reply.Prepare.Vote");

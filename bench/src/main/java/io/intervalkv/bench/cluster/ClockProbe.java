@@ -114,7 +114,7 @@ public final class ClockProbe implements AutoCloseable {
     public void handleFrame(BinaryReader reader) {
       long receiveNanos = nanoClock.getAsLong();
       ReplyFrame frame = ReplyFrame.decode(reader);
-      if (sendNanos != null && frame.serverMicros() != 0) {
+      if (sendNanos != null && frame.serverMicros() > 0) {
         sampleHandler.accept(
             new Sample(
                 endpoint,

@@ -49,7 +49,7 @@ final class Attempt implements Transaction {
   /** Confined to the event loop. */
   private boolean areCallsCancelled;
 
-  /** Includes the tokens of the session's earlier transactions; 0 once the reader covers them. */
+  /** Includes its own token and those of earlier transactions; 0 once the reader covers them. */
   private long inheritedVersion;
 
   private volatile @Nullable Consumer<CommitResult> resultListener;
@@ -63,8 +63,8 @@ final class Attempt implements Transaction {
     this.context = context;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = session.getLoop().getMonotonicNanos() + Limits.MAX_TRANSACTION_NANOS;
-    this.inheritedVersion = session.getTokenVersion();
-    long startVersion = Math.max(session.getVersion(), context.getTokenVersion());
+    this.inheritedVersion = Math.max(session.getTokenVersion(), context.getTokenVersion());
+    long startVersion = session.getVersion();
     this.intents = new IntentSet(session, context, accesses, expiryNanos);
     this.admission = new Admission(session, /* isRetry= */ attemptNumber > 1);
     this.reader =
@@ -165,9 +165,7 @@ final class Attempt implements Transaction {
     session
         .getPendingTokens()
         .resolveVersion(
-            inheritedVersion,
-            deadlineNanos,
-            version -> {
+            inheritedVersion, context.getTokenVersion(), deadlineNanos, version -> {
               if (inheritedVersion > 0) {
                 inheritedVersion = 0;
                 reader.raiseStartVersion(version);
@@ -344,9 +342,26 @@ final class Attempt implements Transaction {
     cancelCalls();
     long deadlineNanos = context.getDeadlineNanos();
     if (inheritedVersion > reader.getReadVersion() && accesses.hasWrites()) {
-      applyInheritedVersion(deadlineNanos, () -> admitCommit(deadlineNanos, resultHandler));
+      applyInheritedVersion(deadlineNanos, () -> renewServerTime(deadlineNanos, resultHandler));
     } else {
+      renewServerTime(deadlineNanos, resultHandler);
+    }
+  }
+
+  private void renewServerTime(long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    Key firstKey = accesses.getFirstKey();
+    if (firstKey == null
+        || !accesses.hasWrites()
+        || reader.getFailure() != null
+        || session.getRouter().hasRecentServerTime()) {
       admitCommit(deadlineNanos, resultHandler);
+    } else {
+      session
+          .getServerTimeQuery()
+          .runAfterReport(
+              session.findShardId(firstKey.getHashPosition()),
+              deadlineNanos,
+              () -> admitCommit(deadlineNanos, resultHandler));
     }
   }
 
@@ -386,7 +401,7 @@ final class Attempt implements Transaction {
           new TransactionId(
               session.getClusterId(),
               new AttemptId(
-                  session.getRouter().getServerMicros(), random.nextLong(), homePosition));
+                  session.getRouter().getCreationMicros(), random.nextLong(), homePosition));
       id = result;
     }
     return result;

@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import java.util.concurrent.TimeUnit;
+
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 final class AttemptCommit {
+  /** Shards reject an older id, or answer that they may have forgotten it. */
+  private static final long MAX_ID_AGE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   private final Attempt attempt;
   private final Session session;
   private final AccessSet accesses;
@@ -83,7 +88,10 @@ final class AttemptCommit {
       return new CommitResult.NoWrites();
     }
     long nowNanos = session.getLoop().getMonotonicNanos();
-    if (nowNanos >= attempt.expiryNanos) {
+    // The id shows a suspension of this machine, during which the monotonic clock stops.
+    long idAgeMicros =
+        session.getRouter().getCreationMicros() - attempt.getOrCreateId().attemptId().creationMicros();
+    if (nowNanos >= attempt.expiryNanos || idAgeMicros > MAX_ID_AGE_MICROS) {
       return new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
     }
     if (nowNanos >= deadlineNanos) {

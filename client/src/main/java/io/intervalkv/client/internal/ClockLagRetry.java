@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.transport.routing.NonceRetry;
+
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -74,6 +76,6 @@ final class ClockLagRetry implements ShardRequester.ReplyHandler {
   }
 
   private void sendCopy() {
-    session.getRouter().sendRequest(shardId, request, deadlineNanos, this);
+    NonceRetry.sendRequest(session.getRouter(), shardId, request, deadlineNanos, this);
   }
 }

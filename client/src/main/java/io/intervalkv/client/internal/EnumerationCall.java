@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import java.util.function.LongFunction;
+
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.VersionedValue;
@@ -40,9 +42,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
     Key lastKey = cursor.lastKey();
     boolean isAllNamespaces = cursor.namespace().equals(EnumerationCursor.ALL_NAMESPACES);
     String firstNamespace = isAllNamespaces ? Key.DEFAULT_NAMESPACE : cursor.namespace();
-    Request request =
-        new Request.Enumerate(
-            cursor.snapshotToken().version(),
+    LongFunction<Request> requestFactory = version -> new Request.Enumerate(version,
             lastKey != null ? lastKey : Key.of(firstNamespace, new byte[0], new byte[0]),
             lastKey == null,
             maxRowCount,
@@ -65,7 +65,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 new IllegalArgumentException(
                     "the cursor's " + cursor.hashRange() + " is not the range of one shard"));
           } else {
-            ClockLagRetry.sendRequest(session, call.shard.shardId(), request, deadlineNanos, call);
+            session.getPendingTokens().verifyVersion(cursor.snapshotToken().version(), deadlineNanos, version -> ClockLagRetry.sendRequest(session, call.shard.shardId(), requestFactory.apply(version), deadlineNanos, call));
           }
         });
     return result;

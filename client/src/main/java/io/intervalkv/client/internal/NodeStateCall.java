@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.transport.routing.NonceRetry;
+
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Reply;
@@ -19,7 +21,7 @@ final class NodeStateCall implements ShardRequester.ReplyHandler {
 
   void sendRequest(Request.SetNodeState request) {
     long deadlineNanos = session.computeDeadlineNanos();
-    session.getRouter().sendRequest(ClusterMap.METADATA_SHARD_ID, request, deadlineNanos, this);
+    NonceRetry.sendRequest(session.getRouter(),ClusterMap.METADATA_SHARD_ID, request, deadlineNanos, this);
   }
 
   @Override

@@ -34,6 +34,7 @@ final class Session {
   private final SessionLoad load;
   private final FreshVersionQuery freshVersionQuery;
   private final PendingTokens pendingTokens;
+ private final ServerTimeQuery serverTimeQuery;
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -66,6 +67,7 @@ final class Session {
     this.clusterId = publishedMap.getClusterId();
     this.freshVersionQuery = new FreshVersionQuery(this);
     this.pendingTokens = new PendingTokens(this);
+ this.serverTimeQuery = new ServerTimeQuery(this);
     this.conflictBudget = new RetryBudget(this);
     this.failureBudget = new RetryBudget(this);
   }
@@ -164,7 +166,11 @@ final class Session {
     return pendingTokens;
   }
 
-  FreshVersionQuery getFreshVersionQuery() {
+  ServerTimeQuery getServerTimeQuery() {
+ return serverTimeQuery;
+ }
+
+ FreshVersionQuery getFreshVersionQuery() {
     return freshVersionQuery;
   }
 

@@ -34,7 +34,8 @@ final class SnapshotReader implements SnapshotTransaction {
   /** Includes the tokens that the session had been given when the snapshot began. */
   private final long inheritedVersion;
 
-  private final SnapshotFreshness freshness;
+  private final boolean isPinned;
+ private final SnapshotFreshness freshness;
   private final TransactionOptions options;
 
   /** The calls that wait while an earlier one selects the version. */
@@ -55,7 +56,8 @@ final class SnapshotReader implements SnapshotTransaction {
     this.session = session;
     this.options = options;
     this.version = version;
-    this.freshness = freshness;
+    this.isPinned = version != Request.Read.LATEST;
+ this.freshness = freshness;
     this.tokenVersion = session.adoptToken(options);
     this.inheritedVersion = session.getTokenVersion();
     this.timeoutNanos = session.getTimeoutNanos(options);
@@ -218,8 +220,9 @@ final class SnapshotReader implements SnapshotTransaction {
   /** Passes the lowest version that the snapshot can have to {@code handler}. */
   private void resolveStartVersion(long deadlineNanos, LongConsumer handler) {
     FreshVersionQuery query = session.getFreshVersionQuery();
-    if (version != Request.Read.LATEST) {
-      handler.accept(version);
+    if (isPinned) {
+ session.getPendingTokens().verifyVersion(version, deadlineNanos, handler);
+ } else if (version != Request.Read.LATEST) { handler.accept(version);
     } else if (freshness == SnapshotFreshness.SNAPSHOT_START
         || (freshness == SnapshotFreshness.SESSION_START && !query.hasSucceeded())) {
       query.raiseSessionVersion(
@@ -234,16 +237,16 @@ final class SnapshotReader implements SnapshotTransaction {
     }
   }
 
-  /** The snapshot's own token goes to the shards unchanged, which refuse it if it is invalid. */
+  
   private void resolveTokens(long deadlineNanos, LongConsumer handler) {
     session
         .getPendingTokens()
         .resolveVersion(
-            inheritedVersion > tokenVersion ? inheritedVersion : 0,
+            inheritedVersion, tokenVersion,
             deadlineNanos,
             resolvedVersion ->
                 handler.accept(
-                    Math.max(Math.max(resolvedVersion, tokenVersion), session.getVersion())));
+                    Math.max(resolvedVersion, session.getVersion())));
   }
 
   private void failCall(CompletableFuture<?> result, Throwable error) {

@@ -178,6 +178,15 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** A {@link Request.Guarded} request was not served. It may be sent again with {@code nonce}. */
+  record StaleNonce(long nonce) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(11);
+      writer.writeLong(nonce);
+    }
+  }
+
   static boolean isReadOrStateType(int type) {
     return type == 2 || type == 3;
   }
@@ -203,7 +212,8 @@ public sealed interface Reply extends Encodable {
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       case 10 -> new RestoreReply(RestoreRecord.decode(reader));
-      case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
+      case 11 -> new StaleNonce(reader.readLong());
+ case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
       case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };

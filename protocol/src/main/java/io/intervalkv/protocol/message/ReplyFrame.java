@@ -7,8 +7,8 @@ import io.intervalkv.protocol.codec.Encodable;
 /**
  * The envelope of a reply.
  *
- * @param serverMicros the node's estimate of the cluster time, from which clients create ids; 0 if
- *     the node has not compared its clock with another node's yet
+ * @param serverMicros the node's estimate of the cluster time, from which clients create ids. If
+ *     the node has not recently compared its clock with another node's, its negated wall clock or 0
  * @param maxClockSkewMicros the node's setting: how far the cluster times of two nodes may differ
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param lastNodeId the highest node id that this map has assigned, or 0
@@ -80,7 +80,7 @@ public record ReplyFrame(
     ReplyFrame frame =
         new ReplyFrame(
             reader.readVarLong(),
-            reader.readNonNegativeLong(),
+            reader.readLong(),
             reader.readVarInt(),
             reader.readVarLong(),
             reader.readVarInt(),

@@ -15,10 +15,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message to a node. Every request is idempotent, so a sender may repeat it to any replica. Any
+ * A message to a node. Every request is idempotent or {@link Guarded}, so a sender may repeat it to any replica. Any
  * request that has a reply may be answered with {@link Reply.Failure}.
  */
 public sealed interface Request extends Encodable {
+  /**
+   * A request whose delayed copy could undo a later one. A leader serves it only with the nonce that
+   * it has chosen since the last change, and otherwise answers with {@link Reply.StaleNonce}.
+   */
+  sealed interface Guarded extends Request {
+    /** Never valid. */
+    long NO_NONCE = 0;
+
+    long nonce();
+
+    Guarded withNonce(long newNonce);
+  }
   /** Any node answers with {@link Reply.MapReply}. The envelope's shard id is ignored. */
   record GetClusterMap() implements Request {
     @Override
@@ -333,8 +345,16 @@ public sealed interface Request extends Encodable {
    *     maximum over all shards is at or above every commit that was acknowledged before.
    * @param durationMicros up to {@link Limits#MAX_PIN_MICROS}; 0 removes the pin
    */
-  record Pin(long pinId, long sessionVersion, long version, long durationMicros)
-      implements Request {
+  record Pin(long pinId, long sessionVersion, long version, long durationMicros, long nonce)
+      implements Guarded {
+    public Pin(long pinId, long sessionVersion, long version, long durationMicros) {
+      this(pinId, sessionVersion, version, durationMicros, NO_NONCE);
+    }
+
+    @Override
+    public Pin withNonce(long newNonce) {
+      return new Pin(pinId, sessionVersion, version, durationMicros, newNonce);
+    }
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(11);
@@ -342,6 +362,7 @@ public sealed interface Request extends Encodable {
       writer.writeLong(sessionVersion);
       writer.writeLong(version);
       writer.writeLong(durationMicros);
+ writer.writeLong(nonce);
     }
   }
 
@@ -395,12 +416,21 @@ public sealed interface Request extends Encodable {
   }
 
   /** From an administrator; answered with {@link Reply.MapReply}. */
-  record SetNodeState(int nodeId, NodeState state) implements MembershipRequest {
+  record SetNodeState(int nodeId, NodeState state, long nonce) implements MembershipRequest, Guarded {
+    public SetNodeState(int nodeId, NodeState state) {
+      this(nodeId, state, NO_NONCE);
+    }
+
+    @Override
+    public SetNodeState withNonce(long newNonce) {
+      return new SetNodeState(nodeId, state, newNonce);
+    }
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(33);
       writer.writeVarLong(nodeId);
       writer.writeEnum(state);
+ writer.writeLong(nonce);
     }
   }
 
@@ -409,11 +439,20 @@ public sealed interface Request extends Encodable {
    *
    * @param node its id and its state are ignored
    */
-  record AddNode(NodeInfo node) implements MembershipRequest {
+  record AddNode(NodeInfo node, long nonce) implements MembershipRequest, Guarded {
+    public AddNode(NodeInfo node) {
+      this(node, NO_NONCE);
+    }
+
+    @Override
+    public AddNode withNonce(long newNonce) {
+      return new AddNode(node, newNonce);
+    }
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(34);
       node.encode(writer);
+ writer.writeLong(nonce);
     }
   }
 

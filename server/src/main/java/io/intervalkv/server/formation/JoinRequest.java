@@ -1,5 +1,7 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.transport.routing.NonceRetry;
+
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.Reply;
@@ -43,7 +45,7 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
         (address, handshake, listener) ->
             connector.connect(address, handshake.toAdministrative(), listener);
     ShardRouter router = new ShardRouter(loop, administrativeConnector, map, Endpoints.NONE);
-    router.sendRequest(
+    NonceRetry.sendRequest(router,
         ClusterMap.METADATA_SHARD_ID,
         request,
         loop.getMonotonicNanos() + TIMEOUT_NANOS,

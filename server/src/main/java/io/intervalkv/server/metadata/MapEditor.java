@@ -1,5 +1,7 @@
 package io.intervalkv.server.metadata;
 
+import io.intervalkv.server.statemachine.NonceTable;
+
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -42,7 +44,8 @@ final class MapEditor {
   private final MembershipSettings settings;
   private final Proposer proposer;
 
-  private ClusterMap committedMap;
+  private final NonceTable nonces;
+ private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
   /** Answers the requests of the entry in flight, if there is one. */
@@ -65,12 +68,20 @@ final class MapEditor {
     this.settings = settings;
     this.proposer = proposer;
     this.executor = executor;
-    this.committedMap = map;
+    this.nonces = new NonceTable(loop.getRandom(), /* slotCount= */ 1);
+ this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
     schedulePlan();
   }
 
   void handleRequest(Request.MembershipRequest request, Responder responder) {
+    if (request instanceof Request.Guarded guarded && !nonces.admitRequest(0, guarded, responder)) {
+      return;
+    }
+    // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
+    if (request instanceof Request.SetNodeState) {
+      nonces.recordChange(0);
+    }
     waitingRequests.add(new PendingRequest(request, responder));
     if (!isBusy) {
       schedulePlan();

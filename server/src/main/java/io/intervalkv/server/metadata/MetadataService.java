@@ -34,7 +34,7 @@ final class MetadataService implements LeaderService {
       tree.recordReport(report);
       context.observeLoggedTime(report.loggedMicros());
       responder.sendReply(
-          new Reply.WatermarkReply(tree.computeMinimumMicros(), context.getClusterMicros()));
+          new Reply.WatermarkReply(tree.computeMinimumMicros(), context.getPastClusterMicros()));
     } else if (request instanceof Request.MembershipRequest change) {
       editor.handleRequest(change, responder);
     } else if (request.hasReply()) {

@@ -209,7 +209,7 @@ final class LoopRuntime
                 loop.getBusyNanos() / 1000,
                 health.getMeanStorageNanos() / 1000,
                 health.getMeanLatenessNanos() / 1000,
-                loop.getWallClockMicros() - getClusterMicros(),
+                peerMonitor.getClock().getLocalErrorMicros(),
                 peerMonitor.listUnresponsiveNodeIds()));
     status
         .counters()
@@ -266,6 +266,16 @@ final class LoopRuntime
   @Override
   public long getClusterMicros() {
     return peerMonitor.getClock().getClusterMicros();
+  }
+
+  @Override
+  public long getPastClusterMicros() {
+    return peerMonitor.getClock().getPastClusterMicros();
+  }
+
+  @Override
+  public boolean isClockVerified() {
+    return peerMonitor.isClockVerified();
   }
 
   @Override
@@ -372,7 +382,7 @@ final class LoopRuntime
 
   @Override
   public long getServerMicros() {
-    return peerMonitor.isClockVerified() ? getClusterMicros() : 0;
+    return isClockVerified() ? getClusterMicros() : -Math.max(0, loop.getWallClockMicros());
   }
 
   @Override

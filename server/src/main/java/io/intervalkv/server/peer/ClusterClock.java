@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One loop's cluster time: the wall clock of its node, unless the samples prove that it differs
  * from the lower median of its own and its peers' wall clocks by more than {@code maxClockSkew}.
- * Then it is the nearest time that this median can have. Clocks are kept as offsets from the
- * monotonic clock, so that a query costs one clock read.
+ * Then it is the nearest time that this median can have. Clocks are kept as offsets from a {@link PeerBoundedClock}, so that a query costs one clock read, and a jump of the local monotonic clock moves nothing.
  *
  * <p>A sample is an interval as wide as its round trip, because the delay of either direction is
  * unknown. The cluster time therefore stays between the slowest and the fastest wall clock under
@@ -25,8 +24,17 @@ import org.jspecify.annotations.Nullable;
  * clocks all show it.
  */
 public final class ClusterClock {
-  /** While the wall clocks are behind a logged time, the cluster time loses 1/64 of real time. */
-  private static final int SLOWDOWN_DIVISOR = 64;
+  /**
+   * A past time is extended at 7/8 of the local rate, which no slew raises to that of real time. So
+   * the cluster time loses 1/8 of real time while the wall clocks are behind a logged time.
+   */
+  private static final int SLOWDOWN_DIVISOR = PeerBoundedClock.MAX_DRIFT_DIVISOR;
+
+  /** Bounds the drift of the sample of a dead peer, which shares the rate of the local clock. */
+  private static final long MAX_SAMPLE_AGE_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+  /** A smaller correction of the cluster time is within the error of the samples. */
+  private static final long MIN_ADJUSTMENT_MICROS = TimeUnit.MILLISECONDS.toMicros(5);
 
   private static final long MAX_UNCONFIRMED_STEP_MICROS = TimeUnit.SECONDS.toMicros(2);
   private static final long CONFIRMATION_DELAY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
@@ -34,6 +42,7 @@ public final class ClusterClock {
   private record Sample(long minOffsetMicros, long maxOffsetMicros, long receiveMicros) {}
 
   private final EventLoop loop;
+  private final PeerBoundedClock monotonicClock;
   private final long maxClockSkewMicros;
   private final Map<Integer, Sample> samplesByNodeId = new TreeMap<>();
 
@@ -42,11 +51,15 @@ public final class ClusterClock {
 
   private long localOffsetMicros;
   private long clusterOffsetMicros;
+
+  /** The cluster offset when {@link #pollAdjustment} last returned true. */
+  private long adjustedOffsetMicros;
   private long loggedMicros;
   private long loggedAtMonotonicMicros;
 
   public ClusterClock(EventLoop loop, Duration maxClockSkew) {
     this.loop = loop;
+ this.monotonicClock = new PeerBoundedClock(loop);
     this.maxClockSkewMicros = TimeUnit.MICROSECONDS.convert(maxClockSkew);
     updateOffset();
   }
@@ -56,22 +69,40 @@ public final class ClusterClock {
    * earliestNanos} and {@code receiveNanos}. It takes effect at {@link #updateOffset}.
    */
   void recordPeerSample(int nodeId, long wallClockMicros, long earliestNanos, long receiveNanos) {
-    long receiveMicros = receiveNanos / 1000;
+    boolean wasStopped = monotonicClock.isStopped();
+    monotonicClock.recordReading(nodeId, wallClockMicros);
+    if (wasStopped) {
+      // The offsets do not include the length of the stop. The loop continues as after a restart.
+      samplesByNodeId.clear();
+      updateOffset();
+    }
+    long receiveMicros = monotonicClock.convertToMicros(receiveNanos);
+    long earliestMicros = monotonicClock.convertToMicros(earliestNanos);
     Sample sample =
         new Sample(
-            wallClockMicros - receiveMicros, wallClockMicros - earliestNanos / 1000, receiveMicros);
+            wallClockMicros - receiveMicros, wallClockMicros - earliestMicros, receiveMicros);
     if (samplesByNodeId.put(nodeId, sample) == null) {
       updateOffset();
     }
   }
 
-  /** Forgets the clocks of all other nodes. */
-  void retainNodes(Collection<Integer> nodeIds) {
+  /**
+   * Forgets the clocks of all other nodes.
+   *
+   * @param isPeerRequired false if the loop forms a quorum alone
+   */
+  void retainNodes(Collection<Integer> nodeIds, boolean isPeerRequired) {
+    monotonicClock.retainNodes(nodeIds, isPeerRequired);
     samplesByNodeId.keySet().retainAll(nodeIds);
   }
 
   /** Samples the local wall clock, and recomputes the offset of the cluster time. */
   void updateOffset() {
+    if (monotonicClock.isStopped()) {
+      return;
+    }
+    long minReceiveMicros = getMonotonicMicros() - MAX_SAMPLE_AGE_MICROS;
+    samplesByNodeId.values().removeIf(sample -> sample.receiveMicros() < minReceiveMicros);
     sampleLocalClock();
     long offsetMicros = computeOffsetMicros(Long.MIN_VALUE);
     if (hasPeerSample() && isLargeStep(offsetMicros) && !isStepUnanimous()) {
@@ -93,6 +124,19 @@ public final class ClusterClock {
     }
     clusterOffsetMicros = offsetMicros;
     confirmationStartMicros = null;
+  }
+
+  /**
+   * Returns whether a step is pending, or the cluster time was corrected since the last such
+   * result. The samples of an idle loop are too rare for either: a slew adds 1/12 of their age.
+   */
+  boolean pollAdjustment() {
+    boolean isCorrected =
+        Math.abs(clusterOffsetMicros - adjustedOffsetMicros) > MIN_ADJUSTMENT_MICROS;
+    if (isCorrected) {
+      adjustedOffsetMicros = clusterOffsetMicros;
+    }
+    return isCorrected || (confirmationStartMicros != null && hasPeerSample());
   }
 
   private boolean isLargeStep(long offsetMicros) {
@@ -146,8 +190,9 @@ public final class ClusterClock {
     return maxClockSkewMicros;
   }
 
+  /** Returns false also while the cluster time stands still for lack of a recent sample. */
   public boolean hasPeerSample() {
-    return !samplesByNodeId.isEmpty();
+    return !samplesByNodeId.isEmpty() && !monotonicClock.isStopped();
   }
 
   /** Returns a positive time that is at least each argument of {@link #observeLoggedTime}. */
@@ -155,6 +200,28 @@ public final class ClusterClock {
     long monotonicMicros = getMonotonicMicros();
     return Math.max(
         Math.max(1, monotonicMicros + clusterOffsetMicros), extrapolateLoggedTime(monotonicMicros));
+  }
+
+  /**
+   * Returns a time to log or to report to other shards: a logged time, or one that the median clock
+   * has passed. The cluster time itself can be ahead of all correct clocks by a round trip.
+   */
+  public long getPastClusterMicros() {
+    long monotonicMicros = getMonotonicMicros();
+    long pastOffsetMicros =
+        computeLowerMedian(
+            sample ->
+                sample.minOffsetMicros()
+                    - (monotonicMicros - sample.receiveMicros()) / SLOWDOWN_DIVISOR,
+            Long.MIN_VALUE);
+    return Math.max(
+        Math.max(1, monotonicMicros + Math.min(clusterOffsetMicros, pastOffsetMicros)),
+        extrapolateLoggedTime(monotonicMicros));
+  }
+
+  /** Returns the local wall clock minus the cluster time, as of the last {@link #updateOffset}. */
+  public long getLocalErrorMicros() {
+    return getMonotonicMicros() + localOffsetMicros - getClusterMicros();
   }
 
   public void observeLoggedTime(long micros) {
@@ -177,6 +244,6 @@ public final class ClusterClock {
   }
 
   private long getMonotonicMicros() {
-    return loop.getMonotonicNanos() / 1000;
-  }
+    return monotonicClock.getMicros();
+ }
 }

@@ -105,7 +105,7 @@ public final class PeerMonitor {
             .toList();
     previousPeers.stream().filter(peer -> !activePeers.contains(peer)).forEach(Peer::disconnect);
     clock.retainNodes(
-        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList());
+        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList(), isPeerRequired());
   }
 
   /** Returns the ids of the nodes that have a peer which is not responsive, in ascending order. */
@@ -141,12 +141,14 @@ public final class PeerMonitor {
   }
 
   /**
-   * Returns whether the clock was compared with a peer's, or no quorum has a peer to compare with.
+   * Returns whether the clock was recently compared with a peer's, or no quorum has a peer to compare with.
    */
   public boolean isClockVerified() {
-    return clock.hasPeerSample()
-        || activePeers.isEmpty()
-        || map.getMetadataShard().replicas().size() == 1;
+    return !isPeerRequired() || clock.hasPeerSample();
+  }
+
+  private boolean isPeerRequired() {
+    return map.getMetadataShard().replicas().size() > 1;
   }
 
   /**
@@ -190,6 +192,9 @@ public final class PeerMonitor {
     roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
     isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
     clock.updateOffset();
+    if (clock.pollAdjustment()) {
+      tickTimer.recordActivity();
+    }
   }
 
   private void updateDelays(long nowNanos) {

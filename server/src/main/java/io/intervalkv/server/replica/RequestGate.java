@@ -37,6 +37,10 @@ final class RequestGate {
       new Reply.Failure(
           ErrorCode.LOG_BACKLOG, "the shard's log is ahead of its disk or its quorum");
 
+  private static final Reply CLOCK_UNVERIFIED =
+      new Reply.Failure(
+          ErrorCode.NOT_READY, "the leader has not recently compared its clock with a peer's");
+
   private final LoopContext context;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -212,6 +216,10 @@ final class RequestGate {
       return;
     }
     if (request.hasReply()) {
+      if (!context.isClockVerified()) {
+        request.sendReply(CLOCK_UNVERIFIED);
+        return;
+      }
       unansweredRequests.addLast(request);
     }
     runningService.handleRequest(body, request);

@@ -1,5 +1,9 @@
 package io.intervalkv.server.shard;
 
+import java.time.temporal.ChronoUnit;
+
+import io.intervalkv.protocol.Limits;
+
 import java.time.Duration;
 
 /**
@@ -41,7 +45,7 @@ public record ShardSettings(
           Duration.ofDays(30).plus(CLOCK_ERROR_MARGIN),
           Duration.ofHours(24).plus(CLOCK_ERROR_MARGIN),
           Duration.ofSeconds(2),
-          Duration.ofSeconds(10),
+          Duration.of(Limits.MAX_CLOCK_LEAD_MICROS, ChronoUnit.MICROS),
           Duration.ofMillis(500),
           16_384,
           4 * 1024,

@@ -20,8 +20,21 @@ public interface LoopContext {
   long getClusterMicros();
 
   /**
+   * Returns a recent cluster time that no single wrong clock can raise. Only such a time may be
+   * logged or reported to another shard, because that cannot be undone.
+   */
+  default long getPastClusterMicros() {
+    return getClusterMicros();
+  }
+
+  /** Returns false while the cluster time awaits a comparison with the clock of a peer. */
+  default boolean isClockVerified() {
+    return true;
+  }
+
+  /**
    * Reports a cluster time from an applied log entry, or from another shard. If the wall clocks are
-   * behind it, the cluster time continues from it, slightly slower than real time, until they catch
+   * behind it, the cluster time continues from it, slower than real time, until they catch
    * up.
    */
   void observeLoggedTime(long micros);

@@ -37,10 +37,10 @@ class ClusterClockTest {
     assertThat(clock.hasPeerSample()).isFalse();
 
     recordExactSample(2, NOW_MICROS);
-    loop.advanceTime(Duration.ofSeconds(3));
+    loop.advanceTime(Duration.ofSeconds(2));
 
     assertThat(clock.hasPeerSample()).isTrue();
-    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 3_000_000);
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 2_000_000);
   }
 
   @Test
@@ -50,10 +50,82 @@ class ClusterClockTest {
     clock.observeLoggedTime(NOW_MICROS + 500_000);
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1_000_000);
 
-    loop.advanceTime(Duration.ofSeconds(32));
-    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 32_500_000);
-    loop.advanceTime(Duration.ofSeconds(68));
+    loop.advanceTime(Duration.ofSeconds(4));
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 4_500_000);
+    loop.advanceTime(Duration.ofSeconds(96));
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 100_000_000);
+  }
+
+  @Test
+  void standsStillAfterJumpOfMonotonicClockUntilNewSample() {
+    setLocalClock(NOW_MICROS);
+    recordExactSample(2, NOW_MICROS);
+    recordExactSample(3, NOW_MICROS);
+    clock.observeLoggedTime(NOW_MICROS);
+
+    loop.advanceTime(Duration.ofHours(25));
+    clock.updateOffset();
+    assertThat(clock.hasPeerSample()).isFalse();
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS);
+
+    recordExactSample(2, NOW_MICROS + 1000);
+    assertThat(clock.hasPeerSample()).isTrue();
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1000);
+  }
+
+  @Test
+  void continuesAtOnceAfterPauseOfTheProcess() {
+    setLocalClock(NOW_MICROS);
+    recordExactSample(2, NOW_MICROS);
+    loop.advanceTime(Duration.ofHours(1));
+    recordExactSample(2, NOW_MICROS + HOUR_MICROS);
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + HOUR_MICROS);
+  }
+
+  @Test
+  void staysNearLivePeerWhileLocalClocksRunTenTimesTooFast() {
+    setLocalClock(NOW_MICROS);
+    recordExactSample(3, NOW_MICROS);
+    for (long trueMicros = NOW_MICROS; trueMicros < NOW_MICROS + 100_000_000; trueMicros += 10_000) {
+      recordExactSample(2, trueMicros);
+      loop.advanceMillis(100);
+      clock.updateOffset();
+      clock.observeLoggedTime(clock.getPastClusterMicros());
+      assertThat(clock.getClusterMicros() - trueMicros).isLessThan(3_000_000);
+    }
+  }
+
+  @Test
+  void correctsSlowLocalClockOfIdleLoop() {
+    setLocalClock(NOW_MICROS - HOUR_MICROS);
+    int activeUntilMillis = 0;
+    for (int millis = 10; millis <= 3000; millis += 10) {
+      loop.advanceMillis(10);
+      // The samples of an idle loop are further apart than the confirmation of a step waits.
+      for (int nodeId = 2; nodeId <= 3; nodeId++) {
+        if (millis < activeUntilMillis || millis % 500 == (nodeId == 2 ? 100 : 400)) {
+          recordExactSample(nodeId, NOW_MICROS + millis * 1000L);
+        }
+      }
+      if (millis < activeUntilMillis || millis % 500 == 0) {
+        clock.updateOffset();
+        activeUntilMillis = clock.pollAdjustment() ? millis + 1000 : activeUntilMillis;
+      }
+    }
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 3_000_000);
+    assertThat(activeUntilMillis).isLessThan(3000);
+  }
+
+  @Test
+  void logsNoErrorOfLooseSamples() {
+    setLocalClock(NOW_MICROS + 120_000);
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      long nowNanos = loop.getMonotonicNanos();
+      clock.recordPeerSample(nodeId, NOW_MICROS, nowNanos - 50_000_000, nowNanos);
+    }
+    clock.observeLoggedTime(clock.getPastClusterMicros());
+    setLocalClock(NOW_MICROS);
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS);
   }
 
   @Test

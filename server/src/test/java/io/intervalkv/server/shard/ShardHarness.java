@@ -325,6 +325,16 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     return call;
   }
 
+  /** Sends {@code request} with the nonce that the leader expects. */
+  Call sendGuardedRequest(Request.Guarded request) {
+    return sendRequest(addNonce(request));
+  }
+
+  /** Returns {@code request} unchanged if the leader refuses it for another reason. */
+  Request addNonce(Request.Guarded request) {
+    return sendRequest(request).reply instanceof Reply.StaleNonce stale ? request.withNonce(stale.nonce()) : request;
+  }
+
   /** Returns a new key of this shard. */
   Key createKey() {
     while (true) {

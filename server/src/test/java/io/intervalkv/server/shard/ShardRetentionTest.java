@@ -151,6 +151,20 @@ class ShardRetentionTest {
   }
 
   @Test
+  void countsNoJumpOfBothClocksAsElapsedTime() {
+    AttemptId id = shard.createHomeId();
+    shard.sendRequest(new Request.Resolve(id));
+    Key key = createRowKey();
+    shard.commitWrite(key, VALUE);
+    advanceHours(2);
+    shard.loop.advanceClocks(Duration.ofDays(40));
+    advanceHours(4);
+
+    assertThat(readValue(key)).isEqualTo(VALUE);
+    assertThat(queryOutcome(id)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
   void expiresAPinOfTheFirstReleaseAtItsClusterTime() {
     SnapshotPin pin = new SnapshotPin(1, 2, 5000);
     assertThat(pin.isLive(4999, 9000)).isTrue();
@@ -170,7 +184,7 @@ class ShardRetentionTest {
   private long pinLatestVersion(Duration duration) {
     Request.Pin request =
         new Request.Pin(1, 0, Request.Read.LATEST, TimeUnit.MICROSECONDS.convert(duration));
-    return ((Reply.PinReply) shard.sendRequest(request).reply).version();
+    return ((Reply.PinReply) shard.sendGuardedRequest(request).reply).version();
   }
 
   /** After each hour, continues with a leader that has only the stored state. */

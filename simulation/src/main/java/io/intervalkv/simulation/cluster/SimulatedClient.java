@@ -1,5 +1,9 @@
 package io.intervalkv.simulation.cluster;
 
+import java.util.function.BiConsumer;
+
+import io.intervalkv.transport.routing.NonceRetry;
+
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -59,6 +63,15 @@ public final class SimulatedClient {
   /** Sends one request to the metadata shard. The result is empty after a timeout. */
   public CompletableFuture<Optional<Reply>> sendMembershipRequest(
       ClusterMap map, Request.MembershipRequest request, Duration timeout) {
+    return submitRequest(map, (router, handler) -> NonceRetry.sendRequest(router, ClusterMap.METADATA_SHARD_ID, request, getLoop().getMonotonicNanos() + timeout.toNanos(), handler));
+  }
+
+  /** Sends {@code request} without the checks of a session. The result is empty after a timeout. */
+  public CompletableFuture<Optional<Reply>> sendRequest(ClusterMap map, int shardId, Request request) {
+    return submitRequest(map, (router, handler) -> router.sendRequest(shardId, request, getLoop().getMonotonicNanos() + DatabaseOptions.DEFAULT.timeout().toNanos(), handler));
+  }
+
+  private CompletableFuture<Optional<Reply>> submitRequest(ClusterMap map, BiConsumer<ShardRouter, ShardRequester.ReplyHandler> sender) {
     CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
     ShardRouter router =
         new ShardRouter(getLoop(), network.createConnector(getLoop()), map, Endpoints.NONE);
@@ -78,12 +91,7 @@ public final class SimulatedClient {
         };
     getLoop()
         .execute(
-            () ->
-                router.sendRequest(
-                    ClusterMap.METADATA_SHARD_ID,
-                    request,
-                    getLoop().getMonotonicNanos() + timeout.toNanos(),
-                    handler));
+            () -> sender.accept(router, handler));
     return result;
   }
 

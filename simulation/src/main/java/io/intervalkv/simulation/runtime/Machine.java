@@ -13,7 +13,8 @@ public final class Machine {
   private final Scheduler scheduler;
   private final Map<Machine, Long> oneWayDelaysNanos = new HashMap<>();
   private long clockOffsetMicros;
-  private boolean hasClockJumped;
+  private long monotonicOffsetNanos;
+ private boolean hasClockJumped;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
   private long replicationNanosPerByte;
@@ -37,6 +38,16 @@ public final class Machine {
   public void setClockOffsetMicros(long offsetMicros) {
     clockOffsetMicros = offsetMicros;
     hasClockJumped |= scheduler.getNowNanos() > 0;
+  }
+
+  /** Moves the wall and the monotonic clock, like a slew or a faulty clock source, but no timer. */
+  public void advanceClocks(long micros) {
+    setClockOffsetMicros(clockOffsetMicros + micros);
+    monotonicOffsetNanos += micros * 1000;
+  }
+
+  long getMonotonicOffsetNanos() {
+    return monotonicOffsetNanos;
   }
 
   /** Returns whether the clock offset was set after the start of the run. */

@@ -45,7 +45,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return originNanos + scheduler.getNowNanos();
+    return originNanos + scheduler.getNowNanos() + process.getMachine().getMonotonicOffsetNanos();
   }
 
   @Override

@@ -93,7 +93,7 @@ final class PinScenario {
   private CompletableFuture<?> runStep(WorkloadSession session, PinnedSnapshot snapshot) {
     int stepType = random.nextInt(10);
     if (stepType == 0) {
-      // A delayed copy of the release may also undo a later renewal.
+      // A release that fails may still take effect.
       minExpiryNanos = 0;
       remainingStepCount = Math.min(remainingStepCount, 1);
       return snapshot.releaseAsync();

@@ -12,9 +12,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PastVersionBound {
   /**
-   * A cluster time advances by at least 63/64 of the time that the local monotonic clock measures.
+   * A cluster time advances by at least 7/8 of the time that the local monotonic clock measures:
+   * while it waits for the wall clocks, or while this machine slews its clock by up to 1/10.
    */
-  private static final int DRIFT_DIVISOR = 64;
+  private static final int DRIFT_DIVISOR = 8;
 
   /** A lower bound then replaces it, so that a report of a wrong clock has no lasting effect. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -29,7 +30,7 @@ public final class PastVersionBound {
   }
 
   void addReport(long serverMicros, long maxClockSkewMicros, long nowNanos) {
-    if (serverMicros == 0) {
+    if (serverMicros <= 0) {
       return;
     }
     lastClockSkewMicros = maxClockSkewMicros;

@@ -158,6 +158,16 @@ public final class ShardRouter implements ShardRequester {
     return clock.getServerMicros();
   }
 
+  /** Returns whether a node has reported the cluster time in the last 10 s. */
+  public boolean hasRecentServerTime() {
+    return clock.hasRecentSample();
+  }
+
+  /** Returns the creation time of a new id. */
+  public long getCreationMicros() {
+    return clock.getCreationMicros();
+  }
+
   /**
    * Returns whether no leader of the data shard has answered for about a second. Only a client's
    * router probes such a shard, and so only it keeps this current while it has no requests.

@@ -39,12 +39,17 @@ public final class ManualEventLoop implements EventLoop {
     advanceTime(Duration.ofMillis(millis));
   }
 
+  /** Moves both clocks at once. The tasks that become due run with the next advance. */
+  public void advanceClocks(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+
   /** Runs all tasks that become due within {@code duration}. */
   public synchronized void advanceTime(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       runCount++;
       task.action().run();
     }

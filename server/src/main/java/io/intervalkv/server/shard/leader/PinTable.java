@@ -1,5 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.statemachine.NonceTable;
+
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Reply;
@@ -33,7 +35,8 @@ final class PinTable {
   private final VersionBounds bounds;
   private final AttemptTable attempts;
   private final RetentionClockDriver retentionClock;
-  private List<SnapshotPin> proposedPins;
+  private final NonceTable nonces;
+ private List<SnapshotPin> proposedPins;
 
   PinTable(
       LoopContext loopContext,
@@ -49,7 +52,8 @@ final class PinTable {
     this.bounds = bounds;
     this.attempts = attempts;
     this.retentionClock = retentionClock;
-    this.proposedPins = stateMachine.getPins();
+    this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), Limits.MAX_PIN_COUNT);
+ this.proposedPins = stateMachine.getPins();
   }
 
   /** Returns whether {@code pinId} exists or is within {@link Limits#MAX_PIN_COUNT}. */
@@ -96,7 +100,12 @@ final class PinTable {
     return proposedPins.stream().filter(pin -> pin.isLive(nowMicros, elapsedMicros)).toList();
   }
 
+  /** Ignores a request that was sent before the last change of its pin, except for a reply. */
   void logPin(Request.Pin request, Responder responder) {
+    if (!nonces.admitRequest(request.pinId(), request, responder)) {
+      return;
+    }
+    nonces.recordChange(request.pinId());
     long version =
         request.version() == Request.Read.LATEST
             ? attempts.computeVersionCoveringVotes(request.sessionVersion())

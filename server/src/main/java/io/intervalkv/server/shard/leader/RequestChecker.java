@@ -141,10 +141,10 @@ final class RequestChecker {
     return failure != null ? failure : checkCreationTime(request.id());
   }
 
+  /** Accepts any creation time, because a client with a wrong clock may have chosen it. */
   Reply.@Nullable Failure checkOutcomeQuery(Request.GetOutcome request) {
     return shard.range().contains(request.id().homePosition())
-        ? checkCreationTime(request.id())
-        : createWrongShard("id " + request.id());
+        ? null : createWrongShard("id " + request.id());
   }
 
   private Reply.@Nullable Failure checkCreationTime(AttemptId id) {

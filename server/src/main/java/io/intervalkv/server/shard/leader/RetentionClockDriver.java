@@ -1,5 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.statemachine.LoopContext;
+
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
@@ -9,36 +11,50 @@ import io.intervalkv.server.shard.replicated.ShardStateMachine;
 
 /** Advances the {@link RetentionClock} during one term. */
 final class RetentionClockDriver {
+  /** The time is measured once per maintenance interval, unless a commit takes longer than that. */
+  private static final int MAX_INTERVAL_COUNT = 2;
+
+  private final LoopContext loopContext;
   private final LeaderTerm term;
   private final ShardSettings settings;
   private final ShardStateMachine stateMachine;
   private final CommandLog log;
 
   /** This term began after every earlier measurement was logged, so no interval counts twice. */
-  private final long termStartNanos;
+  private long measuredNanos;
 
-  private final long termStartElapsedMicros;
+  private long measuredClusterMicros;
+  private long elapsedMicros;
   private ExpiryLimits proposedLimits;
 
   RetentionClockDriver(
-      LeaderTerm term, ShardSettings settings, ShardStateMachine stateMachine, CommandLog log) {
+      LoopContext loopContext, LeaderTerm term, ShardSettings settings, ShardStateMachine stateMachine, CommandLog log) {
+ this.loopContext = loopContext;
     this.term = term;
     this.settings = settings;
     this.stateMachine = stateMachine;
     this.log = log;
-    this.termStartNanos = term.getMonotonicNanos();
-    this.termStartElapsedMicros = stateMachine.getRetentionClock().elapsedMicros();
+    this.measuredNanos = term.getMonotonicNanos();
+ this.measuredClusterMicros = loopContext.getClusterMicros();
+    this.elapsedMicros = stateMachine.getRetentionClock().elapsedMicros();
     this.proposedLimits = stateMachine.getRetentionClock().limits();
   }
 
+  /** Counts only what both the monotonic clock and the cluster time show, and no jump of both. */
   long getElapsedMicros() {
-    return termStartElapsedMicros + (term.getMonotonicNanos() - termStartNanos) / 1000;
+    long nowNanos = term.getMonotonicNanos();
+    long clusterMicros = loopContext.getClusterMicros();
+    long maxNanos = MAX_INTERVAL_COUNT * settings.maintenanceInterval().toNanos();
+    long monotonicMicros = Math.min(nowNanos - measuredNanos, maxNanos) / 1000;
+    elapsedMicros += Math.clamp(clusterMicros - measuredClusterMicros, 0, monotonicMicros);
+    measuredNanos = nowNanos;
+    measuredClusterMicros = clusterMicros;
+    return elapsedMicros;
   }
 
   /** Logs the elapsed time, and the limits if they have changed. Returns the limits. */
   ExpiryLimits logElapsedTime() {
-    long elapsedMicros = getElapsedMicros();
-    log.appendCommand(new ShardCommand.SetElapsedTime(elapsedMicros));
+    log.appendCommand(new ShardCommand.SetElapsedTime(getElapsedMicros()));
     LoggedBounds bounds = stateMachine.getBounds();
     ExpiryLimits limits =
         proposedLimits.advanceTo(

@@ -71,7 +71,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   /** Logs the bounds now, and again within one interval after each commit. */
   void logBounds() {
-    long nowMicros = loopContext.getClusterMicros();
+    long nowMicros = loopContext.getPastClusterMicros();
     long gcVersion = advanceVoteFloor(nowMicros);
     for (ShardAttempt attempt : attempts.listVotedAttempts()) {
       gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
@@ -127,7 +127,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     if (tree.recordReport(report)) {
       descendantLoggedMicros = Math.max(descendantLoggedMicros, report.loggedMicros());
     }
-    responder.sendReply(new Reply.WatermarkReply(watermarkMicros, loopContext.getClusterMicros()));
+    responder.sendReply(new Reply.WatermarkReply(watermarkMicros, loopContext.getPastClusterMicros()));
   }
 
   /** Reports from committed state only: a horizon that a later leader lacks would not bind it. */

@@ -88,7 +88,7 @@ final class ShardLeader implements LeaderService {
     ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
 
     term = new LeaderTerm(eventLoop);
-    retentionClock = new RetentionClockDriver(term, settings, stateMachine, log);
+    retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, log);
     pins = new PinTable(context, shardId, log, bounds, attempts, retentionClock, stateMachine);
     restoreLock = new RestoreLock(log, bounds, stateMachine);
     contention = new ContentionTracker(eventLoop);
@@ -188,7 +188,7 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.Pin pin -> {
-        if (admitByReplicatedState(checker.checkPin(pin), responder)) {
+        if (admitByReplicatedState(checker.checkPin(pin), responder) ) {
           pins.logPin(pin, responder);
         }
       }
