@@ -47,7 +47,7 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
     cluster.clockOffsetMicrosByNodeId.put(1, -HOUR_MICROS);
     CompletableFuture<?> result = answerCall(kind, 10_000);
     // The monotonic clock of the client may run 1/7 faster than the cluster time.
- loop.advanceMillis(68);
+    loop.advanceMillis(68);
     assertThat(result).isNotDone();
     loop.advanceMillis(2);
     assertThat(result).isCompleted();
@@ -58,7 +58,7 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
   void waitsOnlyOnceAndBrieflyForVersionsFarInTheFuture(CallKind kind) {
     CompletableFuture<?> result = answerCall(kind, HOUR_MICROS);
     long maxDelayMillis = MAX_LEAD_MILLIS * 8 / 7 + 2;
- loop.advanceMillis(maxDelayMillis);
+    loop.advanceMillis(maxDelayMillis);
     assertThat(result).isCompleted();
     assertThat(answerCall(kind, HOUR_MICROS - maxDelayMillis * 1000)).isCompleted();
   }

@@ -527,7 +527,14 @@ class BlockingApiTest {
         } else {
           connection.send(
               new ReplyFrame(
-                  frame.requestId(), serverLoop.getWallClockMicros(), 0, 0, 0, 0, false, createReply(frame.request())));
+                  frame.requestId(),
+                  serverLoop.getWallClockMicros(),
+                  0,
+                  0,
+                  0,
+                  0,
+                  false,
+                  createReply(frame.request())));
         }
       }
 

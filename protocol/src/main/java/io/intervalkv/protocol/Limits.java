@@ -45,6 +45,4 @@ public final class Limits {
       throw new LimitExceededException(quantity, actual, limit);
     }
   }
-
-
 }

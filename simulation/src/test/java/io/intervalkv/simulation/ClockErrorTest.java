@@ -1,9 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
-
-import io.intervalkv.protocol.message.Request;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.CommitResult;
@@ -16,7 +12,9 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -126,8 +124,10 @@ class ClockErrorTest extends ScriptedClusterFixture {
     SimulatedNode node = fourNodes.getNodes().getFirst();
     node.getMachine().setClockOffsetMicros(60_000_000);
     ClusterMap map = fourNodes.findLatestMap().orElseThrow();
-    Request.SetNodeState drain = new Request.SetNodeState(node.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
-    fourNodes.waitForResult(fourNodes.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
+    Request.SetNodeState drain =
+        new Request.SetNodeState(node.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
+    fourNodes.waitForResult(
+        fourNodes.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
     fourNodes.waitUntil("the drain", () -> node.getReplicas().isEmpty());
 
     for (int index = 0; index < 20; index++) {

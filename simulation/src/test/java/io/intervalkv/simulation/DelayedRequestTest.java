@@ -1,7 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.protocol.message.Reply;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -85,7 +84,9 @@ class DelayedRequestTest extends ScriptedClusterFixture {
 
   private void setNodeState(int nodeId, NodeState state) {
     Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
-    assertThat(cluster.waitForResult(client.sendMembershipRequest(getMap(), request, Duration.ofSeconds(5))))
+    assertThat(
+            cluster.waitForResult(
+                client.sendMembershipRequest(getMap(), request, Duration.ofSeconds(5))))
         .containsInstanceOf(Reply.MapReply.class);
   }
 

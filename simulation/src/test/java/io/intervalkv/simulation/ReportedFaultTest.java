@@ -64,8 +64,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   @Test
   void writesAboveReadAfterTwoLeaderChanges() {
     // The token puts the promise ahead of the clocks, which would otherwise keep it by themselves.
-    SessionToken token =
-        createFutureToken(commitWrite(database) + 8_000_000);
+    SessionToken token = createFutureToken(commitWrite(database) + 8_000_000);
     long validThrough =
         readKey(database.beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token)), key)
             .validThrough();

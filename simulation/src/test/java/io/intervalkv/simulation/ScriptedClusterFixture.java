@@ -1,9 +1,8 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.client.SessionToken;
-
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
@@ -39,7 +38,8 @@ abstract class ScriptedClusterFixture {
 
   /** Returns a valid token for {@code version}, like that of a shard whose clock was fast. */
   SessionToken createFutureToken(long version) {
-    Request request = new Request.Read(version, Request.Read.LATEST, List.of(findKey(3).withSort(VALUE)));
+    Request request =
+        new Request.Read(version, Request.Read.LATEST, List.of(findKey(3).withSort(VALUE)));
     cluster.waitForResult(client.sendRequest(database.getClusterMap(), 3, request));
     return new SessionToken(database.getSessionToken().clusterId(), version);
   }

@@ -108,10 +108,11 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
             .holdFrames(frame -> frame.isRequest(Request.Prepare.class) && !frame.hasShard(1));
 
     // The token gives the first writer a lower bound that is far above the second writer's.
-    SessionToken token =
-        createFutureToken(readVersion + 5_000_000);
+    SessionToken token = createFutureToken(readVersion + 5_000_000);
     Transaction firstWriter =
-        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)).beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
+        cluster
+            .waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT))
+            .beginTransaction(TransactionOptions.DEFAULT.withSessionToken(token));
     keys.forEach(key -> firstWriter.put(key, VALUE));
     CompletableFuture<CommitResult> firstResult = firstWriter.commitAsync();
     waitForReply("reply.Prepare.Vote");

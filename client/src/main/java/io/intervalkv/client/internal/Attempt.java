@@ -165,7 +165,10 @@ final class Attempt implements Transaction {
     session
         .getPendingTokens()
         .resolveVersion(
-            inheritedVersion, context.getTokenVersion(), deadlineNanos, version -> {
+            inheritedVersion,
+            context.getTokenVersion(),
+            deadlineNanos,
+            version -> {
               if (inheritedVersion > 0) {
                 inheritedVersion = 0;
                 reader.raiseStartVersion(version);

@@ -1,7 +1,5 @@
 package io.intervalkv.client.internal;
 
-import java.util.concurrent.TimeUnit;
-
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -11,6 +9,7 @@ import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.protocol.AbortReason;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +89,8 @@ final class AttemptCommit {
     long nowNanos = session.getLoop().getMonotonicNanos();
     // The id shows a suspension of this machine, during which the monotonic clock stops.
     long idAgeMicros =
-        session.getRouter().getCreationMicros() - attempt.getOrCreateId().attemptId().creationMicros();
+        session.getRouter().getCreationMicros()
+            - attempt.getOrCreateId().attemptId().creationMicros();
     if (nowNanos >= attempt.expiryNanos || idAgeMicros > MAX_ID_AGE_MICROS) {
       return new CommitResult.Aborted(AbortReason.TRANSACTION_TOO_OLD, null, Attempt.EXPIRY_DETAIL);
     }

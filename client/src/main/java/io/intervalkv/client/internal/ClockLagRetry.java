@@ -1,10 +1,9 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.transport.routing.NonceRetry;
-
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.concurrent.TimeUnit;
 

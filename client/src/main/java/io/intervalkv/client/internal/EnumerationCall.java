@@ -1,7 +1,5 @@
 package io.intervalkv.client.internal;
 
-import java.util.function.LongFunction;
-
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.VersionedValue;
@@ -14,6 +12,7 @@ import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the next page of a cursor from the shard that owns its position. */
@@ -42,11 +41,14 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
     Key lastKey = cursor.lastKey();
     boolean isAllNamespaces = cursor.namespace().equals(EnumerationCursor.ALL_NAMESPACES);
     String firstNamespace = isAllNamespaces ? Key.DEFAULT_NAMESPACE : cursor.namespace();
-    LongFunction<Request> requestFactory = version -> new Request.Enumerate(version,
-            lastKey != null ? lastKey : Key.of(firstNamespace, new byte[0], new byte[0]),
-            lastKey == null,
-            maxRowCount,
-            isAllNamespaces);
+    LongFunction<Request> requestFactory =
+        version ->
+            new Request.Enumerate(
+                version,
+                lastKey != null ? lastKey : Key.of(firstNamespace, new byte[0], new byte[0]),
+                lastKey == null,
+                maxRowCount,
+                isAllNamespaces);
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
     session.submitOperation(
@@ -65,7 +67,18 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 new IllegalArgumentException(
                     "the cursor's " + cursor.hashRange() + " is not the range of one shard"));
           } else {
-            session.getPendingTokens().verifyVersion(cursor.snapshotToken().version(), deadlineNanos, version -> ClockLagRetry.sendRequest(session, call.shard.shardId(), requestFactory.apply(version), deadlineNanos, call));
+            session
+                .getPendingTokens()
+                .verifyVersion(
+                    cursor.snapshotToken().version(),
+                    deadlineNanos,
+                    version ->
+                        ClockLagRetry.sendRequest(
+                            session,
+                            call.shard.shardId(),
+                            requestFactory.apply(version),
+                            deadlineNanos,
+                            call));
           }
         });
     return result;

@@ -1,11 +1,10 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.transport.routing.NonceRetry;
-
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +20,8 @@ final class NodeStateCall implements ShardRequester.ReplyHandler {
 
   void sendRequest(Request.SetNodeState request) {
     long deadlineNanos = session.computeDeadlineNanos();
-    NonceRetry.sendRequest(session.getRouter(),ClusterMap.METADATA_SHARD_ID, request, deadlineNanos, this);
+    NonceRetry.sendRequest(
+        session.getRouter(), ClusterMap.METADATA_SHARD_ID, request, deadlineNanos, this);
   }
 
   @Override

@@ -1,15 +1,14 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.protocol.Limits;
-
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
- * The session tokens that a session was given, until its version covers them. An invalid token
- * that is ahead of the cluster time must not reach a shard. The shard would refuse the session, or
- * commit the writes of other sessions at future versions, which later snapshots would miss.
- * The clocks cannot tell whether such a token is valid. It is replaced by the result of a {@link
+ * The session tokens that a session was given, until its version covers them. An invalid token that
+ * is ahead of the cluster time must not reach a shard. The shard would refuse the session, or
+ * commit the writes of other sessions at future versions, which later snapshots would miss. The
+ * clocks cannot tell whether such a token is valid. It is replaced by the result of a {@link
  * FreshVersionQuery}, which covers everything that any session has observed.
  */
 final class PendingTokens {
@@ -81,8 +80,8 @@ final class PendingTokens {
   }
 
   /**
-   * Passes the {@code version} of a snapshot token to {@code handler} once it is safe to read at, or
-   * a version that the shards refuse. Must be called on the loop.
+   * Passes the {@code version} of a snapshot token to {@code handler} once it is safe to read at,
+   * or a version that the shards refuse. Must be called on the loop.
    */
   void verifyVersion(long version, long deadlineNanos, LongConsumer handler) {
     if (isSafeVersion(version) || isRefusedVersion(version, deadlineNanos)) {

@@ -34,7 +34,7 @@ final class Session {
   private final SessionLoad load;
   private final FreshVersionQuery freshVersionQuery;
   private final PendingTokens pendingTokens;
- private final ServerTimeQuery serverTimeQuery;
+  private final ServerTimeQuery serverTimeQuery;
   private final long clusterId;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -67,7 +67,7 @@ final class Session {
     this.clusterId = publishedMap.getClusterId();
     this.freshVersionQuery = new FreshVersionQuery(this);
     this.pendingTokens = new PendingTokens(this);
- this.serverTimeQuery = new ServerTimeQuery(this);
+    this.serverTimeQuery = new ServerTimeQuery(this);
     this.conflictBudget = new RetryBudget(this);
     this.failureBudget = new RetryBudget(this);
   }
@@ -167,10 +167,10 @@ final class Session {
   }
 
   ServerTimeQuery getServerTimeQuery() {
- return serverTimeQuery;
- }
+    return serverTimeQuery;
+  }
 
- FreshVersionQuery getFreshVersionQuery() {
+  FreshVersionQuery getFreshVersionQuery() {
     return freshVersionQuery;
   }
 

@@ -35,7 +35,7 @@ final class SnapshotReader implements SnapshotTransaction {
   private final long inheritedVersion;
 
   private final boolean isPinned;
- private final SnapshotFreshness freshness;
+  private final SnapshotFreshness freshness;
   private final TransactionOptions options;
 
   /** The calls that wait while an earlier one selects the version. */
@@ -57,7 +57,7 @@ final class SnapshotReader implements SnapshotTransaction {
     this.options = options;
     this.version = version;
     this.isPinned = version != Request.Read.LATEST;
- this.freshness = freshness;
+    this.freshness = freshness;
     this.tokenVersion = session.adoptToken(options);
     this.inheritedVersion = session.getTokenVersion();
     this.timeoutNanos = session.getTimeoutNanos(options);
@@ -221,8 +221,9 @@ final class SnapshotReader implements SnapshotTransaction {
   private void resolveStartVersion(long deadlineNanos, LongConsumer handler) {
     FreshVersionQuery query = session.getFreshVersionQuery();
     if (isPinned) {
- session.getPendingTokens().verifyVersion(version, deadlineNanos, handler);
- } else if (version != Request.Read.LATEST) { handler.accept(version);
+      session.getPendingTokens().verifyVersion(version, deadlineNanos, handler);
+    } else if (version != Request.Read.LATEST) {
+      handler.accept(version);
     } else if (freshness == SnapshotFreshness.SNAPSHOT_START
         || (freshness == SnapshotFreshness.SESSION_START && !query.hasSucceeded())) {
       query.raiseSessionVersion(
@@ -237,16 +238,14 @@ final class SnapshotReader implements SnapshotTransaction {
     }
   }
 
-  
   private void resolveTokens(long deadlineNanos, LongConsumer handler) {
     session
         .getPendingTokens()
         .resolveVersion(
-            inheritedVersion, tokenVersion,
+            inheritedVersion,
+            tokenVersion,
             deadlineNanos,
-            resolvedVersion ->
-                handler.accept(
-                    Math.max(resolvedVersion, session.getVersion())));
+            resolvedVersion -> handler.accept(Math.max(resolvedVersion, session.getVersion())));
   }
 
   private void failCall(CompletableFuture<?> result, Throwable error) {

@@ -213,7 +213,7 @@ public sealed interface Reply extends Encodable {
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       case 10 -> new RestoreReply(RestoreRecord.decode(reader));
       case 11 -> new StaleNonce(reader.readLong());
- case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
+      case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
       case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };

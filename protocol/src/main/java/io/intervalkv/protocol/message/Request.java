@@ -15,13 +15,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message to a node. Every request is idempotent or {@link Guarded}, so a sender may repeat it to any replica. Any
- * request that has a reply may be answered with {@link Reply.Failure}.
+ * A message to a node. Every request is idempotent or {@link Guarded}, so a sender may repeat it to
+ * any replica. Any request that has a reply may be answered with {@link Reply.Failure}.
  */
 public sealed interface Request extends Encodable {
   /**
-   * A request whose delayed copy could undo a later one. A leader serves it only with the nonce that
-   * it has chosen since the last change, and otherwise answers with {@link Reply.StaleNonce}.
+   * A request whose delayed copy could undo a later one. A leader serves it only with the nonce
+   * that it has chosen since the last change, and otherwise answers with {@link Reply.StaleNonce}.
    */
   sealed interface Guarded extends Request {
     /** Never valid. */
@@ -31,6 +31,7 @@ public sealed interface Request extends Encodable {
 
     Guarded withNonce(long newNonce);
   }
+
   /** Any node answers with {@link Reply.MapReply}. The envelope's shard id is ignored. */
   record GetClusterMap() implements Request {
     @Override
@@ -355,6 +356,7 @@ public sealed interface Request extends Encodable {
     public Pin withNonce(long newNonce) {
       return new Pin(pinId, sessionVersion, version, durationMicros, newNonce);
     }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(11);
@@ -362,7 +364,7 @@ public sealed interface Request extends Encodable {
       writer.writeLong(sessionVersion);
       writer.writeLong(version);
       writer.writeLong(durationMicros);
- writer.writeLong(nonce);
+      writer.writeLong(nonce);
     }
   }
 
@@ -416,7 +418,8 @@ public sealed interface Request extends Encodable {
   }
 
   /** From an administrator; answered with {@link Reply.MapReply}. */
-  record SetNodeState(int nodeId, NodeState state, long nonce) implements MembershipRequest, Guarded {
+  record SetNodeState(int nodeId, NodeState state, long nonce)
+      implements MembershipRequest, Guarded {
     public SetNodeState(int nodeId, NodeState state) {
       this(nodeId, state, NO_NONCE);
     }
@@ -425,12 +428,13 @@ public sealed interface Request extends Encodable {
     public SetNodeState withNonce(long newNonce) {
       return new SetNodeState(nodeId, state, newNonce);
     }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(33);
       writer.writeVarLong(nodeId);
       writer.writeEnum(state);
- writer.writeLong(nonce);
+      writer.writeLong(nonce);
     }
   }
 
@@ -448,11 +452,12 @@ public sealed interface Request extends Encodable {
     public AddNode withNonce(long newNonce) {
       return new AddNode(node, newNonce);
     }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(34);
       node.encode(writer);
- writer.writeLong(nonce);
+      writer.writeLong(nonce);
     }
   }
 

@@ -74,7 +74,8 @@ final class RequestDecoder {
               reader.readLong(),
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
-              reader.readNonNegativeLong(), reader.readLong());
+              reader.readNonNegativeLong(),
+              reader.readLong());
       case 12 -> new Request.GetChecksum();
       case 13 -> new Request.UpdateRestore(RestoreRecord.decode(reader));
       case 17 ->
@@ -84,7 +85,9 @@ final class RequestDecoder {
       case 29 -> new Request.GetFreshVersion();
       case 25 -> new Request.ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());
       case 32 -> new Request.ListNodes();
-      case 33 -> new Request.SetNodeState(reader.readVarInt(), reader.readEnum(NodeState.values()), reader.readLong());
+      case 33 ->
+          new Request.SetNodeState(
+              reader.readVarInt(), reader.readEnum(NodeState.values()), reader.readLong());
       case 34 -> new Request.AddNode(NodeInfo.decode(reader), reader.readLong());
       case 35 -> new Request.ReportNodeHealth(reader.readVarInt(), reader.readBoolean());
       case 36 ->

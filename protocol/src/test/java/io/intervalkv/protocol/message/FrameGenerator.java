@@ -45,7 +45,8 @@ public final class FrameGenerator {
             new Request.GetFreshVersion(),
             new Request.UpdateRestore(generateRestoreRecord()),
             new Request.ListNodes(),
-            new Request.SetNodeState(generateInt(), selectConstant(NodeState.values()), random.nextLong()),
+            new Request.SetNodeState(
+                generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),
             new Request.ReportNodeHealth(generateInt(), random.nextBoolean()),
             new Request.RaiseLoopCount(generateInt(), generateInt()),
@@ -87,7 +88,13 @@ public final class FrameGenerator {
                 random.nextBoolean(),
                 generateInt(),
                 random.nextBoolean()),
-            new Request.Pin(random.nextLong(), generateLong(), generateLong(), generateLong(), random.nextLong()), new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
+            new Request.Pin(
+                random.nextLong(),
+                generateLong(),
+                generateLong(),
+                generateLong(),
+                random.nextLong()),
+            new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),
             new Request.Reserve(generateId(), generateLong(), generateInt()),
             new Request.GetOutcome(generateId()),
@@ -141,7 +148,7 @@ public final class FrameGenerator {
             new Reply.VersionReply(generateLong()),
             new Reply.RestoreReply(generateRestoreRecord()),
             new Reply.PinReply(generateLong()),
- new Reply.StaleNonce(random.nextLong()),
+            new Reply.StaleNonce(random.nextLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),
             new Reply.Failure(selectConstant(ErrorCode.values()), generateInt(), "message é"))

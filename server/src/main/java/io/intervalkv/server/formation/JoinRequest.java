@@ -1,13 +1,12 @@
 package io.intervalkv.server.formation;
 
-import io.intervalkv.transport.routing.NonceRetry;
-
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +44,8 @@ final class JoinRequest implements ShardRequester.ReplyHandler {
         (address, handshake, listener) ->
             connector.connect(address, handshake.toAdministrative(), listener);
     ShardRouter router = new ShardRouter(loop, administrativeConnector, map, Endpoints.NONE);
-    NonceRetry.sendRequest(router,
+    NonceRetry.sendRequest(
+        router,
         ClusterMap.METADATA_SHARD_ID,
         request,
         loop.getMonotonicNanos() + TIMEOUT_NANOS,

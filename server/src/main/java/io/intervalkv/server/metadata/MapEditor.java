@@ -1,7 +1,5 @@
 package io.intervalkv.server.metadata;
 
-import io.intervalkv.server.statemachine.NonceTable;
-
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -13,6 +11,7 @@ import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.MembershipChanges;
 import io.intervalkv.server.placement.PlacementPlanner;
 import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.NonceTable;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
@@ -45,7 +44,7 @@ final class MapEditor {
   private final Proposer proposer;
 
   private final NonceTable nonces;
- private ClusterMap committedMap;
+  private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
   /** Answers the requests of the entry in flight, if there is one. */
@@ -69,7 +68,7 @@ final class MapEditor {
     this.proposer = proposer;
     this.executor = executor;
     this.nonces = new NonceTable(loop.getRandom(), /* slotCount= */ 1);
- this.committedMap = map;
+    this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
     schedulePlan();
   }

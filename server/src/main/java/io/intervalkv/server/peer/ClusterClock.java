@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One loop's cluster time: the wall clock of its node, unless the samples prove that it differs
  * from the lower median of its own and its peers' wall clocks by more than {@code maxClockSkew}.
- * Then it is the nearest time that this median can have. Clocks are kept as offsets from a {@link PeerBoundedClock}, so that a query costs one clock read, and a jump of the local monotonic clock moves nothing.
+ * Then it is the nearest time that this median can have. Clocks are kept as offsets from a {@link
+ * PeerBoundedClock}, so that a query costs one clock read, and a jump of the local monotonic clock
+ * moves nothing.
  *
  * <p>A sample is an interval as wide as its round trip, because the delay of either direction is
  * unknown. The cluster time therefore stays between the slowest and the fastest wall clock under
@@ -54,12 +56,13 @@ public final class ClusterClock {
 
   /** The cluster offset when {@link #pollAdjustment} last returned true. */
   private long adjustedOffsetMicros;
+
   private long loggedMicros;
   private long loggedAtMonotonicMicros;
 
   public ClusterClock(EventLoop loop, Duration maxClockSkew) {
     this.loop = loop;
- this.monotonicClock = new PeerBoundedClock(loop);
+    this.monotonicClock = new PeerBoundedClock(loop);
     this.maxClockSkewMicros = TimeUnit.MICROSECONDS.convert(maxClockSkew);
     updateOffset();
   }
@@ -245,5 +248,5 @@ public final class ClusterClock {
 
   private long getMonotonicMicros() {
     return monotonicClock.getMicros();
- }
+  }
 }

@@ -105,7 +105,8 @@ public final class PeerMonitor {
             .toList();
     previousPeers.stream().filter(peer -> !activePeers.contains(peer)).forEach(Peer::disconnect);
     clock.retainNodes(
-        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList(), isPeerRequired());
+        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList(),
+        isPeerRequired());
   }
 
   /** Returns the ids of the nodes that have a peer which is not responsive, in ascending order. */
@@ -141,7 +142,8 @@ public final class PeerMonitor {
   }
 
   /**
-   * Returns whether the clock was recently compared with a peer's, or no quorum has a peer to compare with.
+   * Returns whether the clock was recently compared with a peer's, or no quorum has a peer to
+   * compare with.
    */
   public boolean isClockVerified() {
     return !isPeerRequired() || clock.hasPeerSample();

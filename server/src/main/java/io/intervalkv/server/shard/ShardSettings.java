@@ -1,10 +1,8 @@
 package io.intervalkv.server.shard;
 
-import java.time.temporal.ChronoUnit;
-
 import io.intervalkv.protocol.Limits;
-
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 
 /**
  * Retention periods and timeouts of a shard. No safety property depends on them.

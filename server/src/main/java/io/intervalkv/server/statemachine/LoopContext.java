@@ -34,8 +34,7 @@ public interface LoopContext {
 
   /**
    * Reports a cluster time from an applied log entry, or from another shard. If the wall clocks are
-   * behind it, the cluster time continues from it, slower than real time, until they catch
-   * up.
+   * behind it, the cluster time continues from it, slower than real time, until they catch up.
    */
   void observeLoggedTime(long micros);
 

@@ -86,7 +86,9 @@ class ClusterClockTest {
   void staysNearLivePeerWhileLocalClocksRunTenTimesTooFast() {
     setLocalClock(NOW_MICROS);
     recordExactSample(3, NOW_MICROS);
-    for (long trueMicros = NOW_MICROS; trueMicros < NOW_MICROS + 100_000_000; trueMicros += 10_000) {
+    for (long trueMicros = NOW_MICROS;
+        trueMicros < NOW_MICROS + 100_000_000;
+        trueMicros += 10_000) {
       recordExactSample(2, trueMicros);
       loop.advanceMillis(100);
       clock.updateOffset();

@@ -100,7 +100,9 @@ final class RequestFuzzer {
       case 10 ->
           new Request.Enumerate(
               chooseVersion(), chooseKey(), chooseBoolean(), chooseIndex(3), chooseBoolean());
-      case 11 -> shard.addNonce(new Request.Pin(chooseIndex(2), chooseVersion(), chooseVersion(), chooseNumber()));
+      case 11 ->
+          shard.addNonce(
+              new Request.Pin(chooseIndex(2), chooseVersion(), chooseVersion(), chooseNumber()));
       case 12 -> new Request.UpdateIntents(chooseIndex(4), chooseBoolean());
       default ->
           chooseBoolean() ? new Request.Resolve(chooseId()) : new Request.GetOutcome(chooseId());

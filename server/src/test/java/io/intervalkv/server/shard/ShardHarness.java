@@ -332,7 +332,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   /** Returns {@code request} unchanged if the leader refuses it for another reason. */
   Request addNonce(Request.Guarded request) {
-    return sendRequest(request).reply instanceof Reply.StaleNonce stale ? request.withNonce(stale.nonce()) : request;
+    return sendRequest(request).reply instanceof Reply.StaleNonce stale
+        ? request.withNonce(stale.nonce())
+        : request;
   }
 
   /** Returns a new key of this shard. */

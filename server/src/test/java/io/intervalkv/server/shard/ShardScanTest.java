@@ -48,7 +48,8 @@ class ShardScanTest {
   }
 
   private long createPin(long pinId, long durationSeconds) {
-    Request.Pin request = new Request.Pin(pinId, 0, Request.Read.LATEST, TimeUnit.SECONDS.toMicros(durationSeconds));
+    Request.Pin request =
+        new Request.Pin(pinId, 0, Request.Read.LATEST, TimeUnit.SECONDS.toMicros(durationSeconds));
     return ((Reply.PinReply) shard.sendGuardedRequest(request).reply).version();
   }
 

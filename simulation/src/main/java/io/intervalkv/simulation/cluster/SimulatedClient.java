@@ -1,9 +1,5 @@
 package io.intervalkv.simulation.cluster;
 
-import java.util.function.BiConsumer;
-
-import io.intervalkv.transport.routing.NonceRetry;
-
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -16,12 +12,14 @@ import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.simulation.runtime.SimulatedProcess;
+import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** A machine that runs one process with the production client. It does not restart. */
 public final class SimulatedClient {
@@ -63,15 +61,32 @@ public final class SimulatedClient {
   /** Sends one request to the metadata shard. The result is empty after a timeout. */
   public CompletableFuture<Optional<Reply>> sendMembershipRequest(
       ClusterMap map, Request.MembershipRequest request, Duration timeout) {
-    return submitRequest(map, (router, handler) -> NonceRetry.sendRequest(router, ClusterMap.METADATA_SHARD_ID, request, getLoop().getMonotonicNanos() + timeout.toNanos(), handler));
+    return submitRequest(
+        map,
+        (router, handler) ->
+            NonceRetry.sendRequest(
+                router,
+                ClusterMap.METADATA_SHARD_ID,
+                request,
+                getLoop().getMonotonicNanos() + timeout.toNanos(),
+                handler));
   }
 
   /** Sends {@code request} without the checks of a session. The result is empty after a timeout. */
-  public CompletableFuture<Optional<Reply>> sendRequest(ClusterMap map, int shardId, Request request) {
-    return submitRequest(map, (router, handler) -> router.sendRequest(shardId, request, getLoop().getMonotonicNanos() + DatabaseOptions.DEFAULT.timeout().toNanos(), handler));
+  public CompletableFuture<Optional<Reply>> sendRequest(
+      ClusterMap map, int shardId, Request request) {
+    return submitRequest(
+        map,
+        (router, handler) ->
+            router.sendRequest(
+                shardId,
+                request,
+                getLoop().getMonotonicNanos() + DatabaseOptions.DEFAULT.timeout().toNanos(),
+                handler));
   }
 
-  private CompletableFuture<Optional<Reply>> submitRequest(ClusterMap map, BiConsumer<ShardRouter, ShardRequester.ReplyHandler> sender) {
+  private CompletableFuture<Optional<Reply>> submitRequest(
+      ClusterMap map, BiConsumer<ShardRouter, ShardRequester.ReplyHandler> sender) {
     CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
     ShardRouter router =
         new ShardRouter(getLoop(), network.createConnector(getLoop()), map, Endpoints.NONE);
@@ -89,9 +104,7 @@ public final class SimulatedClient {
             result.complete(Optional.empty());
           }
         };
-    getLoop()
-        .execute(
-            () -> sender.accept(router, handler));
+    getLoop().execute(() -> sender.accept(router, handler));
     return result;
   }
 

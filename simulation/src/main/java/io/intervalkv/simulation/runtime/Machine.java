@@ -14,7 +14,7 @@ public final class Machine {
   private final Map<Machine, Long> oneWayDelaysNanos = new HashMap<>();
   private long clockOffsetMicros;
   private long monotonicOffsetNanos;
- private boolean hasClockJumped;
+  private boolean hasClockJumped;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
   private long replicationNanosPerByte;

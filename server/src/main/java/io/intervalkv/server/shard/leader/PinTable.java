@@ -1,7 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.statemachine.NonceTable;
-
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Reply;
@@ -14,6 +12,7 @@ import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.shard.replicated.SnapshotPin;
 import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.NonceTable;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -36,7 +35,7 @@ final class PinTable {
   private final AttemptTable attempts;
   private final RetentionClockDriver retentionClock;
   private final NonceTable nonces;
- private List<SnapshotPin> proposedPins;
+  private List<SnapshotPin> proposedPins;
 
   PinTable(
       LoopContext loopContext,
@@ -53,7 +52,7 @@ final class PinTable {
     this.attempts = attempts;
     this.retentionClock = retentionClock;
     this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), Limits.MAX_PIN_COUNT);
- this.proposedPins = stateMachine.getPins();
+    this.proposedPins = stateMachine.getPins();
   }
 
   /** Returns whether {@code pinId} exists or is within {@link Limits#MAX_PIN_COUNT}. */

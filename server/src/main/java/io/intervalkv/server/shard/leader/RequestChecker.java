@@ -144,7 +144,8 @@ final class RequestChecker {
   /** Accepts any creation time, because a client with a wrong clock may have chosen it. */
   Reply.@Nullable Failure checkOutcomeQuery(Request.GetOutcome request) {
     return shard.range().contains(request.id().homePosition())
-        ? null : createWrongShard("id " + request.id());
+        ? null
+        : createWrongShard("id " + request.id());
   }
 
   private Reply.@Nullable Failure checkCreationTime(AttemptId id) {

@@ -1,13 +1,12 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.statemachine.LoopContext;
-
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
 import io.intervalkv.server.shard.replicated.RetentionClock.ExpiryLimits;
 import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.statemachine.LoopContext;
 
 /** Advances the {@link RetentionClock} during one term. */
 final class RetentionClockDriver {
@@ -28,14 +27,18 @@ final class RetentionClockDriver {
   private ExpiryLimits proposedLimits;
 
   RetentionClockDriver(
-      LoopContext loopContext, LeaderTerm term, ShardSettings settings, ShardStateMachine stateMachine, CommandLog log) {
- this.loopContext = loopContext;
+      LoopContext loopContext,
+      LeaderTerm term,
+      ShardSettings settings,
+      ShardStateMachine stateMachine,
+      CommandLog log) {
+    this.loopContext = loopContext;
     this.term = term;
     this.settings = settings;
     this.stateMachine = stateMachine;
     this.log = log;
     this.measuredNanos = term.getMonotonicNanos();
- this.measuredClusterMicros = loopContext.getClusterMicros();
+    this.measuredClusterMicros = loopContext.getClusterMicros();
     this.elapsedMicros = stateMachine.getRetentionClock().elapsedMicros();
     this.proposedLimits = stateMachine.getRetentionClock().limits();
   }

@@ -127,7 +127,8 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     if (tree.recordReport(report)) {
       descendantLoggedMicros = Math.max(descendantLoggedMicros, report.loggedMicros());
     }
-    responder.sendReply(new Reply.WatermarkReply(watermarkMicros, loopContext.getPastClusterMicros()));
+    responder.sendReply(
+        new Reply.WatermarkReply(watermarkMicros, loopContext.getPastClusterMicros()));
   }
 
   /** Reports from committed state only: a horizon that a later leader lacks would not bind it. */

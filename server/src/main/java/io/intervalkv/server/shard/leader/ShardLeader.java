@@ -188,7 +188,7 @@ final class ShardLeader implements LeaderService {
         }
       }
       case Request.Pin pin -> {
-        if (admitByReplicatedState(checker.checkPin(pin), responder) ) {
+        if (admitByReplicatedState(checker.checkPin(pin), responder)) {
           pins.logPin(pin, responder);
         }
       }
