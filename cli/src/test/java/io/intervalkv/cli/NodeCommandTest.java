@@ -63,6 +63,7 @@ class NodeCommandTest {
     assertThat(runClient("node", "drain", "1", "--cancel").assertSuccess()).contains("is active");
     assertThat(runJson("node", "remove", "1", "--json").get("state").getAsString())
         .isEqualTo("removed");
+    assertThat(runClient("node", "remove", "1").assertSuccess()).contains("node 1 is removed");
     assertThat(Polling.waitUntil(() -> !firstNode.isRunning(), Duration.ofMinutes(1))).isTrue();
     startCluster().assertSuccess();
     assertThat(runJson("node", "list", "--json").getAsJsonArray("nodes"))

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.server.placement.MembershipChanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Parameters;
 
 /** The flags and the steps that {@code node drain} and {@code node remove} share. */
 final class NodeChange {
+  private static final String NODE_ID_PATTERN = "[0-9]{1,9}";
   private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(2);
   private static final Duration SAMPLE_DELAY = Duration.ofMillis(100);
 
@@ -38,9 +40,13 @@ final class NodeChange {
     waitOptions.checkFlags();
     try (Database database = clientOptions.connect()) {
       ClusterStatus status = database.getClusterStatus();
+      if (state == NodeState.REMOVING && wasRemoved(status.map())) {
+        printRemoval();
+        return ExitCode.SUCCESS;
+      }
       NodeInfo node = findNode(status.map(), nodeName);
       if (state != NodeState.ACTIVE) {
-        confirmBlockingCause(database, status, node.nodeId())
+        confirmBlockingCause(database, status, node.nodeId(), state)
             .ifPresent(
                 cause -> {
                   throw new DatabaseException(
@@ -60,9 +66,27 @@ final class NodeChange {
     }
   }
 
+  private boolean wasRemoved(ClusterMap map) {
+    int nodeId = nodeName.matches(NODE_ID_PATTERN) ? Integer.parseInt(nodeName) : 0;
+    return nodeId >= 1 && nodeId <= map.getLastNodeId() && !map.hasNode(nodeId);
+  }
+
+  /** The map no longer has the address of the node. */
+  private void printRemoval() {
+    if (clientOptions.isJson) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("node_id", Integer.parseInt(nodeName));
+      fields.addProperty("state", "removed");
+      fields.addProperty("replica_count", 0);
+      ClientOptions.printJson(fields);
+    } else {
+      System.out.printf("node %s is removed, and has 0 replicas%n", nodeName);
+    }
+  }
+
   static NodeInfo findNode(ClusterMap map, String nodeName) {
     Optional<NodeInfo> node =
-        nodeName.matches("[0-9]{1,9}")
+        nodeName.matches(NODE_ID_PATTERN)
             ? Optional.of(Integer.parseInt(nodeName)).filter(map::hasNode).map(map::getNode)
             : map.findNode(NodeAddress.parse(nodeName));
     return node.orElseThrow(
@@ -73,18 +97,20 @@ final class NodeChange {
 
   /** One sample can show no leader for a healthy shard whose leadership is being transferred. */
   private static Optional<String> confirmBlockingCause(
-      Database database, ClusterStatus firstStatus, int nodeId) throws InterruptedException {
+      Database database, ClusterStatus firstStatus, int nodeId, NodeState state)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + CONFIRMATION_PERIOD.toNanos();
-    Optional<String> cause = findBlockingCause(firstStatus, nodeId);
+    Optional<String> cause = findBlockingCause(firstStatus, nodeId, state);
     while (cause.isPresent() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(SAMPLE_DELAY);
-      cause = findBlockingCause(database.getClusterStatus(), nodeId);
+      cause = findBlockingCause(database.getClusterStatus(), nodeId, state);
     }
     return cause;
   }
 
   /** The metadata shard checks the map alone, in which a node is down only after a delay. */
-  private static Optional<String> findBlockingCause(ClusterStatus status, int nodeId) {
+  private static Optional<String> findBlockingCause(
+      ClusterStatus status, int nodeId, NodeState state) {
     List<ShardInfo> shards = status.map().listHostedShards(nodeId);
     List<Integer> leaderlessIds =
         status.getLeaderlessShardIds().stream()
@@ -104,11 +130,20 @@ final class NodeChange {
             .filter(report -> report.node().state() == NodeState.ACTIVE)
             .count();
     int replicaCount = shards.stream().mapToInt(shard -> shard.replicas().size()).max().orElse(0);
-    return targetCount >= replicaCount
+    if (targetCount < replicaCount) {
+      return Optional.of(
+          "a shard has %d replicas, but only %d other nodes are active and reachable; add or restart a node first"
+              .formatted(replicaCount, targetCount));
+    }
+    List<Integer> unreachableIds =
+        status.nodes().stream()
+            .filter(report -> report.status() == null)
+            .map(report -> report.node().nodeId())
+            .toList();
+    return shards.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            "a shard has %d replicas, but only %d other nodes are active and reachable; add or restart a node first"
-                .formatted(replicaCount, targetCount));
+        : Optional.ofNullable(
+            MembershipChanges.findEvacuationError(status.map(), nodeId, state, unreachableIds));
   }
 
   private static Optional<String> findPendingWork(
@@ -134,7 +169,9 @@ final class NodeChange {
             nodeId,
             shards.size(),
             shards.stream().filter(shard -> shard.move() != null).count(),
-            findBlockingCause(status, nodeId).map(cause -> "; blocked: " + cause).orElse("")));
+            findBlockingCause(status, nodeId, state)
+                .map(cause -> "; blocked: " + cause)
+                .orElse("")));
   }
 
   private void printResult(NodeInfo node, ClusterMap map) {

@@ -1,11 +1,14 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the requests of administrators and nodes to a draft. Each one is idempotent. */
@@ -84,14 +87,28 @@ public final class MembershipChanges {
     return null;
   }
 
+  /**
+   * Returns why the replicas of {@code nodeId} cannot move to the nodes that are not in {@code
+   * unreachableNodeIds}, or null. The map marks a node as down only after the rebuild delay.
+   */
+  public static @Nullable String findEvacuationError(
+      ClusterMap map, int nodeId, NodeState state, Collection<Integer> unreachableNodeIds) {
+    MapDraft draft = new MapDraft(map);
+    unreachableNodeIds.forEach(id -> applyRequest(draft, new Request.ReportNodeHealth(id, true)));
+    return findEvacuationError(
+        draft, Objects.requireNonNull(draft.findNode(nodeId)).withState(state));
+  }
+
   private static @Nullable String findEvacuationError(MapDraft draft, NodeInfo node) {
     List<NodeInfo> remainingNodes =
         draft.listNodes().stream()
             .filter(other -> other.nodeId() != node.nodeId() && other.state() == NodeState.ACTIVE)
+            // A node that is down serves no replica, so its change may wait for another's restart.
+            .filter(other -> !other.isDown() || node.isDown())
             .toList();
     int replicationFactor = draft.listShards().getFirst().replicas().size();
     if (remainingNodes.size() < replicationFactor) {
-      return "without node %d, %d active nodes would remain for %d replicas per shard; add a node first"
+      return "without node %d, %d active nodes would remain for %d replicas per shard; add a node first, or restart one that is down"
           .formatted(node.nodeId(), remainingNodes.size(), replicationFactor);
     }
     if (MapDraft.mayLoseZone(node)) {
@@ -107,7 +124,7 @@ public final class MembershipChanges {
                   target ->
                       layout.findReplica(shardId, target) == Endpoints.NONE
                           && layout.compareZones(shardId, source, target.zone()) <= 0)) {
-        return "without node %d, more replicas of shard %d would share a zone; add a node in zone \"%s\" or in a new zone first"
+        return "without node %d, more replicas of shard %d would share a zone; add a node in zone \"%s\" or in a new zone first, or restart one that is down"
             .formatted(node.nodeId(), shardId, node.zone());
       }
     }

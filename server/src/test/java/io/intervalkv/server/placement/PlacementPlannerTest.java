@@ -192,6 +192,27 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void refusesDrainWhileTheOtherNodeOfTheZoneIsDown() {
+    PlannedCluster cluster = createCluster(3, 4, 3);
+    cluster.addNode("zone0", 1);
+    cluster.addNode("zone1", 1);
+    cluster.applyRequest(new Request.ReportNodeHealth(4, true));
+    cluster.runUntilStable();
+    assertThat(cluster.applyRequest(new Request.SetNodeState(1, NodeState.DRAINING)))
+        .contains("would share a zone");
+  }
+
+  @Test
+  void removesRebuiltNodeWhileAnotherIsDown() {
+    PlannedCluster cluster = createCluster(3, 4, 3);
+    cluster.addNode("zone0", 1);
+    cluster.applyRequest(new Request.ReportNodeHealth(4, true));
+    cluster.runUntilStable();
+    cluster.applyRequest(new Request.ReportNodeHealth(3, true));
+    assertThat(cluster.applyRequest(new Request.SetNodeState(4, NodeState.REMOVING))).isNull();
+  }
+
+  @Test
   void refusesUnknownNodesAndTooFewNodes() {
     PlannedCluster cluster = createCluster(3, 4, 1);
     assertThat(cluster.applyRequest(new Request.SetNodeState(4, NodeState.DRAINING)))
