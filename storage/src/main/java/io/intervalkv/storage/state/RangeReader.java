@@ -1,6 +1,7 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.message.ScannedRow;
@@ -40,7 +41,10 @@ final class RangeReader implements AutoCloseable {
     this.limits = limits;
   }
 
-  /** Returns the lowest version above {@code version} of any row in {@code range}, or 0. */
+  /**
+   * Returns the lowest version above {@code version} of any row in {@code range}, or 0. If more
+   * entries than those of a page are newer, it stops, and returns the lowest possible result.
+   */
   static long findNextVersion(
       EngineReader engine, DeletedRangeIndex deletedRanges, KeyRange range, long version) {
     try (EngineCursor cursor =
@@ -51,11 +55,15 @@ final class RangeReader implements AutoCloseable {
 
   private static long findNextVersion(EngineCursor cursor, KeyRange range, long version) {
     long nextVersion = 0;
+    int newerCount = 0;
     for (boolean isValid = cursor.seek(range.startKey(), range.endKey());
         isValid;
         isValid = cursor.next()) {
       byte[] rowKey = cursor.getKey();
       if (RowFormat.getVersion(rowKey) > version) {
+        if (++newerCount > Limits.MAX_PAGE_ROW_COUNT) {
+          return version + 1;
+        }
         VersionChain chain = new VersionChain(rowKey, cursor.getValue());
         do {
           if (nextVersion == 0 || chain.getVersion() < nextVersion) {

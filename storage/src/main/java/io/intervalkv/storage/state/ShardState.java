@@ -144,6 +144,7 @@ public interface ShardState {
 
   /**
    * Finds the lowest version above {@code version} of a row or tombstone in {@code range}, or 0.
+   * After very many writes in the range, the result may be too low.
    */
   void findNextVersion(ScanRange range, long version, LongConsumer callback);
 

@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
@@ -215,6 +216,18 @@ class DeletedRangeTest {
           batch.put(KeySpace.METADATA, range.encodeKey(keys, 6), range.encodeValue());
           batch.put(KeySpace.METADATA, StateStore.FORMAT_VERSION_KEY, new byte[] {0, 0, 0, 4});
         });
+  }
+
+  @Test
+  void boundsTheSearchForTheNextVersionAfterManyInserts() {
+    openReplica(new MemoryEngine());
+    long version = lastVersion++;
+    writeRows(createKeys(ALL_ROWS.partition(), 3 * Limits.MAX_PAGE_ROW_COUNT), new byte[1], 5000);
+    stepCount = 0;
+    Long nextVersion =
+        runtime.awaitResult(callback -> state.findNextVersion(ALL_ROWS, version, callback::accept));
+    assertThat(nextVersion).isBetween(version + 1, version + 2);
+    assertThat(stepCount).isLessThan(2 * Limits.MAX_PAGE_ROW_COUNT);
   }
 
   @Test
