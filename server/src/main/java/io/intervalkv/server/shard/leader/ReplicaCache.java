@@ -107,7 +107,13 @@ final class ReplicaCache implements RowListener {
   }
 
   @Override
-  public void handleRow(Key key, long version, byte[] source, int valueOffset, int valueLength) {
+  public void handleRow(
+      Key key,
+      long previousVersion,
+      long version,
+      byte[] source,
+      int valueOffset,
+      int valueLength) {
     pendingRows.remove(key);
     byte[] value =
         valueLength != StoredRow.ABSENT
@@ -115,9 +121,11 @@ final class ReplicaCache implements RowListener {
                     <= Math.max(settings.maxCachedValueBytes(), TaggedValues.COUNTER_BYTES)
             ? Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength)
             : null;
-    context
-        .getRowCache()
-        .storeSuccessor(ownerId, findRow(key), new StoredRow(version, valueLength, value));
+    CachedRow row = findRow(key);
+    // Lets a successor order a reader below this write. Taking a tombstone for a value only aborts.
+    row.loadFromStore(
+        new StoredRow(previousVersion, previousVersion == 0 ? StoredRow.ABSENT : 0, null));
+    context.getRowCache().storeSuccessor(ownerId, row, new StoredRow(version, valueLength, value));
   }
 
   /** Has no effect unless the replica is a standby that follows. */

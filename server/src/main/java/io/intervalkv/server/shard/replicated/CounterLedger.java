@@ -83,7 +83,7 @@ final class CounterLedger {
         byte[] row = TaggedValues.encodeCounter(value);
         store.putRow(settle.key(), delta.version(), row, previousVersion);
         if (listener != null) {
-          listener.handleRow(settle.key(), delta.version(), row);
+          listener.handleRow(settle.key(), previousVersion, delta.version(), row);
         }
         previousVersion = delta.version();
       }

@@ -131,6 +131,7 @@ sealed interface StoredVote extends Encodable {
         if (listener != null) {
           listener.handleRow(
               Key.decode(createReader(keyOffset)),
+              previousVersion,
               version,
               entry,
               reader.getPosition(),
@@ -184,7 +185,7 @@ sealed interface StoredVote extends Encodable {
       for (PendingWrite write : accept.writes()) {
         store.putRow(write.key(), version, write.value(), write.previousVersion());
         if (listener != null) {
-          listener.handleRow(write.key(), version, write.value());
+          listener.handleRow(write.key(), write.previousVersion(), version, write.value());
         }
       }
       return accept.adds();

@@ -54,11 +54,11 @@ class ReplicaCacheTest {
 
     cache.prefetchRows(List.of(KEY));
     if (isOverwritten) {
-      cache.handleRow(KEY, 2, new byte[8]);
+      cache.handleRow(KEY, 1, 2, new byte[8]);
     }
     // These rows evict the new one before the lookup ends.
     for (int index = 0; index < 200; index++) {
-      cache.handleRow(Key.of("other" + index), 2, new byte[8]);
+      cache.handleRow(Key.of("other" + index), 1, 2, new byte[8]);
     }
     callbacks.getFirst().accept(List.of(StoredRow.createRow(1, new byte[8])));
 
