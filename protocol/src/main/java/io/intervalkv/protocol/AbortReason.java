@@ -16,7 +16,7 @@ public enum AbortReason {
   TRANSACTION_TOO_OLD,
   /** A shard had too much pending work. */
   OVERLOADED,
-  /** A shard was unavailable before the commit request was sent to any shard. */
+  /** A shard was unavailable, and the client or another shard refused to wait for it. */
   SHARD_UNAVAILABLE,
   /** The session version is far ahead of a shard's clock. */
   FUTURE_VERSION,

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.damage.DamageMonitor;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.loop.IntentBudget;
+import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metadata.MetadataStateMachine;
@@ -65,6 +66,7 @@ final class LoopRuntime
 
   private final RowCache rowCache;
   private final IntentBudget intentBudget;
+  private final ParticipantMonitor participantMonitor;
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
   private ClusterMap map;
@@ -105,6 +107,9 @@ final class LoopRuntime
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
+    // A leader has two copies of each vote, and the loop follows about twice as many shards.
+    this.participantMonitor =
+        new ParticipantMonitor(loop, router, tuning.requestLimits().maxUnansweredBytes() / 4);
     this.snapshotScheduler =
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
@@ -296,6 +301,11 @@ final class LoopRuntime
   @Override
   public RowCache getRowCache() {
     return rowCache;
+  }
+
+  @Override
+  public ParticipantMonitor getParticipantMonitor() {
+    return participantMonitor;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.intervalkv.server.shard;
 
 import io.intervalkv.server.loop.IntentBudget;
+import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.statemachine.LoopContext;
@@ -10,6 +11,8 @@ public interface ShardContext extends LoopContext {
   public RowCache getRowCache();
 
   public IntentBudget getIntentBudget();
+
+  public ParticipantMonitor getParticipantMonitor();
 
   public ProposalScheduler getProposalScheduler();
 }

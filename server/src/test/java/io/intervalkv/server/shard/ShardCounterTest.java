@@ -66,6 +66,17 @@ class ShardCounterTest {
   }
 
   @Test
+  void queuesLaterAddsBehindOneThatWaitsForItsBound() {
+    AttemptId first = voteAdd(-60);
+    Call largeAdd = prepareAdd(shard.createHomeId(), -60);
+    Call laterAdd = prepareAdd(shard.createHomeId(), -1);
+    assertThat(laterAdd.reply).isNull();
+    shard.sendDecision(first, Aborted.UNSPECIFIED);
+    assertThat(largeAdd.getState()).isInstanceOf(Vote.class);
+    assertThat(laterAdd.getState()).isInstanceOf(Vote.class);
+  }
+
+  @Test
   void protectsBoundOfUndecidedAdd() {
     voteAdd(-100);
     Call unboundedAdd =

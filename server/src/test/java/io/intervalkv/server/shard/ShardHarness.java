@@ -29,6 +29,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.server.loop.IntentBudget;
+import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.loop.RowCache;
@@ -143,8 +144,10 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** A replacement takes effect with the next leader. */
   IntentBudget intentBudget = new IntentBudget(Long.MAX_VALUE);
 
-  long roundTripNanos;
+  /** A replacement takes effect with the next leader. */
+  ParticipantMonitor participantMonitor = new ParticipantMonitor(loop, this, Long.MAX_VALUE);
 
+  long roundTripNanos;
   final List<String> slowLines = new ArrayList<>();
   final LoopDiagnostics diagnostics =
       new LoopDiagnostics(
@@ -508,6 +511,11 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   @Override
   public RowCache getRowCache() {
     return rowCache;
+  }
+
+  @Override
+  public ParticipantMonitor getParticipantMonitor() {
+    return participantMonitor;
   }
 
   @Override

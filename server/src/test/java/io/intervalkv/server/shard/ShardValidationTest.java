@@ -133,14 +133,27 @@ class ShardValidationTest {
   }
 
   @Test
-  void keepsGcVersionBelowUndecidedVote() {
+  void commitsVoteThatIsOlderThanTheVersionRetention() {
     long version = shard.commitWrite(key, VALUE);
     AttemptId id = shard.createHomeId();
     long lower =
         shard.sendPrepare(id, createWrite(key, TaggedValues.encodeCounter(2))).getVote().lower();
     shard.advanceMillis(45_000);
     shard.sendDecision(id, new Committed(lower));
-    assertThat(shard.readAtVersion(key, version).getResult().value()).isEqualTo(VALUE);
+    assertThat(shard.readAtVersion(key, version).getErrorCode())
+        .isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
+    assertThat(shard.readLatest(key).getResult().value()).isEqualTo(TaggedValues.encodeCounter(2));
+  }
+
+  @Test
+  void keepsRowBelowAbortedVoteThatIsOlderThanTheVersionRetention() {
+    shard.commitWrite(key, VALUE);
+    AttemptId id = shard.createHomeId();
+    shard.sendPrepare(id, createWrite(key, TaggedValues.encodeCounter(2)));
+    shard.advanceMillis(45_000);
+    shard.changeLeader();
+    shard.sendDecision(id, Aborted.UNSPECIFIED);
+    assertThat(shard.readLatest(key).getResult().value()).isEqualTo(VALUE);
   }
 
   @Test

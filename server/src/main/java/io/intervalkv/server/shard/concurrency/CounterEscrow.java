@@ -38,9 +38,12 @@ public final class CounterEscrow {
     return undecidedAdds.remove(adder) != null;
   }
 
-  void addCommitted(long version, long delta) {
+  /** Returns whether this is the first unsettled add at {@code version}. */
+  boolean addCommitted(long version, long delta) {
+    int previousSize = unsettledDeltas.size();
     unsettledDeltas.merge(version, delta, Long::sum);
     unsettledSum += delta;
+    return unsettledDeltas.size() > previousSize;
   }
 
   /** Returns the highest committed version, or 0 if the latest row includes all committed adds. */

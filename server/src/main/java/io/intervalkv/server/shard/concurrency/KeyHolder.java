@@ -43,6 +43,9 @@ public abstract class KeyHolder {
   /** Returns the vote, which must be undecided. */
   public abstract Vote getVote();
 
+  /** Returns the ids of the shards that this voted attempt waits for, with its own. */
+  public abstract int[] getParticipants();
+
   /** Returns the lowest version at which this voted attempt can commit. */
   public final long getLower() {
     return getVote().lower();

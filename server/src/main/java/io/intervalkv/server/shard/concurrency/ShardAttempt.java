@@ -30,6 +30,7 @@ public final class ShardAttempt extends KeyHolder {
   private Status status = Status.VALIDATING;
   private long connectionId;
   private boolean isResolving;
+  private long nextPartialRoundNanos = Long.MIN_VALUE;
   private @Nullable Accept accept;
   private KeyState[] heldStates = NO_STATES;
 
@@ -83,6 +84,11 @@ public final class ShardAttempt extends KeyHolder {
     return getAccept().vote();
   }
 
+  @Override
+  public int[] getParticipants() {
+    return getAccept().participants();
+  }
+
   /** Returns the vote or the decision. It must not be reported before {@link #getBatch} commits. */
   public ParticipantState getState() {
     return decision != null ? decision : getVote();
@@ -124,6 +130,15 @@ public final class ShardAttempt extends KeyHolder {
 
   public void setConnectionId(long newConnectionId) {
     connectionId = newConnectionId;
+  }
+
+  /** Returns from when a round of recovery may start although it must skip a participant. */
+  public long getNextPartialRoundNanos() {
+    return nextPartialRoundNanos;
+  }
+
+  public void setNextPartialRoundNanos(long nanos) {
+    nextPartialRoundNanos = nanos;
   }
 
   public boolean isResolving() {

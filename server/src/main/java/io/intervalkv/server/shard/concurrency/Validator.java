@@ -12,9 +12,9 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.loop.RowCache;
+import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
-import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.storage.state.ShardState;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +30,8 @@ public final class Validator {
   private static final long MAX_MARGIN_MICROS = Limits.MAX_VERSION_LEAD_MICROS - 1000;
 
   private final EventLoop eventLoop;
-  private final LoopContext loopContext;
+  private final ShardContext loopContext;
+  private final int shardId;
   private final ShardState store;
   private final ShardStateMachine stateMachine;
   private final VersionBounds bounds;
@@ -40,7 +41,8 @@ public final class Validator {
   private final Pass pass = new Pass();
 
   public Validator(
-      LoopContext loopContext,
+      ShardContext loopContext,
+      int shardId,
       ShardState store,
       ShardStateMachine stateMachine,
       VersionBounds bounds,
@@ -48,6 +50,7 @@ public final class Validator {
       RangeTable ranges,
       EffectiveRoundTrip roundTrip) {
     this.loopContext = loopContext;
+    this.shardId = shardId;
     this.store = store;
     this.stateMachine = stateMachine;
     this.bounds = bounds;
@@ -55,6 +58,11 @@ public final class Validator {
     this.ranges = ranges;
     this.roundTrip = roundTrip;
     this.eventLoop = loopContext.getEventLoop();
+  }
+
+  /** Returns whether the loop has memory for work that waits for {@code participants}. */
+  public boolean canWaitFor(int[] participants) {
+    return loopContext.getParticipantMonitor().canWaitFor(participants, shardId);
   }
 
   /** Pins the keys of {@code validation}, and starts to track the writes in its ranges. */
@@ -295,10 +303,17 @@ public final class Validator {
     }
 
     private void checkAdd(KeyState state, CounterAdd add) {
+      // Even a committed add stays in memory until the oldest undecided one is decided.
+      CounterEscrow escrow = state.getEscrow();
+      if (escrow != null && !canWaitFor(escrow.getAdders().iterator().next().getParticipants())) {
+        recordRejection(AbortReason.SHARD_UNAVAILABLE, state.getKey());
+        return;
+      }
       switch (state.checkAdd(add)) {
         case ALWAYS -> {}
+        // Queued like a write, so that later adds wait, and the undecided ones drain.
         case SOMETIMES ->
-            waitForKey(state, AccessMode.ADD, state.findConflictingHolder(AccessMode.WRITE));
+            waitForKey(state, AccessMode.WRITE, state.findConflictingHolder(AccessMode.WRITE));
         case NEVER -> recordRejection(AbortReason.COUNTER_CHECK_FAILED, state.getKey());
       }
     }

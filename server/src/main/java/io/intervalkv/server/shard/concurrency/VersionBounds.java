@@ -89,7 +89,7 @@ public final class VersionBounds {
 
   /**
    * Returns the version above which new votes start. It runs ahead of the garbage collection
-   * version, so that a steady stream of votes cannot hold that back.
+   * version, which pins hold back.
    */
   public long getVoteFloorVersion() {
     return voteFloorVersion;

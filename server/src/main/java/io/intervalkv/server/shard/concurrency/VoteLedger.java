@@ -15,12 +15,12 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.RowCache;
+import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
-import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,15 +29,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Logs the transitions of attempts, and keeps the holds on their keys in step with them. */
 public final class VoteLedger {
-  private final LoopContext loopContext;
+  /** The estimated heap of a vote without its keys and values. */
+  private static final long VOTE_BYTES = 512;
+
+  /** The estimated heap of a hold or an unsettled add, without its key. */
+  private static final long KEY_BYTES = 256;
+
+  private final ShardContext loopContext;
   private final CommandLog log;
   private final VersionBounds bounds;
   private final KeyTable keys;
   private final RangeTable ranges;
   private final AttemptTable attempts;
 
+  /** This term's share of the loop's memory for undecided votes and unsettled adds. */
+  private long chargedBytes;
+
+  private boolean isClosed;
+
   public VoteLedger(
-      LoopContext loopContext,
+      ShardContext loopContext,
       CommandLog log,
       VersionBounds bounds,
       KeyTable keys,
@@ -73,7 +84,7 @@ public final class VoteLedger {
       for (PendingAdd add : record.adds()) {
         loopContext.countEvent("restored_unsettled_adds");
         KeyState state = keys.pinState(add.key());
-        state.getOrCreateEscrow().addCommitted(record.version(), add.add().delta());
+        commitAdd(state, record.version(), add);
         counterStates.add(state);
       }
     }
@@ -169,6 +180,48 @@ public final class VoteLedger {
       installEffects(accept, heldStates, version, batch);
     }
     releaseHolds(attempt, accept, heldStates);
+    chargeBytes(-estimateBytes(accept));
+  }
+
+  /** Releases the memory charges of this term. */
+  public void close() {
+    chargeBytes(-chargedBytes);
+    isClosed = true;
+  }
+
+  private void chargeBytes(long bytes) {
+    if (!isClosed) {
+      chargedBytes += bytes;
+      loopContext.getParticipantMonitor().addUndecidedBytes(bytes);
+    }
+  }
+
+  private static long estimateBytes(Key key) {
+    return KEY_BYTES + key.getSizeBytes();
+  }
+
+  private static long estimateBytes(Accept accept) {
+    long bytes = VOTE_BYTES;
+    for (PendingWrite write : accept.writes()) {
+      byte[] value = write.value();
+      bytes += estimateBytes(write.key()) + (value == null ? 0 : value.length);
+    }
+    for (PendingAdd add : accept.adds()) {
+      bytes += estimateBytes(add.key());
+    }
+    for (Key key : accept.heldReads()) {
+      bytes += estimateBytes(key);
+    }
+    for (ScanRange range : accept.heldRanges()) {
+      bytes += KEY_BYTES + range.getSizeBytes();
+    }
+    return bytes;
+  }
+
+  private void commitAdd(KeyState state, long version, PendingAdd add) {
+    if (state.getOrCreateEscrow().addCommitted(version, add.add().delta())) {
+      chargeBytes(estimateBytes(state.getKey()));
+    }
   }
 
   private void acquireHolds(ShardAttempt attempt, Accept accept, CommandLog.Batch batch) {
@@ -177,6 +230,7 @@ public final class VoteLedger {
     List<Key> reads = accept.heldReads();
     KeyState[] heldStates = new KeyState[writes.size() + adds.size() + reads.size()];
     attempt.setVoted(accept, heldStates, batch);
+    chargeBytes(estimateBytes(accept));
     int heldCount = 0;
     for (int index = 0; index < writes.size(); index++) {
       KeyState state = keys.pinState(writes.get(index).key());
@@ -211,9 +265,7 @@ public final class VoteLedger {
       if (index < writeCount) {
         installRow(state, version, accept.writes().get(index).value(), batch);
       } else if (index < modifiedKeyCount) {
-        state
-            .getOrCreateEscrow()
-            .addCommitted(version, accept.adds().get(index - writeCount).add().delta());
+        commitAdd(state, version, accept.adds().get(index - writeCount));
       } else {
         state.raiseReadVersion(version);
       }
@@ -261,6 +313,7 @@ public final class VoteLedger {
               new ShardCommand.Settle(state.getKey(), state.getVersion(), value, minLower - 1));
       for (; delta != null; delta = escrow.pollDeltaBelow(minLower)) {
         value += delta.getValue();
+        chargeBytes(-estimateBytes(state.getKey()));
         installRow(state, delta.getKey(), TaggedValues.encodeCounter(value), batch);
       }
     }

@@ -96,9 +96,9 @@ final class PrepareService {
 
   /** Validates the first request of the new {@code attempt}. */
   void startValidation(ShardAttempt attempt, Request.Prepare request, Responder responder) {
-    if (bounds.isFutureVersion(request.sessionVersion())) {
-      decisions.logRejection(
-          attempt, new Aborted(AbortReason.FUTURE_VERSION, null), /* isFromResolver= */ false);
+    AbortReason reason = findEarlyRejection(request);
+    if (reason != null) {
+      decisions.logRejection(attempt, new Aborted(reason, null), /* isFromResolver= */ false);
       sendState(attempt, responder);
       return;
     }
@@ -107,6 +107,13 @@ final class PrepareService {
     if (attempt.isValidating()) {
       waitingOperations.put(attempt.getId(), operation);
     }
+  }
+
+  private @Nullable AbortReason findEarlyRejection(Request.Prepare request) {
+    if (bounds.isFutureVersion(request.sessionVersion())) {
+      return AbortReason.FUTURE_VERSION;
+    }
+    return validator.canWaitFor(request.participants()) ? null : AbortReason.SHARD_UNAVAILABLE;
   }
 
   /** Answers a repeated request of the validating {@code attempt} together with its first. */

@@ -2,12 +2,13 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.statemachine.LeaderState;
-import io.intervalkv.server.statemachine.LoopContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,20 +31,17 @@ final class RecoveryService {
   /** The time that a client needs per byte to reach all participants, at 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
-  /** Bounds the requests that resolvers send while a participant is unavailable. */
-  private static final int MAX_RESOLUTION_COUNT = 1024;
-
-  private final LoopContext loopContext;
+  private final ShardContext loopContext;
   private final LeaderTerm term;
   private final ShardSettings settings;
   private final int shardId;
   private final AttemptTable attempts;
   private final DecisionRecorder decisions;
-  private int resolutionCount;
+
   private boolean isSweepScheduled;
 
   RecoveryService(
-      LoopContext loopContext,
+      ShardContext loopContext,
       LeaderTerm term,
       ShardSettings settings,
       int shardId,
@@ -120,25 +118,39 @@ final class RecoveryService {
     }
   }
 
-  /** Starts to resolve a voted attempt, unless that is in progress or has to wait for capacity. */
+  /**
+   * Starts to resolve a voted attempt, unless that is in progress. While a participant has no
+   * request slot, rounds are rare, and ask only the others: one of them may know the decision.
+   */
   void startResolution(ShardAttempt attempt) {
-    if (attempt.isResolving() || resolutionCount >= MAX_RESOLUTION_COUNT) {
+    long nowNanos = term.getMonotonicNanos();
+    if (attempt.isResolving()
+        || (nowNanos < attempt.getNextPartialRoundNanos() && !hasRequestSlots(attempt))) {
       return;
     }
+    attempt.setNextPartialRoundNanos(nowNanos + ParticipantMonitor.REQUEST_TIMEOUT_NANOS);
     attempt.setResolving(true);
-    resolutionCount++;
+
     loopContext.countEvent("resolutions");
     new Resolution(
             loopContext.getRequester(),
+            loopContext.getParticipantMonitor(),
             term,
             shardId,
             decisions,
             attempt,
-            () -> {
-              attempt.setResolving(false);
-              resolutionCount--;
-            })
+            () -> attempt.setResolving(false))
         .startRound();
+  }
+
+  private boolean hasRequestSlots(ShardAttempt attempt) {
+    for (int participantId : attempt.getParticipants()) {
+      if (participantId != shardId
+          && !loopContext.getParticipantMonitor().hasRequestSlot(participantId)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void scheduleSweep() {

@@ -5,10 +5,10 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.transport.routing.ShardRequester;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the decision function, and distributes the result. It never aborts on a timeout.
  */
 final class Resolution {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final ShardRequester requester;
+  private final ParticipantMonitor monitor;
   private final LeaderTerm term;
   private final int shardId;
   private final DecisionRecorder decisions;
@@ -30,16 +29,19 @@ final class Resolution {
   private boolean hasDecision;
 
   /**
-   * @param endCallback runs once each participant has answered or timed out
+   * @param endCallback runs once each participant has answered or timed out, or was skipped for
+   *     lack of a request slot
    */
   Resolution(
       ShardRequester requester,
+      ParticipantMonitor monitor,
       LeaderTerm term,
       int shardId,
       DecisionRecorder decisions,
       ShardAttempt attempt,
       Runnable endCallback) {
     this.requester = requester;
+    this.monitor = monitor;
     this.term = term;
     this.shardId = shardId;
     this.decisions = decisions;
@@ -56,30 +58,22 @@ final class Resolution {
   }
 
   private void collectStates() {
-    long deadlineNanos = term.getMonotonicNanos() + TIMEOUT_NANOS;
     int[] participants = accept.participants();
     for (int index = 0; index < participants.length; index++) {
       int participantIndex = index;
       if (participants[index] == shardId) {
         finishParticipant(index, accept.vote());
-        continue;
+      } else if (monitor.hasRequestSlot(participants[index])) {
+        monitor.sendRequest(
+            participants[index],
+            new Request.Resolve(accept.id()),
+            reply ->
+                finishParticipant(
+                    participantIndex,
+                    reply instanceof Reply.StateReply answer ? answer.state() : null));
+      } else {
+        finishParticipant(index, null);
       }
-      ShardRequester.ReplyHandler handler =
-          new ShardRequester.ReplyHandler() {
-            @Override
-            public void handleReply(Reply reply) {
-              finishParticipant(
-                  participantIndex,
-                  reply instanceof Reply.StateReply answer ? answer.state() : null);
-            }
-
-            @Override
-            public void handleTimeout(String lastError) {
-              finishParticipant(participantIndex, null);
-            }
-          };
-      requester.sendRequest(
-          participants[index], new Request.Resolve(accept.id()), deadlineNanos, handler);
     }
   }
 

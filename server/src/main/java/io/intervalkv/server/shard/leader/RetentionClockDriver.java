@@ -1,7 +1,9 @@
 package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
 import io.intervalkv.server.shard.replicated.RetentionClock.ExpiryLimits;
 import io.intervalkv.server.shard.replicated.ShardCommand;
@@ -17,6 +19,7 @@ final class RetentionClockDriver {
   private final LeaderTerm term;
   private final ShardSettings settings;
   private final ShardStateMachine stateMachine;
+  private final AttemptTable attempts;
   private final CommandLog log;
 
   /** This term began after every earlier measurement was logged, so no interval counts twice. */
@@ -31,7 +34,9 @@ final class RetentionClockDriver {
       LeaderTerm term,
       ShardSettings settings,
       ShardStateMachine stateMachine,
+      AttemptTable attempts,
       CommandLog log) {
+    this.attempts = attempts;
     this.loopContext = loopContext;
     this.term = term;
     this.settings = settings;
@@ -59,9 +64,13 @@ final class RetentionClockDriver {
   ExpiryLimits logElapsedTime() {
     log.appendCommand(new ShardCommand.SetElapsedTime(getElapsedMicros()));
     LoggedBounds bounds = stateMachine.getBounds();
+    // The retention of a row starts with its decision, which may be far above its version.
+    long decidedVersion = bounds.gcVersion();
+    for (ShardAttempt attempt : attempts.listVotedAttempts()) {
+      decidedVersion = Math.min(decidedVersion, attempt.getLower() - 1);
+    }
     ExpiryLimits limits =
-        proposedLimits.advanceTo(
-            elapsedMicros, bounds.gcVersion(), bounds.watermarkMicros(), settings);
+        proposedLimits.advanceTo(elapsedMicros, decidedVersion, bounds.watermarkMicros(), settings);
     if (!limits.equals(proposedLimits)) {
       proposedLimits = limits;
       log.appendCommand(new ShardCommand.SetExpiryLimits(limits));

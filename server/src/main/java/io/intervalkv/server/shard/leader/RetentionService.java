@@ -5,8 +5,6 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.WatermarkTree;
 import io.intervalkv.server.shard.ShardSettings;
-import io.intervalkv.server.shard.concurrency.AttemptTable;
-import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.EarlyCollection;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
@@ -32,7 +30,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private final int shardId;
   private final ShardStateMachine stateMachine;
   private final VersionBounds bounds;
-  private final AttemptTable attempts;
   private final PinTable pins;
   private final RetentionClockDriver retentionClock;
   private final long intervalNanos;
@@ -53,7 +50,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
       int shardId,
       ShardStateMachine stateMachine,
       VersionBounds bounds,
-      AttemptTable attempts,
       PinTable pins,
       RetentionClockDriver retentionClock) {
     this.loopContext = loopContext;
@@ -62,7 +58,6 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     this.shardId = shardId;
     this.stateMachine = stateMachine;
     this.bounds = bounds;
-    this.attempts = attempts;
     this.pins = pins;
     this.retentionClock = retentionClock;
     this.tree = new WatermarkTree(loopContext.getClusterMap(), shardId);
@@ -73,9 +68,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   void logBounds() {
     long nowMicros = loopContext.getPastClusterMicros();
     long gcVersion = advanceVoteFloor(nowMicros);
-    for (ShardAttempt attempt : attempts.listVotedAttempts()) {
-      gcVersion = Math.min(gcVersion, attempt.getLower() - 1);
-    }
+
     RetentionClock.ExpiryLimits limits = retentionClock.logElapsedTime();
     long outcomeHorizonMicros =
         limits.outcomeMicros().computeHorizon(nowMicros, settings.outcomeRetention());

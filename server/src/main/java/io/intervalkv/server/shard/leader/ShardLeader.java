@@ -84,11 +84,11 @@ final class ShardLeader implements LeaderService {
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
     EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
     Validator validator =
-        new Validator(context, store, stateMachine, bounds, keys, ranges, roundTrip);
+        new Validator(context, shardId, store, stateMachine, bounds, keys, ranges, roundTrip);
     ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
 
     term = new LeaderTerm(eventLoop);
-    retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, log);
+    retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, attempts, log);
     pins = new PinTable(context, shardId, log, bounds, attempts, retentionClock, stateMachine);
     restoreLock = new RestoreLock(log, bounds, stateMachine);
     contention = new ContentionTracker(eventLoop);
@@ -118,7 +118,7 @@ final class ShardLeader implements LeaderService {
     checker = new RequestChecker(context, shard, log, bounds, pins);
     retention =
         new RetentionService(
-            context, term, settings, shardId, stateMachine, bounds, attempts, pins, retentionClock);
+            context, term, settings, shardId, stateMachine, bounds, pins, retentionClock);
     idempotencyExpiry =
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
@@ -290,6 +290,7 @@ final class ShardLeader implements LeaderService {
   public void stop() {
     term.endTerm();
     log.stopProposing();
+    ledger.close();
     intents.releaseBudget();
     stopCallback.run();
   }

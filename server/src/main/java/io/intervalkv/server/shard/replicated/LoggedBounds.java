@@ -9,7 +9,8 @@ import io.intervalkv.protocol.codec.Encodable;
  * cluster times, and all except {@code loggedMicros} are compared with the creation times of ids.
  *
  * @param loggedMicros when the bounds were chosen
- * @param gcVersion the lowest readable version; below the {@code lower} of every undecided vote
+ * @param gcVersion the lowest readable version. An undecided vote may still commit at or below it,
+ *     because every read of its keys waits for it
  * @param prepareHorizonMicros an older id without a record is rejected
  * @param watermarkMicros older ids are resolved on all shards, and participants may forget them
  * @param outcomeHorizonMicros the home shard may forget older ids; at most the watermark

@@ -20,7 +20,8 @@ public record RetentionClock(long elapsedMicros, ExpiryLimits limits) implements
    * Each limit is one of the {@link LoggedBounds}, as it was one retention period ago. No
    * transaction has committed below that bound since then.
    *
-   * @param idempotencyVersion follows the garbage collection version
+   * @param idempotencyVersion follows the garbage collection version, but stays below each
+   *     undecided vote
    * @param outcomeMicros follows the watermark
    * @param resolvedOutcomeMicros follows the watermark, for outcomes that a resolver set
    */

@@ -222,10 +222,10 @@ public final class ShardStateMachine {
     }
     undecidedCount--;
     if (version != ShardState.ABORTED) {
-      if (version < vote.lower() || version > vote.upper() || version <= bounds.gcVersion()) {
+      if (version < vote.lower() || version > vote.upper()) {
         throw createViolation(
-            "version=%d of id=%s is outside %s or below %s"
-                .formatted(version, vote.getId(), vote.toAccept().vote(), bounds));
+            "version=%d of id=%s is outside %s"
+                .formatted(version, vote.getId(), vote.toAccept().vote()));
       }
       List<PendingAdd> adds = vote.installWrites(store, version, rowListener, reader);
       if (!adds.isEmpty()) {

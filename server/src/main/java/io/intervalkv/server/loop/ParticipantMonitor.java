@@ -1,0 +1,111 @@
+package io.intervalkv.server.loop;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what the leaders of one event loop spend on participants that do not answer: the pending
+ * requests of resolvers, and the memory of undecided votes and unsettled adds.
+ */
+public final class ParticipantMonitor {
+  public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Each participant has its own limit, so an unavailable one delays no other recovery. */
+  private static final int MAX_PENDING_COUNT = 256;
+
+  /** The time in which a stalled leader is replaced. */
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final class Participant {
+    int pendingCount;
+
+    /** Since when requests have had no reply. A timeout does not end the silence. */
+    @Nullable Long silenceStartNanos;
+
+    long nextProbeNanos = Long.MIN_VALUE;
+  }
+
+  private final EventLoop loop;
+  private final ShardRequester requester;
+  private final long maxUndecidedBytes;
+  private final Map<Integer, Participant> participantsByShardId = new HashMap<>();
+  private long undecidedBytes;
+
+  public ParticipantMonitor(EventLoop loop, ShardRequester requester, long maxUndecidedBytes) {
+    this.loop = loop;
+    this.requester = requester;
+    this.maxUndecidedBytes = maxUndecidedBytes;
+  }
+
+  /** {@code bytes} is negative for a release. */
+  public void addUndecidedBytes(long bytes) {
+    undecidedBytes += bytes;
+  }
+
+  /**
+   * Returns false if the memory is exhausted, and one of {@code shardIds} other than {@code
+   * localShardId} is silent. While it is exhausted, this call probes those shards.
+   */
+  public boolean canWaitFor(int[] shardIds, int localShardId) {
+    if (undecidedBytes <= maxUndecidedBytes) {
+      return true;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    boolean isAnySilent = false;
+    for (int shardId : shardIds) {
+      if (shardId != localShardId) {
+        Participant participant = getParticipant(shardId);
+        if (participant.pendingCount == 0 && nowNanos >= participant.nextProbeNanos) {
+          sendRequest(shardId, new Request.GetFreshVersion(), _ -> {});
+        }
+        Long startNanos = participant.silenceStartNanos;
+        isAnySilent |= startNanos != null && nowNanos - startNanos > SILENCE_NANOS;
+      }
+    }
+    return !isAnySilent;
+  }
+
+  public boolean hasRequestSlot(int shardId) {
+    return getParticipant(shardId).pendingCount < MAX_PENDING_COUNT;
+  }
+
+  /** Passes the reply to {@code handler}, or null after {@link #REQUEST_TIMEOUT_NANOS}. */
+  public void sendRequest(int shardId, Request request, Consumer<@Nullable Reply> handler) {
+    Participant participant = getParticipant(shardId);
+    long nowNanos = loop.getMonotonicNanos();
+    participant.pendingCount++;
+    if (participant.silenceStartNanos == null) {
+      participant.silenceStartNanos = nowNanos;
+    }
+    requester.sendRequest(
+        shardId,
+        request,
+        nowNanos + REQUEST_TIMEOUT_NANOS,
+        new ShardRequester.ReplyHandler() {
+          @Override
+          public void handleReply(Reply reply) {
+            long replyNanos = loop.getMonotonicNanos();
+            participant.silenceStartNanos = --participant.pendingCount == 0 ? null : replyNanos;
+            participant.nextProbeNanos = replyNanos + SILENCE_NANOS;
+            handler.accept(reply);
+          }
+
+          @Override
+          public void handleTimeout(String lastError) {
+            participant.pendingCount--;
+            handler.accept(null);
+          }
+        });
+  }
+
+  private Participant getParticipant(int shardId) {
+    return participantsByShardId.computeIfAbsent(shardId, _ -> new Participant());
+  }
+}

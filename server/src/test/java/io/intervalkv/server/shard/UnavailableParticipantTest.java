@@ -1,0 +1,176 @@
+package io.intervalkv.server.shard;
+
+import static io.intervalkv.server.shard.ShardHarness.OTHER_SHARD_ID;
+import static io.intervalkv.server.shard.ShardHarness.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState.Aborted;
+import io.intervalkv.protocol.ParticipantState.Committed;
+import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.shard.ShardHarness.Call;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The other shard answers no request, unless a test does that. */
+class UnavailableParticipantTest {
+  private static final int BUDGET_BYTES = 100_000;
+  private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
+  private static final byte[] LARGE_VALUE = TaggedValues.encodeByteString(new byte[33_000]);
+
+  private final ShardHarness shard = new ShardHarness();
+
+  @BeforeEach
+  void limitMemory() {
+    shard.participantMonitor = new ParticipantMonitor(shard.loop, shard, BUDGET_BYTES);
+    shard.changeLeader();
+  }
+
+  @Test
+  void refusesOnlyVotesThatWouldWaitBeyondTheBudget() {
+    for (int index = 0; index < 3; index++) {
+      assertThat(prepareLargeValue().getState()).isInstanceOf(Vote.class);
+      shard.advanceMillis(1000);
+    }
+    assertThat(prepareLargeValue().getAbortReason()).isEqualTo(AbortReason.SHARD_UNAVAILABLE);
+    assertThat(commitLocally(createWrite(shard.createKey(), LARGE_VALUE)).getState())
+        .isInstanceOf(Vote.class);
+
+    shard.changeLeader();
+    assertThat(prepareLargeValue().getAbortReason()).isEqualTo(AbortReason.SHARD_UNAVAILABLE);
+    assertThat(shard.getUndecidedCount()).isEqualTo(3);
+
+    shard.advanceMillis(20);
+    rejectAsOtherShard();
+    assertThat(shard.getUndecidedCount()).isZero();
+    assertThat(shard.participantMonitor.canWaitFor(new int[] {OTHER_SHARD_ID}, 1)).isTrue();
+    shard.advanceMillis(1000);
+    assertThat(prepareLargeValue().getState()).isInstanceOf(Vote.class);
+    assertThat(shard.sentRequests).as("probes within the budget").isEmpty();
+  }
+
+  @Test
+  void acceptsVotesBeyondTheBudgetWhileTheParticipantAnswers() {
+    for (int index = 0; index < 8; index++) {
+      assertThat(prepareLargeValue().getState()).isInstanceOf(Vote.class);
+      shard.sentRequests.forEach(sent -> sent.handler().handleReply(new Reply.VersionReply(1)));
+      shard.sentRequests.clear();
+      shard.advanceMillis(60);
+    }
+  }
+
+  @Test
+  void boundsCommittedAddsAboveAnUndecidedOne() {
+    Key key = shard.createKey();
+    Key otherKey = shard.createKey();
+    shard.commitWrite(key, TaggedValues.encodeCounter(0));
+    shard.commitWrite(otherKey, TaggedValues.encodeCounter(0));
+    shard.sendPrepare(shard.createHomeId(), createIncrement(key));
+    shard.advanceMillis(1000);
+    int commitCount = 0;
+    for (int index = 0; index < 1000; index++) {
+      commitCount += commitLocally(createIncrement(key)).getState() instanceof Vote ? 1 : 0;
+      assertThat(commitLocally(createIncrement(otherKey)).getState()).isInstanceOf(Vote.class);
+    }
+    assertThat(commitCount).isBetween(100, BUDGET_BYTES / 256);
+
+    rejectAsOtherShard();
+    assertThat(commitLocally(createIncrement(key)).getState()).isInstanceOf(Vote.class);
+    assertThat(TaggedValues.decodeCounter(shard.readLatest(key).getResult().value()))
+        .isEqualTo(commitCount + 1);
+  }
+
+  @Test
+  void resolvesOtherVotesWhileManyWait() {
+    for (int index = 0; index < 3000; index++) {
+      shard.sendPrepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE));
+    }
+    shard.advanceMillis(1000);
+    Key key = shard.createKey();
+    prepareLocally(shard.createHomeId(), createWrite(key, VALUE));
+    shard.advanceMillis(600);
+
+    assertThat(shard.getUndecidedCount()).isEqualTo(3000);
+    assertThat(shard.sentRequests).hasSizeLessThanOrEqualTo(257);
+    for (int round = 0; round < 20; round++) {
+      rejectAsOtherShard();
+      shard.advanceMillis(20);
+    }
+    assertThat(shard.getUndecidedCount()).isZero();
+  }
+
+  @Test
+  void collectsGarbageAboveAnUndecidedVoteAndCommitsItLater() {
+    Key heldKey = shard.createKey();
+    shard.commitWrite(heldKey, VALUE);
+    AttemptId id = shard.createHomeId();
+    long lower = shard.sendPrepare(id, createWrite(heldKey, LARGE_VALUE)).getVote().lower();
+    Key key = shard.createKey();
+    long version = shard.commitWrite(key, VALUE);
+    shard.advanceMillis(50_000);
+    assertThat(shard.readAtVersion(key, version).getErrorCode())
+        .isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
+
+    Call read = shard.readAtVersion(heldKey, shard.getClusterMicros() - 30_000_000);
+    assertThat(read.reply).isNull();
+    shard.sendDecision(id, new Committed(lower));
+    assertThat(read.getResult().value()).isEqualTo(LARGE_VALUE);
+    shard.advanceMillis(5000);
+    shard.changeLeader();
+    assertThat(shard.readLatest(heldKey).getResult().value()).isEqualTo(LARGE_VALUE);
+  }
+
+  private Call prepareLargeValue() {
+    return shard.sendPrepare(shard.createHomeId(), createWrite(shard.createKey(), LARGE_VALUE));
+  }
+
+  private static KeyAccess createIncrement(Key key) {
+    return new KeyAccess(key, new CounterAdd(1, 0, Long.MAX_VALUE));
+  }
+
+  private Call prepareLocally(AttemptId id, KeyAccess access) {
+    return shard.sendRequest(
+        new Request.Prepare(
+            id,
+            DecisionFunction.VERSION,
+            new int[] {1},
+            0,
+            id.creationMicros(),
+            1,
+            0,
+            List.of(access),
+            List.of(),
+            IntentClaim.NO_OWNER));
+  }
+
+  private Call commitLocally(KeyAccess access) {
+    AttemptId id = shard.createHomeId();
+    Call prepare = prepareLocally(id, access);
+    if (prepare.getState() instanceof Vote vote) {
+      shard.sendDecision(id, new Committed(vote.lower()));
+    }
+    return prepare;
+  }
+
+  private void rejectAsOtherShard() {
+    for (ShardHarness.SentRequest sent : List.copyOf(shard.sentRequests)) {
+      if (sent.handler() != null) {
+        sent.handler().handleReply(new Reply.StateReply(Aborted.UNSPECIFIED));
+      }
+    }
+    shard.runPendingTasks();
+    shard.sentRequests.clear();
+  }
+}
