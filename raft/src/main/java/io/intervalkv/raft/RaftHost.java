@@ -87,7 +87,7 @@ public interface RaftHost {
   default void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
-   * Starts to stream the state machine to {@code memberId}, replacing any earlier transfer to it.
+   * Starts to stream the state machine to {@code memberId}, or continues a transfer of an earlier term.
    * The host must answer, during this call or later, with {@link
    * RaftReplica#finishSnapshotTransfer} or {@link RaftReplica#failSnapshotTransfer}, unless the
    * replica stops leading first.

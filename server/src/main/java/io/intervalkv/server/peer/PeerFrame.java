@@ -146,6 +146,16 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** Asks a voter to retain the entries after {@code index}, for the receiver of a snapshot. */
+  record RetentionRequest(int shardId, long index) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(9);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(index);
+    }
+  }
+
   /**
    * Announces a transfer of leadership to its target, in each tick until the transfer starts.
    *
@@ -285,6 +295,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarInt(),
                   new LogPosition(reader.readVarLong(), reader.readVarLong()),
                   LeaderState.decode(reader));
+          case 9 -> new RetentionRequest(reader.readVarInt(), reader.readVarLong());
           case 16 -> new DiskPosition(DurablePosition.decode(reader));
           case 17 -> new DiskQuery(reader.readLong());
           case 18 ->

@@ -78,6 +78,14 @@ final class OutgoingSnapshot {
     return isEnded;
   }
 
+  boolean isAccepted() {
+    return nextChunkNumber > 0;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
   /** Returns the index that the snapshot is taken at. Valid once the transfer has started. */
   long getStartIndex() {
     return startIndex;

@@ -68,6 +68,7 @@ public final class ReplicaDriver implements RequestTarget {
   private final ElectionPolicy elections;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
+  private final LogRetention logRetention;
   private final ReplicaMover mover;
   private final TransferSource transferSource;
   private final TransferTarget transferTarget;
@@ -124,6 +125,7 @@ public final class ReplicaDriver implements RequestTarget {
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
         new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
+    logRetention = new LogRetention(shardId, settings.snapshot(), raft, peers);
     leadership =
         new LeadershipPolicy(environment, raft, peers, transferSource, settings.failureDetection());
     mover = new ReplicaMover(environment, raft, peers, transferSource);
@@ -170,6 +172,7 @@ public final class ReplicaDriver implements RequestTarget {
     gate.expireHeldRequests(nowNanos);
     snapshotReceiver.expireTransfer(nowNanos);
     snapshotSender.expireCatchUps(nowNanos);
+    logRetention.tick(snapshotSender.findRetainedIndex(), nowNanos);
     if (!isSteady()) {
       tickTimer.recordActivity();
     }
@@ -208,7 +211,7 @@ public final class ReplicaDriver implements RequestTarget {
 
   /** Returns an index after which a follower needs all entries, or {@link Long#MAX_VALUE}. */
   public long findRetainedIndex() {
-    return snapshotSender.findRetainedIndex();
+    return Math.min(snapshotSender.findRetainedIndex(), logRetention.findRequestedIndex());
   }
 
   public void handleFrame(Peer sender, PeerFrame.ShardFrame frame) {
@@ -226,6 +229,8 @@ public final class ReplicaDriver implements RequestTarget {
       }
       case PeerFrame.SnapshotData data -> snapshotReceiver.handleData(sender, data);
       case PeerFrame.SnapshotAck ack -> snapshotSender.handleAck(sender, ack);
+      case PeerFrame.RetentionRequest request ->
+          logRetention.handleRequest(sender, request, loop.getMonotonicNanos());
       case PeerFrame.TransferNotice notice ->
           transferTarget.handleNotice(sender, notice, stateMachine, loop.getMonotonicNanos());
       case PeerFrame.TransferAck ack -> transferSource.handleAck(sender, ack);
@@ -421,7 +426,7 @@ public final class ReplicaDriver implements RequestTarget {
         environment.countEvent(CounterNames.ELECTIONS_WON);
         LOGGER.info("Shard {} is led by this node in term {}", shard.shardId(), term);
       } else {
-        snapshotSender.cancelTransfers();
+        snapshotSender.cancelOffers();
       }
       gate.handleRoleChange();
     }

@@ -34,15 +34,19 @@ final class SnapshotReceiver {
   private static final class Transfer {
     final Peer sender;
     final SnapshotOffer offer;
+    final long startNanos;
     final Map<Integer, SnapshotChunk> earlyChunks = new HashMap<>();
     Phase phase = Phase.RECEIVING;
     int nextChunkNumber;
     int writtenChunkCount;
     long lastFrameNanos;
+    long lastChunkNanos;
 
-    Transfer(Peer sender, SnapshotOffer offer) {
+    Transfer(Peer sender, SnapshotOffer offer, long startNanos) {
       this.sender = sender;
       this.offer = offer;
+      this.startNanos = startNanos;
+      this.lastChunkNanos = startNanos;
     }
 
     /** Returns a negative number if this transfer is the older one. */
@@ -79,7 +83,7 @@ final class SnapshotReceiver {
   void handleOffer(Peer sender, SnapshotOffer offer) {
     Transfer current = transfer;
     int order = current == null ? -1 : current.compareTo(offer.term(), offer.transferId());
-    if (order > 0 || state.isAwaitingRewrite() || offer.term() < raft.getTerm()) {
+    if (order > 0 || state.isAwaitingRewrite() || (order < 0 && offer.term() < raft.getTerm())) {
       sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
       return;
     }
@@ -90,7 +94,7 @@ final class SnapshotReceiver {
         return;
       }
       state.beginInstall();
-      current = new Transfer(sender, offer);
+      current = new Transfer(sender, offer, loop.getMonotonicNanos());
       transfer = current;
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
@@ -117,11 +121,19 @@ final class SnapshotReceiver {
     }
   }
 
-  /** Gives up on a silent sender, so that the replica demands a snapshot from the next leader. */
+  /**
+   * Gives up on a silent sender, so that the replica demands a snapshot from the next leader. It
+   * waits for the next chunk of a former leader no longer than the received ones have taken.
+   */
   void expireTransfer(long nowNanos) {
-    if (transfer != null
-        && (nowNanos - transfer.lastFrameNanos > settings.silenceTimeout().toNanos()
-            || transfer.offer.term() < raft.getTerm())) {
+    if (transfer == null) {
+      return;
+    }
+    long timeoutNanos = settings.silenceTimeout().toNanos();
+    long chunkTimeoutNanos = Math.min(timeoutNanos, transfer.lastChunkNanos - transfer.startNanos);
+    if (nowNanos - transfer.lastFrameNanos > timeoutNanos
+        || (transfer.offer.term() < raft.getTerm()
+            && nowNanos - transfer.lastChunkNanos > chunkTimeoutNanos)) {
       abortTransfer();
     }
   }
@@ -149,6 +161,7 @@ final class SnapshotReceiver {
           sendStatus(current);
         });
     current.nextChunkNumber++;
+    current.lastChunkNanos = loop.getMonotonicNanos();
     if (chunk.isLast()) {
       current.phase = Phase.FINISHING;
       state.finishInstall(

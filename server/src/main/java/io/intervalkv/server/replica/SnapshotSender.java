@@ -24,8 +24,8 @@ final class SnapshotSender {
   private final Map<Integer, CatchUp> catchUpsByMemberId = new TreeMap<>();
   private long lastTransferId;
 
-  /** A follower has installed the snapshot at {@code index}, and receives the later entries. */
-  private record CatchUp(long index, long deadlineNanos) {}
+  /** A follower has installed a snapshot, and receives the entries after {@code index}. */
+  private record CatchUp(long index, long lagEntryCount, long deadlineNanos) {}
 
   SnapshotSender(
       ReplicaEnvironment environment,
@@ -42,9 +42,13 @@ final class SnapshotSender {
 
   void startTransfer(Peer receiver) {
     int memberId = receiver.getEndpoint();
-    OutgoingSnapshot replacedTransfer = transfersByMemberId.remove(memberId);
-    if (replacedTransfer != null) {
-      replacedTransfer.cancel();
+    OutgoingSnapshot earlierTransfer = transfersByMemberId.get(memberId);
+    if (earlierTransfer != null) {
+      if (!earlierTransfer.isEnded() && earlierTransfer.getTerm() < raft.getTerm()) {
+        // Its listener reports the end to this term's leader.
+        return;
+      }
+      earlierTransfer.cancel();
     }
     if (raft.getAppliedIndex() == 0 || !receiver.isResponsive()) {
       raft.failSnapshotTransfer(memberId);
@@ -59,7 +63,8 @@ final class SnapshotSender {
                 environment.getEventLoop().getMonotonicNanos()
                     + durationNanos
                     + settings.progressTimeout().toNanos();
-            catchUpsByMemberId.put(memberId, new CatchUp(position.index(), deadlineNanos));
+            long lagEntryCount = raft.getCommitIndex() - position.index();
+            catchUpsByMemberId.put(memberId, new CatchUp(position.index(), lagEntryCount, deadlineNanos));
             environment.countEvent("snapshots_sent");
             raft.finishSnapshotTransfer(memberId, position);
           }
@@ -109,15 +114,32 @@ final class SnapshotSender {
     return index;
   }
 
-  /** Stops retaining entries for followers that have caught up or have run out of time. */
+  /** Stops retaining entries for followers that have caught up, or whose lag has not decreased. */
   void expireCatchUps(long nowNanos) {
     if (catchUpsByMemberId.isEmpty()) {
       return;
     }
-    catchUpsByMemberId.values().removeIf(catchUp -> nowNanos >= catchUp.deadlineNanos);
     for (FollowerStatus follower : raft.getFollowerStatuses()) {
-      if (follower.matchIndex() >= raft.getCommitIndex()) {
+      CatchUp catchUp = catchUpsByMemberId.get(follower.memberId());
+      long lagEntryCount = raft.getCommitIndex() - follower.matchIndex();
+      if (lagEntryCount <= 0) {
         catchUpsByMemberId.remove(follower.memberId());
+      } else if (catchUp != null
+          && nowNanos >= catchUp.deadlineNanos
+          && lagEntryCount < catchUp.lagEntryCount) {
+        long deadlineNanos = nowNanos + settings.progressTimeout().toNanos();
+        catchUpsByMemberId.put(
+            follower.memberId(), new CatchUp(follower.matchIndex(), lagEntryCount, deadlineNanos));
+      }
+    }
+    catchUpsByMemberId.values().removeIf(catchUp -> nowNanos >= catchUp.deadlineNanos);
+  }
+
+  /** A snapshot holds only committed entries, so an accepted one outlasts its sender's term. */
+  void cancelOffers() {
+    for (OutgoingSnapshot transfer : transfersByMemberId.values()) {
+      if (!transfer.isAccepted()) {
+        transfer.cancel();
       }
     }
   }
