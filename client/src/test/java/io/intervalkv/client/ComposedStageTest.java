@@ -91,21 +91,50 @@ class ComposedStageTest extends ScriptedSessionFixture {
   /** The caller would take the commit of the first transaction for that of the booking. */
   @Test
   void namesNoEarlierCommitAfterTheRollbackOfTheLastTransaction() {
-    var stage =
-        database
-            .runTransactionAsync(
-                transaction -> {
-                  transaction.put(KEY_1, VALUE);
-                  return CompletableFuture.completedFuture(true);
-                })
-            .thenCompose(value -> startBooking());
+    var stage = startHold().thenCompose(value -> startBooking());
     answerState(Prepare.class, 1, createVote(5));
     loop.advanceMillis(2);
 
-    assertThat(awaitTimeout(stage))
-        .isInstanceOfSatisfying(
-            OutcomeUnknownException.class,
-            unknown -> assertThat(unknown.getTransactionId().isPlaceholder()).isTrue());
+    assertPlaceholderAfterTimeout(stage);
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackATransactionThatTheFunctionStartedButDidNotReturn() {
+    var stage =
+        startLookup(true)
+            .thenCompose(
+                value -> {
+                  var booking = startBooking();
+                  return startBooking().thenCompose(result -> booking);
+                });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesNoCommitBesideATransactionThatTheTimeoutRollsBack(boolean isCommitFinished) {
+    var stage = startBooking().thenCombine(startHold(), (first, second) -> first);
+    if (isCommitFinished) {
+      answerState(Prepare.class, 1, createVote(5));
+    }
+    loop.advanceMillis(2);
+
+    assertPlaceholderAfterTimeout(stage);
+  }
+
+  @Test
+  void namesNoEarlierCommitWhileTheStageWaitsForOtherCode() {
+    var stage = startHold().thenCompose(value -> serviceReply).thenCompose(value -> startBooking());
+    answerState(Prepare.class, 1, createVote(5));
+    loop.advanceMillis(2);
+
+    assertPlaceholderAfterTimeout(stage);
     assertNoPrepareFollows();
   }
 
@@ -152,6 +181,21 @@ class ComposedStageTest extends ScriptedSessionFixture {
           transaction.put(KEY_2, VALUE);
           return serviceReply;
         });
+  }
+
+  private CompletableFuture<Boolean> startHold() {
+    return database.runTransactionAsync(
+        transaction -> {
+          transaction.put(KEY_1, VALUE);
+          return CompletableFuture.completedFuture(true);
+        });
+  }
+
+  private void assertPlaceholderAfterTimeout(CompletableFuture<Boolean> stage) {
+    assertThat(awaitTimeout(stage))
+        .isInstanceOfSatisfying(
+            OutcomeUnknownException.class,
+            unknown -> assertThat(unknown.getTransactionId().isPlaceholder()).isTrue());
   }
 
   private void assertNoPrepareFollows() {

@@ -87,8 +87,8 @@ public interface RaftHost {
   default void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
-   * Starts to stream the state machine to {@code memberId}, or continues a transfer of an earlier term.
-   * The host must answer, during this call or later, with {@link
+   * Starts to stream the state machine to {@code memberId}, or continues a transfer of an earlier
+   * term. The host must answer, during this call or later, with {@link
    * RaftReplica#finishSnapshotTransfer} or {@link RaftReplica#failSnapshotTransfer}, unless the
    * replica stops leading first.
    */

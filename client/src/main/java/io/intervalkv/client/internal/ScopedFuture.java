@@ -50,21 +50,21 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   @Override
   public <U> CompletableFuture<U> thenCompose(
       Function<? super T, ? extends CompletionStage<U>> function) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(super.thenCompose(wrapFunction(function, newScope)), newScope);
   }
 
   @Override
   public <U> CompletableFuture<U> thenComposeAsync(
       Function<? super T, ? extends CompletionStage<U>> function) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(super.thenComposeAsync(wrapFunction(function, newScope)), newScope);
   }
 
   @Override
   public <U> CompletableFuture<U> thenComposeAsync(
       Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(
         super.thenComposeAsync(wrapFunction(function, newScope), executor), newScope);
   }
@@ -72,21 +72,21 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   @Override
   public CompletableFuture<T> exceptionallyCompose(
       Function<Throwable, ? extends CompletionStage<T>> function) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(super.exceptionallyCompose(wrapFunction(function, newScope)), newScope);
   }
 
   @Override
   public CompletableFuture<T> exceptionallyComposeAsync(
       Function<Throwable, ? extends CompletionStage<T>> function) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(super.exceptionallyComposeAsync(wrapFunction(function, newScope)), newScope);
   }
 
   @Override
   public CompletableFuture<T> exceptionallyComposeAsync(
       Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
-    StageScope newScope = StageScope.combineScopes(scope);
+    StageScope newScope = StageScope.createForComposition(scope);
     return assignScope(
         super.exceptionallyComposeAsync(wrapFunction(function, newScope), executor), newScope);
   }

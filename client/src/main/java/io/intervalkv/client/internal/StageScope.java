@@ -4,11 +4,12 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -35,6 +36,12 @@ final class StageScope {
   /** Whether the transactions that a function of {@code thenCompose} starts must not commit. */
   private boolean isAbandoned;
 
+  /** Calls that ended before a function of {@code thenCompose} did, which could see the results. */
+  private volatile List<CommitGate> predecessors = List.of();
+
+  /** Whether that function has yet to return, or has returned a stage of other code. */
+  private volatile boolean isAwaitingApplication;
+
   private StageScope(@Nullable CommitGate gate, List<StageScope> sources) {
     this.gate = gate;
     this.sources = sources;
@@ -46,6 +53,12 @@ final class StageScope {
 
   static StageScope combineScopes(StageScope... sources) {
     return new StageScope(null, List.of(sources));
+  }
+
+  static StageScope createForComposition(StageScope source) {
+    StageScope scope = combineScopes(source);
+    scope.isAwaitingApplication = true;
+    return scope;
   }
 
   /** Must precede a call that can commit, which a function of {@code thenCompose} may be making. */
@@ -60,8 +73,7 @@ final class StageScope {
   /** Runs a function of {@code thenCompose}, and adds the transactions of its stage. */
   <T extends @Nullable Object, U extends @Nullable Object> CompletionStage<U> composeStage(
       Function<? super T, ? extends CompletionStage<U>> function, T argument) {
-    List<StageScope> earlierSources = summarizeSources();
-    replaceSources(earlierSources);
+    summarizeSources();
     Composition outer = COMPOSITION.get();
     COMPOSITION.set(new Composition(this, outer));
     CompletionStage<U> stage;
@@ -72,40 +84,30 @@ final class StageScope {
     }
     // Any other stage may wait for the calls that the function has made, or for unknown ones.
     if (stage instanceof ScopedFuture<U> future) {
-      List<StageScope> newSources = new ArrayList<>(earlierSources);
-      newSources.removeIf(source -> hasEndedWithoutCommit(Objects.requireNonNull(source.gate)));
-      newSources.add(future.getScope());
-      if (replaceSources(newSources)) {
-        future.getScope().abandonCalls();
-      }
+      summarizeSources();
+      addSource(future.getScope());
+      predecessors =
+          predecessors.stream().filter(ended -> ended.getCommittingId() != null).toList();
+      isAwaitingApplication = false;
     }
     return stage;
   }
 
-  /**
-   * Keeps only the last gate of each state, so that a long chain of stages needs no more memory.
-   */
-  private List<StageScope> summarizeSources() {
-    List<CommitGate> gates = collectGates(/* shouldAbandon= */ false);
-    List<StageScope> summary = new ArrayList<>();
-    Set<List<Boolean>> states = new HashSet<>();
-    for (int index = gates.size() - 1; index >= 0; index--) {
-      CommitGate source = gates.get(index);
-      if (states.add(List.of(source.isEnded(), source.getCommittingId() == null))) {
-        summary.add(0, createForCall(source));
+  /** Keeps all running calls and two ended ones, so that a long chain needs no more memory. */
+  private void summarizeSources() {
+    List<StageScope> runningSources = new ArrayList<>();
+    Map<Boolean, CommitGate> endedGatesByCommit = new TreeMap<>();
+    for (CommitGate source : collectGates(/* shouldAbandon= */ false)) {
+      if (source.isEnded()) {
+        endedGatesByCommit.put(source.getCommittingId() != null, source);
+      } else {
+        runningSources.add(createForCall(source));
       }
     }
-    return summary;
-  }
-
-  private static boolean hasEndedWithoutCommit(CommitGate gate) {
-    return gate.isEnded() && gate.getCommittingId() == null;
-  }
-
-  /** Returns whether the scope is abandoned. */
-  private synchronized boolean replaceSources(List<StageScope> newSources) {
-    sources = newSources;
-    return isAbandoned;
+    predecessors = List.copyOf(endedGatesByCommit.values());
+    synchronized (this) {
+      sources = runningSources;
+    }
   }
 
   private void addSource(StageScope source) {
@@ -137,24 +139,19 @@ final class StageScope {
 
   /** Refuses all later attempts, and returns the failure of a future whose timeout has expired. */
   Exception abandonAfterTimeout(long clusterId) {
+    List<StageScope> scopes = collectScopes(/* shouldAbandon= */ true);
     List<TransactionId> ids = new ArrayList<>();
-    TransactionId lastId = null;
-    int undecidedCount = 0;
     boolean hasEndedCall = false;
-    for (CommitGate source : collectGates(/* shouldAbandon= */ true)) {
+    for (CommitGate source : listGates(scopes)) {
       TransactionId id = source.refuseAttempts();
-      boolean isEnded = source.isEnded();
-      hasEndedCall |= isEnded;
+      hasEndedCall |= source.isEnded();
       if (id != null) {
         ids.add(id);
-        undecidedCount += isEnded ? 0 : 1;
-      }
-      if (id != null || !isEnded) {
-        lastId = id;
       }
     }
-    if (lastId != null && undecidedCount <= 1) {
-      return new OutcomeUnknownException(lastId, "the timeout of its future expired");
+    TransactionId decidingId = findDecidingId(scopes);
+    if (decidingId != null) {
+      return new OutcomeUnknownException(decidingId, "the timeout of its future expired");
     }
     if (ids.isEmpty() && !hasEndedCall) {
       return new TimeoutException();
@@ -167,23 +164,47 @@ final class StageScope {
             : "a stage of several transactions timed out, of which these may commit: " + ids);
   }
 
-  /** Returns the gates in the order of their start. Not recursive, because chains can be long. */
+  /** Returns the id of the only transaction whose result the application has not yet received. */
+  private static @Nullable TransactionId findDecidingId(List<StageScope> scopes) {
+    List<CommitGate> gates =
+        scopes.stream().map(scope -> scope.gate).filter(Objects::nonNull).distinct().toList();
+    if (gates.size() != 1
+        || (gates.get(0).isEnded()
+            && scopes.stream().anyMatch(scope -> scope.isAwaitingApplication))) {
+      return null;
+    }
+    return gates.get(0).getCommittingId();
+  }
+
   private List<CommitGate> collectGates(boolean shouldAbandon) {
+    return listGates(collectScopes(shouldAbandon));
+  }
+
+  private static List<CommitGate> listGates(List<StageScope> scopes) {
     Set<CommitGate> gates = new LinkedHashSet<>();
-    Set<StageScope> visitedScopes = new HashSet<>();
+    for (StageScope scope : scopes) {
+      gates.addAll(scope.predecessors);
+      if (scope.gate != null) {
+        gates.add(scope.gate);
+      }
+    }
+    return List.copyOf(gates);
+  }
+
+  /** Returns the calls in the order of their start. Not recursive, because chains can be long. */
+  private List<StageScope> collectScopes(boolean shouldAbandon) {
+    Set<StageScope> scopes = new LinkedHashSet<>();
     ArrayDeque<StageScope> stack = new ArrayDeque<>(List.of(this));
     while (!stack.isEmpty()) {
       StageScope scope = stack.pop();
-      if (scope.gate != null) {
-        gates.add(scope.gate);
-      } else if (!scope.equals(EMPTY) && visitedScopes.add(scope)) {
+      if (!scope.equals(EMPTY) && scopes.add(scope)) {
         List<StageScope> nextScopes = scope.getSources(shouldAbandon);
         for (int index = nextScopes.size() - 1; index >= 0; index--) {
           stack.push(nextScopes.get(index));
         }
       }
     }
-    return List.copyOf(gates);
+    return List.copyOf(scopes);
   }
 
   private synchronized List<StageScope> getSources(boolean shouldAbandon) {

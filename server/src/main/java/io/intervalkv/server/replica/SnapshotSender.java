@@ -64,7 +64,8 @@ final class SnapshotSender {
                     + durationNanos
                     + settings.progressTimeout().toNanos();
             long lagEntryCount = raft.getCommitIndex() - position.index();
-            catchUpsByMemberId.put(memberId, new CatchUp(position.index(), lagEntryCount, deadlineNanos));
+            catchUpsByMemberId.put(
+                memberId, new CatchUp(position.index(), lagEntryCount, deadlineNanos));
             environment.countEvent("snapshots_sent");
             raft.finishSnapshotTransfer(memberId, position);
           }
