@@ -138,14 +138,21 @@ public final class DamageMonitor {
   }
 
   public void addCounters(Map<String, Long> counters) {
-    boolean hasDamagedState = rewrite.findDamage() != null || hasUnrepairableFile;
+    boolean hasDiscardedEngine = storage.engine.hasDiscardedEngine();
+    boolean hasDamagedState =
+        rewrite.findDamage() != null
+            || hasUnrepairableFile
+            || (hasDiscardedEngine && cleanedRewriteCount < 0);
     boolean hasDamagedLog =
         isLossRecordPending || hasLostLog || storage.log.getScrubber().hasDamagedSegment();
     counters.merge(
         CounterNames.DAMAGED_STORES,
         (hasDamagedState ? 1L : 0L) + (hasDamagedLog ? 1 : 0),
         Long::sum);
-    counters.merge(CounterNames.STATE_REWRITES, (long) rewrite.getRewriteCount(), Long::sum);
+    counters.merge(
+        CounterNames.STATE_REWRITES,
+        rewrite.getRewriteCount() + (hasDiscardedEngine ? 1L : 0L),
+        Long::sum);
     counters.merge(CounterNames.SCRUBBED_BYTES, scrubber.getVerifiedBytes(), Long::sum);
     counters.merge(
         CounterNames.SCRUB_COMPLETION_MICROS,

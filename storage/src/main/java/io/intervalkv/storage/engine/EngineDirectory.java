@@ -12,6 +12,11 @@ public interface EngineDirectory {
    */
   StorageEngine openEngine();
 
+  /** Returns whether {@link #openEngine} has started an empty engine in place of a damaged one. */
+  default boolean hasDiscardedEngine() {
+    return false;
+  }
+
   /**
    * Stops the current engine's background work, which its damage would fail forever.
    *

@@ -46,6 +46,11 @@ public final class ReplaceableEngine implements StorageEngine {
     cachedCursorGeneration = acquireGeneration();
   }
 
+  /** See {@link EngineDirectory#hasDiscardedEngine}. */
+  public boolean hasDiscardedEngine() {
+    return directory.hasDiscardedEngine();
+  }
+
   /** Creates an empty replacement, or returns false if the disk has no space for it. */
   public boolean startReplacement() {
     replacement = directory.createReplacement();
@@ -158,9 +163,19 @@ public final class ReplaceableEngine implements StorageEngine {
     return callEngine(engine -> engine.hasRowEntries(startKey, endKey, minCount));
   }
 
+  /** Ends the use of {@code generation} if {@code opener} fails. */
+  private static <T> T openResource(Generation generation, Function<StorageEngine, T> opener) {
+    try {
+      return opener.apply(generation.engine);
+    } catch (RuntimeException exception) {
+      generation.close();
+      throw exception;
+    }
+  }
+
   private EngineCursor openCountedCursor(Function<StorageEngine, EngineCursor> opener) {
     Generation generation = acquireGeneration();
-    return new ForwardingCursor(opener.apply(generation.engine)) {
+    return new ForwardingCursor(openResource(generation, opener)) {
       @Override
       public void close() {
         super.close();
@@ -179,7 +194,7 @@ public final class ReplaceableEngine implements StorageEngine {
   @Override
   public EngineSnapshot openSnapshot() {
     Generation generation = acquireGeneration();
-    EngineSnapshot snapshot = generation.engine.openSnapshot();
+    EngineSnapshot snapshot = openResource(generation, StorageEngine::openSnapshot);
     return new EngineSnapshot() {
       @Override
       public EngineCursor openCursor(KeySpace keySpace) {

@@ -4,7 +4,6 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineBatch;
-import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.KeySpace;
 
 /** Encodes a snapshot chunk: the format version, then engine entries. */
@@ -16,19 +15,16 @@ final class ChunkFormat {
 
   private ChunkFormat() {}
 
-  static SnapshotChunk readChunk(EngineSnapshot snapshot, ReplicaScanner scanner, int targetBytes) {
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeVarLong(StateStore.FORMAT_VERSION);
-    boolean isLast =
-        scanner.scanEntries(
-            snapshot,
-            targetBytes,
-            (keySpace, key, value) -> {
-              writer.writeEnum(keySpace);
-              writer.writeBytes(key);
-              writer.writeBytes(value);
-            });
-    return new SnapshotChunk(writer.toByteArray(), isLast);
+  static BinaryWriter startChunk() {
+    BinaryWriter chunk = new BinaryWriter();
+    chunk.writeVarLong(StateStore.FORMAT_VERSION);
+    return chunk;
+  }
+
+  static void writeEntry(BinaryWriter chunk, KeySpace keySpace, byte[] key, byte[] value) {
+    chunk.writeEnum(keySpace);
+    chunk.writeBytes(key);
+    chunk.writeBytes(value);
   }
 
   /** Throws {@link MalformedDataException} unless all entries belong to the replica. */
@@ -64,12 +60,17 @@ final class ChunkFormat {
     return batch;
   }
 
+  private static boolean isQueueRecordPart(byte[] key) {
+    return ReplicaKeys.getType(key) == ReplicaKeys.GC_QUEUE
+        && key.length == ReplicaKeys.getKeyBytes(ReplicaKeys.GC_QUEUE) + Integer.BYTES;
+  }
+
   /** An installed entry that cannot be loaded would stop the node at every start. */
   private static void checkMetadata(byte[] key, byte[] value) {
     int type = ReplicaKeys.getType(key);
     if (type == ReplicaKeys.DELETED_RANGE || type == ReplicaKeys.RANGE_HINT) {
       DeletedRange.decodeEntry(key, value);
-    } else if (key.length != ReplicaKeys.getKeyBytes(type)) {
+    } else if (key.length != ReplicaKeys.getKeyBytes(type) && !isQueueRecordPart(key)) {
       throw new MalformedDataException(
           "snapshot chunk has a metadata key of type " + type + " with " + key.length + " bytes");
     }

@@ -219,9 +219,8 @@ final class DeletedRangeWriter {
   /** Appends the keys of one direction of a probe, and returns whether no further one exists. */
   private boolean readKeys(HeadCursor cursor, List<ProbedKey> keys) {
     int presentCount = 0;
-    for (int count = 0;
-        count < MAX_PROBE_PERIOD_COUNT * samplePeriod && presentCount < samplePeriod;
-        count++) {
+    int totalWeight = 0;
+    while (totalWeight < MAX_PROBE_PERIOD_COUNT * samplePeriod && presentCount < samplePeriod) {
       if (!cursor.moveToNextKey()) {
         return true;
       }
@@ -229,6 +228,7 @@ final class DeletedRangeWriter {
       boolean isDeleted = VersionChain.startsWithTombstone(cursor.getEntry());
       keys.add(
           new ProbedKey(RowFormat.getUserKey(rowKey), RowFormat.getVersion(rowKey), isDeleted));
+      totalWeight += RowFormat.computeKeyWeight(rowKey.length);
       presentCount += isDeleted ? 0 : 1;
     }
     return false;

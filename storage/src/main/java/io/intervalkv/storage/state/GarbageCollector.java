@@ -6,9 +6,12 @@ import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -20,14 +23,22 @@ import java.util.function.Function;
  * row of its key, which would then be visible again.
  */
 final class GarbageCollector {
-  /** Bounds a step beyond its share for new rows. A step ends at a queue record boundary. */
+  /**
+   * Bounds a step beyond its share for new rows. A step ends at a queue record boundary. Each row
+   * counts with its {@link RowFormat#computeKeyWeight}.
+   */
   private static final int BASE_STEP_ROW_COUNT = 8192;
 
   /** About 17 s of creation time. Each range tombstone slows lookups until it is compacted. */
   private static final long MIN_DROPPED_BUCKET_COUNT = 256;
 
-  /** A record ends with the key at which it reaches this size. */
+  /**
+   * A record ends with the entry at which it reaches this size. It must fit in a snapshot chunk.
+   */
   private static final int TARGET_RECORD_BYTES = 32 << 10;
+
+  /** Above the size of each record that {@link #addDeletableEntry} writes. */
+  static final int MAX_RECORD_BYTES = TARGET_RECORD_BYTES + 2 * StorageEngine.MAX_KEY_BYTES;
 
   private static final long EMPTY_QUEUE = -1;
 
@@ -52,16 +63,13 @@ final class GarbageCollector {
     this.nextQueueKey = keys.createKey(ReplicaKeys.GC_QUEUE);
   }
 
-  /** Adds the entry at {@code rowKey} to the current record. */
-  void addDeletableEntry(BinaryWriter rowKey, long requiredGcVersion) {
+  /** Adds the entry at {@code rowKey} to the queue. A key's tombstone must be its last one. */
+  void addDeletableEntry(
+      BinaryWriter rowKey, long requiredGcVersion, long appliedIndex, EngineWriter batch) {
     recordWriter.writeVarLong(rowKey.getSize());
     recordWriter.writeRawBytes(rowKey.getBuffer(), 0, rowKey.getSize());
     recordVersion = Math.max(recordVersion, requiredGcVersion);
-    appendedRowCount++;
-  }
-
-  /** Follows the entries of one user key, which share a record and so are deleted atomically. */
-  void finishKey(long appliedIndex, EngineWriter batch) {
+    appendedRowCount += RowFormat.computeKeyWeight(rowKey.getSize());
     if (recordWriter.getSize() >= TARGET_RECORD_BYTES) {
       finishRecord(appliedIndex, batch);
     }
@@ -80,6 +88,33 @@ final class GarbageCollector {
     }
     recordWriter.clear();
     recordVersion = 0;
+  }
+
+  /**
+   * Splits a record that an earlier format version wrote with any size. It has a key's tombstone
+   * before the older entries, so the parts have the reverse order.
+   */
+  static List<byte[]> splitOversizedRecord(byte[] queueRecord) {
+    int rowKeyBytes = queueRecord.length - Long.BYTES;
+    List<Integer> offsets = new ArrayList<>();
+    BinaryReader reader = new BinaryReader(queueRecord, 0, rowKeyBytes);
+    while (reader.hasRemaining()) {
+      offsets.add(reader.getPosition());
+      reader.skipBytes(reader.readVarInt());
+    }
+    List<byte[]> parts = new ArrayList<>();
+    BinaryWriter writer = new BinaryWriter();
+    int endOffset = rowKeyBytes;
+    for (int offset : offsets.reversed()) {
+      writer.writeRawBytes(queueRecord, offset, endOffset - offset);
+      endOffset = offset;
+      if (offset == 0 || writer.getSize() >= TARGET_RECORD_BYTES) {
+        writer.writeRawBytes(queueRecord, rowKeyBytes, Long.BYTES);
+        parts.add(writer.toByteArray());
+        writer.clear();
+      }
+    }
+    return parts;
   }
 
   /** Adds a bounded number of deletions to {@code batch}. All finished records must be written. */
@@ -131,7 +166,7 @@ final class GarbageCollector {
               RowFormat.getNamespaceHash(queueRecord, offset), hasLargeEntries)) {
             batch.deleteSlice(KeySpace.LARGE_ROWS, queueRecord, offset, length);
           }
-          rowCount++;
+          rowCount += RowFormat.computeKeyWeight(length);
         }
         byte[] queueKey = cursor.getKey();
         batch.delete(KeySpace.METADATA, queueKey);

@@ -46,14 +46,11 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
     if (key.hasSortKey()) {
       deletedRangeWriter.addEntry(rowKey.toByteArray(), isTombstone);
     }
-    if (isTombstone) {
-      garbageCollector.addDeletableEntry(rowKey, newestVersion);
-    }
     for (int index = startIndex + 1; index < endIndex; index++) {
       if (!chain.addOlderVersion(rows, addresses[index])) {
         LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
         startEntry(addresses[index]);
-        garbageCollector.addDeletableEntry(rowKey, newestVersion);
+        addDeletableEntry(newestVersion);
       }
     }
     LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
@@ -61,9 +58,16 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
     long previousVersion = rows.getPreviousVersion(addresses[endIndex - 1]);
     if (previousVersion != 0) {
       RowFormat.writeRowKey(rowKey, key, previousVersion);
-      garbageCollector.addDeletableEntry(rowKey, newestVersion);
+      addDeletableEntry(newestVersion);
     }
-    garbageCollector.finishKey(appliedIndex, batch);
+    if (isTombstone) {
+      RowFormat.writeRowKey(rowKey, key, newestVersion);
+      addDeletableEntry(newestVersion);
+    }
+  }
+
+  private void addDeletableEntry(long requiredGcVersion) {
+    garbageCollector.addDeletableEntry(rowKey, requiredGcVersion, appliedIndex, batch);
   }
 
   private void startEntry(int headAddress) {

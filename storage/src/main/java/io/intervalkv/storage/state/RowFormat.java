@@ -35,6 +35,13 @@ final class RowFormat {
 
   private RowFormat() {}
 
+  /**
+   * Returns the count of a row key in a limit on keys, so that the limit also bounds their memory.
+   */
+  static int computeKeyWeight(int rowKeyBytes) {
+    return 1 + rowKeyBytes / 256;
+  }
+
   static byte[] encodeUserKey(Key key) {
     return encodeUserKey(key, key.getSort(), SORT_TERMINATOR);
   }

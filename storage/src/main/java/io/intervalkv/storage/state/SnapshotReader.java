@@ -18,6 +18,7 @@ public final class SnapshotReader {
   private final BlockingExecutor executor;
   private final EngineSnapshot snapshot;
   private final ReplicaScanner scanner;
+  private final ChunkScanner chunkScanner;
   private final AppliedPosition position;
   private final Consumer<CorruptStorageException> onDamage;
   private boolean isReading;
@@ -32,6 +33,7 @@ public final class SnapshotReader {
     this.executor = executor;
     this.snapshot = snapshot;
     this.scanner = new ReplicaScanner(keys);
+    this.chunkScanner = new ChunkScanner(scanner);
     this.onDamage = onDamage;
     this.position = position;
   }
@@ -74,7 +76,7 @@ public final class SnapshotReader {
    * which the {@link DamageListener} gets.
    */
   public void readChunk(int targetBytes, Consumer<SnapshotChunk> callback) {
-    runScanStep(() -> ChunkFormat.readChunk(snapshot, scanner, targetBytes), callback);
+    runScanStep(() -> chunkScanner.readChunk(snapshot, targetBytes), callback);
   }
 
   /** Reads all entries, and closes this reader. */

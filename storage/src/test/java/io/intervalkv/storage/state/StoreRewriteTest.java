@@ -1,6 +1,7 @@
 package io.intervalkv.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
@@ -62,6 +63,16 @@ class StoreRewriteTest {
     assertThat(store.mayHaveReplica(2)).isFalse();
     assertThat(store.mayHaveReplica(3)).isTrue();
     assertThat(store.getDamage().getFirstError()).isNotNull();
+  }
+
+  @Test
+  void closesAPredecessorOnWhichACursorFailedToOpen() {
+    assertThatThrownBy(() -> engine.openCursor(null)).isInstanceOf(NullPointerException.class);
+    assertThat(engine.startReplacement()).isTrue();
+    engine.finishReplacement();
+    var _ = engine.refreshCachedCursor();
+
+    assertThat(engine.closePredecessors()).isTrue();
   }
 
   /** Writes one batch per commit, each with a new row and a new outcome. */

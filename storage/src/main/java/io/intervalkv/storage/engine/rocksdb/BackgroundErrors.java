@@ -60,12 +60,22 @@ final class BackgroundErrors extends AbstractEventListener {
    */
   void stopAfterFailure(RocksDB database) {
     try {
-      if (database.getLongProperty("rocksdb.background-errors") <= damagedCompactionCount.get()) {
-        return;
+      if (database.getLongProperty("rocksdb.background-errors") > damagedCompactionCount.get()) {
+        stopDatabase(database);
       }
     } catch (RocksDBException exception) {
-      lastError = exception.toString();
+      stopDatabase(database, exception);
     }
+  }
+
+  void stopDatabase(RocksDB database, Exception cause) {
+    if (!isStopped) {
+      lastError = cause.toString();
+      stopDatabase(database);
+    }
+  }
+
+  private void stopDatabase(RocksDB database) {
     isStopped = true;
     database.cancelAllBackgroundWork(/* wait= */ false);
   }
@@ -74,6 +84,10 @@ final class BackgroundErrors extends AbstractEventListener {
     if (isStopped) {
       throw new StorageIoException(engine + ": a flush or a compaction failed: " + lastError);
     }
+  }
+
+  boolean hasDamage() {
+    return damage != null;
   }
 
   void throwIfDamaged() {

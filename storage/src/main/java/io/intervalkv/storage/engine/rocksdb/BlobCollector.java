@@ -77,7 +77,9 @@ final class BlobCollector implements AutoCloseable {
 
   private void runCheck() {
     try {
-      collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
+      if (engine.compactionGuard.areCompactionsEnabled()) {
+        collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
+      }
     } catch (RocksDBException | RuntimeException exception) {
       // BackgroundErrors handles the cause.
       if (!executor.isShutdown()) {

@@ -47,6 +47,7 @@ final class CompactionThrottle implements AutoCloseable {
           MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, FAIRNESS, RateLimiterMode.READS_ONLY);
 
   private volatile boolean isDisabled;
+  private volatile long maxBytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
 
   CompactionThrottle() throws RocksDBException {
     fileManager =
@@ -78,12 +79,17 @@ final class CompactionThrottle implements AutoCloseable {
     isDisabled = newValue;
   }
 
+  /** Takes effect with the next {@link #updateRate}, also while the throttle is disabled. */
+  void setMaxBytesPerSecond(long newValue) {
+    maxBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, newValue);
+  }
+
   void updateRate(long backlogBytes, long excessTableCount, long blobGarbageBytes) {
     long bytesPerSecond =
         isDisabled
             ? UNLIMITED_BYTES_PER_SECOND
             : computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
-    limiter.setBytesPerSecond(bytesPerSecond);
+    limiter.setBytesPerSecond(Math.min(bytesPerSecond, maxBytesPerSecond));
     fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
     fileManager.setMaxTrashDBRatio(
         Math.max(

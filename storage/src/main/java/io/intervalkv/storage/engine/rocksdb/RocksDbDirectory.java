@@ -34,6 +34,7 @@ public final class RocksDbDirectory implements EngineDirectory {
   private final boolean isRebuildable;
   private final ContentCheck check;
   private int generation;
+  private volatile boolean hasDiscardedEngine;
   private @Nullable RocksDbEngine engine;
   private @Nullable RocksDbEngine replacement;
 
@@ -82,6 +83,7 @@ public final class RocksDbDirectory implements EngineDirectory {
       }
       LOGGER.error(
           "{}. The loop keeps its log, and starts with an empty state", exception.getMessage());
+      hasDiscardedEngine = true;
       advanceGeneration();
       engine = openDatabase(generation);
     }
@@ -89,12 +91,18 @@ public final class RocksDbDirectory implements EngineDirectory {
   }
 
   @Override
+  public boolean hasDiscardedEngine() {
+    return hasDiscardedEngine;
+  }
+
+  @Override
   public synchronized @Nullable StorageEngine createReplacement() {
     RocksDbEngine currentEngine = Objects.requireNonNull(engine);
-    currentEngine.stopCompactions();
     if (path.toFile().getUsableSpace() < currentEngine.getLiveFileBytes()) {
+      // Compactions that do not meet the damage may free the space.
       return null;
     }
+    currentEngine.stopCompactions();
     directory.createFile(formatName(generation + 1) + MARKER_SUFFIX).close();
     directory.syncDirectory();
     replacement = openDatabase(generation + 1);

@@ -27,13 +27,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -76,6 +76,9 @@ public final class RocksDbEngine implements StorageEngine {
   private final CompactionThrottle throttle;
   private final RocksDB database;
   final BlobCollector blobCollector;
+  final RowCollector rowCollector;
+  final CompactionGuard compactionGuard;
+  private final LongSupplier usableBytes;
   private final RocksDbCursor cachedCursor;
   private final BackgroundErrors backgroundErrors = new BackgroundErrors(this);
   private final ScheduledExecutorService errorChecker =
@@ -83,10 +86,10 @@ public final class RocksDbEngine implements StorageEngine {
           Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
   private final FileScrubber scrubber;
   private final BitFlipCorrector corrector = new BitFlipCorrector();
-  private volatile boolean areCompactionsStopped;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
-  private RocksDbEngine(Path directory, RocksDbResources resources) {
+  private RocksDbEngine(Path directory, RocksDbResources resources, LongSupplier usableBytes) {
+    this.usableBytes = usableBytes;
     this.directory = directory;
     this.resources = resources;
     try {
@@ -118,21 +121,47 @@ public final class RocksDbEngine implements StorageEngine {
             .setMaxSkippableInternalKeys(MAX_CACHED_SKIP_COUNT);
     cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
     blobCollector = new BlobCollector(this, database);
+    rowCollector = new RowCollector(this, database);
+    compactionGuard = new CompactionGuard(this, database, columnFamilies);
     scrubber = new FileScrubber(this, database, directory);
   }
 
   /** Opens or creates the database in {@code directory}, whose parent must exist. */
   public static RocksDbEngine openEngine(Path directory, RocksDbResources resources) {
-    RocksDbEngine engine = new RocksDbEngine(directory, resources);
+    return openEngine(directory, resources, directory.toFile()::getUsableSpace);
+  }
+
+  static RocksDbEngine openEngine(
+      Path directory, RocksDbResources resources, LongSupplier usableBytes) {
+    RocksDbEngine engine = new RocksDbEngine(directory, resources, usableBytes);
     resources.registerDatabase();
     engine.blobCollector.startChecks();
+    engine.rowCollector.startChecks();
     var _ =
         engine.errorChecker.scheduleWithFixedDelay(
-            () -> engine.backgroundErrors.stopAfterFailure(engine.database),
-            0,
-            ERROR_CHECK_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+            engine::checkBackgroundWork, 0, ERROR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     return engine;
+  }
+
+  private void checkBackgroundWork() {
+    backgroundErrors.stopAfterFailure(database);
+    try {
+      if (backgroundErrors.hasDamage()) {
+        stopCompactions();
+      }
+      long freeBytes = measureFreeShareBytes();
+      // Until the next check, a compaction then writes at most a quarter of that.
+      throttle.setMaxBytesPerSecond(freeBytes);
+      updateCompactionRate();
+      compactionGuard.checkSpace(freeBytes, System.nanoTime());
+    } catch (RocksDBException | RuntimeException exception) {
+      backgroundErrors.stopDatabase(database, exception);
+    }
+  }
+
+  /** The databases of a process may share one disk. */
+  private long measureFreeShareBytes() {
+    return usableBytes.getAsLong() / Math.max(1, resources.getDatabaseCount());
   }
 
   /**
@@ -162,6 +191,7 @@ public final class RocksDbEngine implements StorageEngine {
       if (writeBatch.count() > 0) {
         delayWrite(writeBatch.getDataSize(), updateCompactionRate());
         database.write(writeOptions, writeBatch);
+        rowCollector.reportWrite(writeBatch.getDataSize());
       }
       if (writer.hasLargeDeletions()) {
         blobCollector.reportDeletions();
@@ -194,7 +224,7 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   private void delayWrite(long batchBytes, Backlog backlog) {
-    if (!areCompactionsStopped) {
+    if (compactionGuard.areCompactionsEnabled()) {
       double memtableFraction = (double) batchBytes / resources.getMemtableBytes();
       try {
         TimeUnit.NANOSECONDS.sleep(
@@ -319,13 +349,9 @@ public final class RocksDbEngine implements StorageEngine {
 
   /** Also lifts the write stalls that wait for compactions. */
   void stopCompactions() {
-    areCompactionsStopped = true;
     blobCollector.stopChecks();
     try {
-      for (ColumnFamilyHandle family : columnFamilies) {
-        database.setOptions(
-            family, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
-      }
+      compactionGuard.stopCompactions();
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
     }
@@ -344,6 +370,7 @@ public final class RocksDbEngine implements StorageEngine {
   public void close() {
     errorChecker.close();
     blobCollector.close();
+    rowCollector.close();
     cachedCursor.close();
     openSnapshots.forEach(RocksDbSnapshot::close);
     columnFamilies.forEach(ColumnFamilyHandle::close);

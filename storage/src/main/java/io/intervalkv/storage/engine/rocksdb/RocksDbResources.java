@@ -14,6 +14,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
@@ -42,6 +43,9 @@ public final class RocksDbResources implements AutoCloseable {
 
   /** Flushes and compactions have a cost per block. See journal/storage-layout.md. */
   private static final long BLOCK_BYTES = 16 << 10;
+
+  /** Holds at least 16 of the longest keys, which keeps the top level of an index small. */
+  private static final long INDEX_PARTITION_BYTES = 128 << 10;
 
   /** The size of the base level, which each compaction of level 0 rewrites, in memtables. */
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 16;
@@ -116,6 +120,10 @@ public final class RocksDbResources implements AutoCloseable {
     databaseCount.decrementAndGet();
   }
 
+  int getDatabaseCount() {
+    return databaseCount.get();
+  }
+
   long getMemtableBytes() {
     return memtableBytes;
   }
@@ -154,7 +162,11 @@ public final class RocksDbResources implements AutoCloseable {
             .setBlockCache(blockCache)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinL0FilterAndIndexBlocksInCache(true)
+            // With long keys an index is a quarter of its table, and a block that is pinned or in
+            // use exceeds the capacity of the cache.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setMetadataBlockSize(INDEX_PARTITION_BYTES)
+            .setPinTopLevelIndexAndFilter(false)
             .setBlockSize(BLOCK_BYTES);
     ColumnFamilyOptions options =
         new ColumnFamilyOptions()

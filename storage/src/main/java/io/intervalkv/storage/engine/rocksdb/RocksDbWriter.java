@@ -87,6 +87,9 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   @Override
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
     hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    if (keySpace == KeySpace.ROWS) {
+      engine.rowCollector.reportRangeDeletion(startKey, endKey);
+    }
     try {
       batch.deleteRange(engine.getColumnFamily(keySpace), startKey, endKey);
     } catch (RocksDBException exception) {

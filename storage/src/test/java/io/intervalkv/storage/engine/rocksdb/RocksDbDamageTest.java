@@ -122,6 +122,25 @@ class RocksDbDamageTest {
     }
   }
 
+  /** While the disk is low, the third table stops the writes until a compaction succeeds. */
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void staysWritableIfUrgentCompactionsMeetDamage() throws IOException {
+    try (StorageEngine engine = openEngine()) {
+      writeTables(engine);
+      for (Path table : listFiles("*.sst")) {
+        flipBit(table, 100, 0);
+      }
+      engine.setReclamationUrgent(true);
+
+      for (int index = 0; index < 8; index++) {
+        writeTables(engine);
+      }
+
+      assertThatThrownBy(engine::checkFiles).isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
   @Test
   void failedFlushIsReportedInsteadOfRetried() throws IOException {
     try (StorageEngine engine = openEngine()) {
@@ -151,6 +170,7 @@ class RocksDbDamageTest {
     List<Path> tables = listFiles("*.sst");
     try (ReplaceableEngine engine = openEngine()) {
       assertThat(engine.get(KeySpace.ROWS, createKey(1))).isNull();
+      assertThat(engine.hasDiscardedEngine()).isTrue();
       assertThat(tables).isNotEmpty().allMatch(Files::exists);
       engine.deletePredecessors();
       assertThat(directory.resolve("state")).doesNotExist();

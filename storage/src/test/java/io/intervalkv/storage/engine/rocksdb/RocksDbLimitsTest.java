@@ -9,6 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbLimitsTest {
   private static final int MAX_OPEN_FILE_COUNT = 20;
@@ -64,6 +69,82 @@ class RocksDbLimitsTest {
         Thread.sleep(20);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void returnsTheSpaceOfDeletedSmallRowsWithoutFurtherWrites(boolean isRange) throws Exception {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      writeTable(engine, 0, 1, 8000);
+      engine.rowCollector.runCheck();
+      engine.write(
+          batch -> {
+            if (isRange) {
+              batch.deleteRange(KeySpace.ROWS, createKey(1), createKey(8000));
+            } else {
+              IntStream.range(1, 8000)
+                  .forEach(index -> batch.delete(KeySpace.ROWS, createKey(index)));
+            }
+          });
+
+      engine.rowCollector.runCheck();
+
+      while (sumFileBytes() > 1 << 20) {
+        var _ = engine.refreshCachedCursor();
+        Thread.sleep(20);
+      }
+      assertThat(engine.get(KeySpace.ROWS, createKey(0))).isNotNull();
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void abortsACompactionThatWouldFillTheDiskAndRepeatsItLater() throws Exception {
+    AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(
+                directory, resources, () -> diskBytes.get() - sumFileBytes())) {
+      // The eighth table starts a compaction of 46 MiB, and 8 MiB are left for its output.
+      diskBytes.set(((46 + 8) << 20) + CompactionGuard.MIN_FREE_BYTES);
+      for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
+        writeTable(engine, tableIndex, 8, 2000);
+      }
+      List<File> inputTables = listTables().subList(0, 8);
+
+      while (engine.compactionGuard.areCompactionsEnabled()) {
+        Thread.sleep(20);
+      }
+      assertThat(inputTables).allMatch(File::exists);
+      writeTable(engine, 0, 1, 1);
+      engine.checkFiles();
+
+      diskBytes.set(Long.MAX_VALUE);
+      engine.compactionGuard.checkSpace(
+          Long.MAX_VALUE, System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+      while (inputTables.stream().anyMatch(File::exists)) {
+        var _ = engine.refreshCachedCursor();
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private static void writeTable(RocksDbEngine engine, int firstIndex, int stride, int rowCount) {
+    engine.write(
+        batch -> {
+          for (int index = 0; index < rowCount; index++) {
+            batch.put(KeySpace.ROWS, createKey(firstIndex + index * stride), new byte[3000]);
+          }
+        });
+    engine.flush();
+  }
+
+  private List<File> listTables() {
+    return Arrays.stream(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")))
+        .sorted()
+        .toList();
   }
 
   private long sumFileBytes() {
