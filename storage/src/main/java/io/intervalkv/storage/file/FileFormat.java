@@ -22,6 +22,11 @@ public record FileFormat(int magic, int minVersion, int version) {
     this(magic, version, version);
   }
 
+  /** Returns the version field of {@code envelope}, which {@link #decodeEnvelope} verifies. */
+  public static int readVersion(byte[] envelope) {
+    return new BinaryReader(envelope, Integer.BYTES, Integer.BYTES).readInt();
+  }
+
   public byte[] encodeEnvelope(Encodable body) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeInt(magic);

@@ -15,15 +15,18 @@ final class SegmentFormat {
   static final FileFormat FORMAT = new FileFormat(0x494B5653, 1, 2); // "IKVS"
 
   private record Header(long number, long salt, int alignmentBytes) implements Encodable {
-    static Header decode(BinaryReader reader) {
+    static Header decode(BinaryReader reader, int version) {
       long number = reader.readLong();
       long salt = reader.readLong();
       int alignmentBytes = reader.readInt();
-      if (alignmentBytes < 0 || alignmentBytes % BatchFormat.ALIGNMENT_BYTES != 0) {
+      if (version == 1) {
+        // The field held a fingerprint of the file name, or 0.
+        return new Header(number, salt, BatchFormat.ALIGNMENT_BYTES);
+      }
+      if (alignmentBytes <= 0 || alignmentBytes % BatchFormat.ALIGNMENT_BYTES != 0) {
         throw new MalformedDataException("the segment has alignmentBytes=" + alignmentBytes);
       }
-      // Version 1 stored 0.
-      return new Header(number, salt, Math.max(alignmentBytes, BatchFormat.ALIGNMENT_BYTES));
+      return new Header(number, salt, alignmentBytes);
     }
 
     @Override
@@ -69,7 +72,7 @@ final class SegmentFormat {
   }
 
   private static Header decodeHeader(long number, String path, byte[] bytes) {
-    Header header = FORMAT.decodeEnvelope(path, bytes, Header::decode);
+    Header header = FORMAT.decodeEnvelope(path, bytes, reader -> Header.decode(reader, FileFormat.readVersion(bytes)));
     if (header.number != number) {
       throw new CorruptStorageException(path, "its header names segment " + header.number);
     }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -273,8 +274,8 @@ class LogDamageTest {
 
   /** Version 1 has no end record, and aligns batches to 8 bytes. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void opensSegmentOfVersion1(boolean isHeaderDamaged) {
+  @CsvSource({"false,0", "true,0", "false,545096707", "false,-5", "false,8192"})
+  void opensSegmentOfVersion1(boolean isHeaderDamaged, int fingerprint) {
     long salt = 77;
     BinaryWriter content = new BinaryWriter();
     byte[] header =
@@ -283,7 +284,7 @@ class LogDamageTest {
                 writer -> {
                   writer.writeLong(1);
                   writer.writeLong(salt);
-                  writer.writeInt(0);
+                  writer.writeInt(fingerprint);
                 });
     content.writeRawBytes(isHeaderDamaged ? new byte[header.length] : header, 0, header.length);
     for (LogEntry entry : createEntries(1)) {
@@ -300,6 +301,9 @@ class LogDamageTest {
         .writeBytes(0, content.getBuffer(), 0, content.getSize());
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       reopenLog(oldDirectory, 0);
+      if (!isHeaderDamaged) {
+        assertThat(log.getScrubber().hasDamagedSegment()).isFalse();
+      }
       assertThat(lostGroupIds).isEmpty();
       assertComplete(1);
       appendUnrelatedBatch();
