@@ -70,6 +70,19 @@ class MemoryRestoreTest {
     verifyAndChangeValue();
   }
 
+  @Test
+  void restartsNoPeerOfANodeWhoseClockJumpsDuringAPause() {
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+    restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    cluster.getScheduler().advanceTime(SNAPSHOT_AGE.minusMillis(1));
+    restored.getLoops().forEach(loop -> loop.rewindMonotonicClock(SNAPSHOT_AGE.negated()));
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+
+    assertThat(cluster.getScheduler().getTrace().getCount(RESTART_EVENT)).isZero();
+    holder.cutPower();
+    verifyAndChangeValue();
+  }
+
   private void restoreAfterCommit(boolean isWitnessed, boolean isClockRestored) {
     FrameRule campaigns =
         holdMessages(RaftMessage.VoteRequest.class, Frame::source, outsider.getMachine());

@@ -81,8 +81,8 @@ public final class Peer {
     PeerChannel.Listener listener =
         new PeerChannel.Listener() {
           @Override
-          public void verifyPing(PeerFrame.Ping ping) {
-            rollbackDetector.verifyPing(ping, loop.getMonotonicNanos());
+          public boolean verifyPing(PeerFrame.Ping ping) {
+            return rollbackDetector.verifyPing(ping, monitor.getActivePeers().stream().map(peer -> peer.rollbackDetector).toList(), loop.getMonotonicNanos());
           }
 
           @Override
@@ -290,7 +290,7 @@ public final class Peer {
     if (ping.incarnation() == incarnation && ping.sentNanos() <= lastPingSentNanos) {
       return;
     }
-    rollbackDetector.recordPing(ping);
+    rollbackDetector.recordPing(ping, loop.getMonotonicNanos());
     replicationProbe.handleEcho(
         ping.replicationEchoNanos(),
         Math.min(detector.getNanosSinceLastPing(), settings.tickInterval().toNanos()));

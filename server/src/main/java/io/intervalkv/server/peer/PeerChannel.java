@@ -22,8 +22,8 @@ final class PeerChannel {
 
   /** Receives the events of a channel. */
   interface Listener {
-    /** Sees the first ping of each connection, before anything but pings is sent on it. */
-    void verifyPing(PeerFrame.Ping ping);
+    /** Returns whether {@code ping} establishes its connection. Until then, only pings are sent on it. */
+    boolean verifyPing(PeerFrame.Ping ping);
 
     void handleFrame(PeerFrame frame);
 
@@ -177,13 +177,12 @@ final class PeerChannel {
   private void deliverFrame(PeerFrame frame) {
     hasActivity = true;
     if (frame instanceof PeerFrame.Ping ping) {
-      if (!isEstablished) {
-        listener.verifyPing(ping);
-      }
-      isEstablished = true;
+      isEstablished = isEstablished || listener.verifyPing(ping);
       incarnation = ping.incarnation();
     }
-    listener.handleFrame(frame);
+    if (isEstablished || incarnation == 0) {
+      listener.handleFrame(frame);
+    }
   }
 
   private ConnectionListener createConnectionListener() {

@@ -1,5 +1,6 @@
 package io.intervalkv.server.peer;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,6 +13,11 @@ final class RollbackDetector {
 
   /** Monotonic clocks may differ by this fraction of their rate; chrony slews by up to 1/12. */
   private static final int TOLERATED_DRIFT_DIVISOR = 8;
+
+  /** Four tick intervals of an idle loop. */
+  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long NO_TIME = Long.MAX_VALUE;
 
   private final long localIncarnation;
   private final String peerName;
@@ -29,6 +35,12 @@ final class RollbackDetector {
   /** 0 without a sample. */
   private long sampleLocalNanos;
 
+  /** The local time since which no ping has shown a loss of the local clock. */
+  private long agreementStartNanos = NO_TIME;
+
+  /** The local time of the first unaccepted ping that has shown such a loss. */
+  private long disagreementStartNanos = NO_TIME;
+
   /**
    * @param initialCount the start of the count of received pings; only its differences matter
    */
@@ -43,12 +55,14 @@ final class RollbackDetector {
   }
 
   /**
-   * Precedes {@link #recordPing} for the first ping of a connection.
+   * Precedes {@link #recordPing} for the first ping of a connection. Returns false while it is unknown whether
+   * the local clock has lost time or the peer's has jumped.
    *
+   * @param witnesses the detectors of all peers
    * @throws MachineRestoredException if the peer remembers a later state of this process, or has
-   *     run for a time that this machine has not
+   *     run for a time that this machine has not, unless a witness contradicts that
    */
-  void verifyPing(PeerFrame.Ping ping, long nowNanos) {
+  boolean verifyPing(PeerFrame.Ping ping, List<RollbackDetector> witnesses, long nowNanos) {
     PeerFrame.PingCounts counts = ping.counts();
     if (counts.witnessedIncarnation() == localIncarnation
         && counts.witnessedCount() > receiveCount) {
@@ -56,20 +70,45 @@ final class RollbackDetector {
           "%s has seen this process receive %d pings that it does not remember"
               .formatted(peerName, counts.witnessedCount() - receiveCount));
     }
-    if (ping.incarnation() == peerIncarnation && sampleLocalNanos != 0) {
-      long elapsedNanos = nowNanos - sampleLocalNanos;
-      long lostNanos = ping.sentNanos() - samplePeerNanos - elapsedNanos;
-      if (lostNanos > TOLERATED_CLOCK_LOSS_NANOS + elapsedNanos / TOLERATED_DRIFT_DIVISOR) {
-        throw new MachineRestoredException(
-            "the monotonic clock has lost %d ms against that of %s"
-                .formatted(TimeUnit.NANOSECONDS.toMillis(lostNanos), peerName));
+    if (!hasSample(ping) || !showsClockLoss(ping, nowNanos)) {
+      return true;
+    }
+    disagreementStartNanos = Math.min(disagreementStartNanos, nowNanos);
+    for (RollbackDetector witness : witnesses) {
+      if (witness.agreementStartNanos <= sampleLocalNanos
+          && witness.sampleLocalNanos != 0
+          && witness.sampleLocalNanos >= disagreementStartNanos) {
+        return true;
       }
     }
+    if (nowNanos - disagreementStartNanos < WITNESS_TIMEOUT_NANOS) {
+      return false;
+    }
+    throw new MachineRestoredException(
+        "the monotonic clock has lost %d ms against that of %s"
+            .formatted(TimeUnit.NANOSECONDS.toMillis(computeLostNanos(ping, nowNanos)), peerName));
+  }
+
+  private boolean hasSample(PeerFrame.Ping ping) {
+    return ping.incarnation() == peerIncarnation && sampleLocalNanos != 0;
+  }
+
+  private long computeLostNanos(PeerFrame.Ping ping, long nowNanos) {
+    return ping.sentNanos() - samplePeerNanos - (nowNanos - sampleLocalNanos);
+  }
+
+  private boolean showsClockLoss(PeerFrame.Ping ping, long nowNanos) {
+    return computeLostNanos(ping, nowNanos)
+        > TOLERATED_CLOCK_LOSS_NANOS + (nowNanos - sampleLocalNanos) / TOLERATED_DRIFT_DIVISOR;
   }
 
   /** Requires that the pings of one incarnation come in the order in which they were sent. */
-  void recordPing(PeerFrame.Ping ping) {
+  void recordPing(PeerFrame.Ping ping, long nowNanos) {
     receiveCount++;
+    disagreementStartNanos = NO_TIME;
+    if (!hasSample(ping) || showsClockLoss(ping, nowNanos)) {
+      agreementStartNanos = nowNanos;
+    }
     if (ping.incarnation() != peerIncarnation) {
       peerIncarnation = ping.incarnation();
       peerReceiveCount = Long.MIN_VALUE;
