@@ -129,9 +129,7 @@ class DiskFaultProcessTest {
         Files.write(file, bytes);
 
         faultyNode.start();
-        waitForLogText(
-            faultyNode,
-            (prefix.equals("segment-") ? file : file.getParent()).getFileName() + " is corrupt");
+        waitForLogText(faultyNode, file.getFileName() + " is corrupt");
         waitUntilChecked(database);
       }
       verifyRecoveredData(database, cluster.getNodes().get(1));

@@ -82,7 +82,10 @@ public final class Peer {
         new PeerChannel.Listener() {
           @Override
           public boolean verifyPing(PeerFrame.Ping ping) {
-            return rollbackDetector.verifyPing(ping, monitor.getActivePeers().stream().map(peer -> peer.rollbackDetector).toList(), loop.getMonotonicNanos());
+            return rollbackDetector.verifyPing(
+                ping,
+                monitor.getActivePeers().stream().map(peer -> peer.rollbackDetector).toList(),
+                loop.getMonotonicNanos());
           }
 
           @Override

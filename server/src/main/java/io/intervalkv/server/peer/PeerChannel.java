@@ -22,7 +22,10 @@ final class PeerChannel {
 
   /** Receives the events of a channel. */
   interface Listener {
-    /** Returns whether {@code ping} establishes its connection. Until then, only pings are sent on it. */
+    /**
+     * Returns whether {@code ping} establishes its connection. Until then, only pings are sent on
+     * it.
+     */
     boolean verifyPing(PeerFrame.Ping ping);
 
     void handleFrame(PeerFrame frame);

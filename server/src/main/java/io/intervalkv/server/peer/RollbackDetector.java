@@ -55,8 +55,8 @@ final class RollbackDetector {
   }
 
   /**
-   * Precedes {@link #recordPing} for the first ping of a connection. Returns false while it is unknown whether
-   * the local clock has lost time or the peer's has jumped.
+   * Precedes {@link #recordPing} for the first ping of a connection. Returns false while it is
+   * unknown whether the local clock has lost time or the peer's has jumped.
    *
    * @param witnesses the detectors of all peers
    * @throws MachineRestoredException if the peer remembers a later state of this process, or has

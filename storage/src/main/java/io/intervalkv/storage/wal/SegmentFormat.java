@@ -72,7 +72,9 @@ final class SegmentFormat {
   }
 
   private static Header decodeHeader(long number, String path, byte[] bytes) {
-    Header header = FORMAT.decodeEnvelope(path, bytes, reader -> Header.decode(reader, FileFormat.readVersion(bytes)));
+    Header header =
+        FORMAT.decodeEnvelope(
+            path, bytes, reader -> Header.decode(reader, FileFormat.readVersion(bytes)));
     if (header.number != number) {
       throw new CorruptStorageException(path, "its header names segment " + header.number);
     }
