@@ -11,16 +11,18 @@ final class AttemptMemory {
   /** Leaves room for the id and the token. */
   private static final int MAX_ROWS_BYTES = GatewaySettings.MAX_MESSAGE_BYTES - 1024;
 
-  /** Above the response's limit, because the client reads keys again to find a common version. */
-  private static final long MAX_REPLY_BYTES = 3L * GatewaySettings.MAX_MESSAGE_BYTES;
+  /** The client reads keys again to find a common version, also those of earlier reads. */
+  private static final long MAX_READ_COUNT_PER_KEY = 3;
 
-  private static final int FIELD_OVERHEAD_BYTES = 48;
+  static final int FIELD_OVERHEAD_BYTES = 48;
 
   private final CallBudget.Account account;
   private long retainedBytes;
 
   /** The part of {@code retainedBytes} that belongs to the read in progress. */
   private long replyBytes;
+
+  private long earlierRowBytes;
 
   AttemptMemory(CallBudget.Account account) {
     this.account = account;
@@ -34,7 +36,10 @@ final class AttemptMemory {
 
   void chargeReply(long sizeBytes) {
     replyBytes += sizeBytes;
-    Limits.checkLimit("size in bytes of the values of one read", replyBytes, MAX_REPLY_BYTES);
+    Limits.checkLimit(
+        "size in bytes of the values of one read",
+        replyBytes,
+        MAX_READ_COUNT_PER_KEY * (GatewaySettings.MAX_MESSAGE_BYTES + earlierRowBytes));
     chargeBytes(sizeBytes);
   }
 
@@ -46,12 +51,14 @@ final class AttemptMemory {
     Limits.checkLimit("response size in bytes", sizeBytes, MAX_ROWS_BYTES);
     chargeBytes(
         sizeBytes + (long) rows.getRowsCount() * CallBudget.OBJECT_OVERHEAD_BYTES - replyBytes);
+    earlierRowBytes += sizeBytes;
     replyBytes = 0;
   }
 
   void releaseBytes() {
     account.releaseBytes(retainedBytes);
     retainedBytes = 0;
+    earlierRowBytes = 0;
     replyBytes = 0;
   }
 

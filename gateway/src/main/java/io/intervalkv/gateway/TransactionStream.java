@@ -346,6 +346,8 @@ final class TransactionStream implements GatewayCall {
 
   private void awaitRows(CompletableFuture<Rows> rows) {
     state = State.BUSY;
+    // The read of a snapshot continues after the end of its stream.
+    account.addReference();
     rows.thenAccept(this::sendRows)
         .exceptionally(
             failure -> {
@@ -355,7 +357,8 @@ final class TransactionStream implements GatewayCall {
                 failCall(failure);
               }
               return null;
-            });
+            })
+        .whenComplete((_, _) -> account.releaseReference());
   }
 
   private void sendRows(Rows rows) {

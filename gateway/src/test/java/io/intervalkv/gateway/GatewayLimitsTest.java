@@ -112,6 +112,45 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void readsAChangedKeyAfterLargeReadsThatTheClientThenRepeats() throws Exception {
+    for (int index = 0; index < 17; index++) {
+      gateway.commitWrites(createLargePut(index));
+    }
+    TestGateway.Stream stream = gateway.openStream();
+    stream.sendRequest(
+        createWrites().setOptions(TransactionOptions.newBuilder().setTimeoutMs(120_000)));
+    for (int index = 0; index < 17; index++) {
+      assertThat(stream.sendRequest(createRead("large" + index)).hasRows()).isTrue();
+    }
+    gateway.commitWrites(createPut("status", "new"));
+
+    assertThat(stream.sendRequest(createRead("status")).getError().getMessage()).isEmpty();
+  }
+
+  @Test
+  void countsACancelledSnapshotUntilItsReadHasEnded() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(1, 1);
+        TestGateway otherGateway = new TestGateway(cluster)) {
+      cluster.stopNode(0);
+      TestGateway.Stream stream = otherGateway.openStream();
+      var options = TransactionOptions.newBuilder().setSnapshot(true).setTimeoutMs(120_000);
+      stream.sendRequest(createWrites().setOptions(options));
+      TransactRequest read = createRead("k".repeat(4000)).build();
+      stream.call().write(read);
+      // The objects of a request are charged when it is executed.
+      long receivedBytes = (long) read.getSerializedSize() + CallBudget.OBJECT_OVERHEAD_BYTES;
+      otherGateway.waitUntil(
+          budget -> budget.getBufferedBytes() == receivedBytes + 3 * AttemptMemory.FIELD_OVERHEAD_BYTES);
+
+      stream.call().cancel("cancelled by the test", null);
+      Thread.sleep(500);
+
+      assertThat(otherGateway.server.getBudget().getBufferedBytes()).isGreaterThan(receivedBytes);
+      cluster.startNode(0);
+    }
+  }
+
+  @Test
   void refusesCallsAboveTheLimitUntilOneEnds() throws Exception {
     try (TestGateway smallGateway = new TestGateway(CLUSTER, 1, 32 << 20)) {
       TestGateway.Stream stream = smallGateway.openStream();

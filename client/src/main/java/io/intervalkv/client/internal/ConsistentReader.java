@@ -40,6 +40,10 @@ final class ConsistentReader {
   private final List<KeyEntry> sentEntries = new ArrayList<>();
   private final List<KeyEntry> unsentEntries = new ArrayList<>();
   private final List<ScanCall> scans = new ArrayList<>();
+
+  /** While one of these requests is pending, the router references the attempt's values. */
+  private final List<Long> requestIds = new ArrayList<>();
+
   private Scope scope;
 
   /** The session version at the start, raised to the highest {@code validFrom} that was read. */
@@ -136,6 +140,8 @@ final class ConsistentReader {
 
   /** Fails the pending calls, and removes what they have read from the view. */
   void cancelCalls() {
+    requestIds.forEach(session.getRouter()::abandonRequest);
+    requestIds.clear();
     if (!pendingCalls.isEmpty()) {
       discardUnobservedReads();
       unsentEntries.forEach(entry -> entry.isRequested = false);
@@ -430,9 +436,10 @@ final class ConsistentReader {
 
     @Override
     void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
-      session
-          .getRouter()
-          .sendRequest(shardId, request, admission.getPriority(), deadlineNanos, handler);
+      requestIds.add(
+          session
+              .getRouter()
+              .sendRequest(shardId, request, admission.getPriority(), deadlineNanos, handler));
     }
 
     @Override

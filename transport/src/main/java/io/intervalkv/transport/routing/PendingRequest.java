@@ -38,7 +38,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final int priority;
   final long restoreRunId;
   final @Nullable RequestOrigin assertedOrigin;
-  final long deadlineNanos;
+  long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
 

@@ -173,6 +173,11 @@ final class ShardRoute {
     }
   }
 
+  void limitDeadline(PendingRequest request, long maxDeadlineNanos) {
+    request.deadlineNanos = Math.min(request.deadlineNanos, maxDeadlineNanos);
+    nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+  }
+
   void sendOneWay(Request request, long nowNanos) {
     oneWayRequests.addRequest(request, nowNanos);
     transmitOneWay(request, nowNanos);

@@ -33,6 +33,9 @@ public final class ShardRouter implements ShardRequester {
   /** Longer than a failover, so that the failure of a node does not make all clients search. */
   private static final long MAP_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A healthy leader replies meanwhile, and so ends the silence of its route. */
+  private static final long ABANDONED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final EventLoop loop;
   private final int sourceEndpoint;
   private final ServerClock clock;
@@ -233,10 +236,24 @@ public final class ShardRouter implements ShardRequester {
     sendRequest(shardId, request, RequestFrame.ADMITTED, deadlineNanos, handler);
   }
 
-  /** Sends a request that the node may answer with {@link ErrorCode#NOT_ADMITTED}. */
-  public void sendRequest(
+  /**
+   * Sends a request that the node may answer with {@link ErrorCode#NOT_ADMITTED}.
+   *
+   * @return its id for {@link #abandonRequest}
+   */
+  public long sendRequest(
       int shardId, Request request, int priority, long deadlineNanos, ReplyHandler handler) {
-    addRequest(getRoute(shardId), request, priority, null, deadlineNanos, handler);
+    return addRequest(getRoute(shardId), request, priority, null, deadlineNanos, handler);
+  }
+
+  /** Lets a request time out soon if it is still pending, which releases it and its handler. */
+  public void abandonRequest(long requestId) {
+    PendingRequest request = requests.findRequest(requestId);
+    if (request != null && !isClosed) {
+      long nowNanos = loop.getMonotonicNanos();
+      request.route.limitDeadline(request, nowNanos + ABANDONED_TIMEOUT_NANOS);
+      sweepTimer.scheduleSweep(request.route, nowNanos);
+    }
   }
 
   @Override
@@ -315,7 +332,8 @@ public final class ShardRouter implements ShardRequester {
     return "node " + nodeId + " is not a member of the cluster";
   }
 
-  private void addRequest(
+  /** Returns the id of the request, or 0 if it is refused. */
+  private long addRequest(
       ShardRoute route,
       Request request,
       int priority,
@@ -324,7 +342,7 @@ public final class ShardRouter implements ShardRequester {
       ReplyHandler handler) {
     if (isClosed || requests.isFull()) {
       failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
-      return;
+      return 0;
     }
     PendingRequest pending =
         new PendingRequest(
@@ -340,6 +358,7 @@ public final class ShardRouter implements ShardRequester {
     long nowNanos = loop.getMonotonicNanos();
     route.addRequest(pending, nowNanos);
     sweepTimer.scheduleSweep(route, nowNanos);
+    return pending.requestId;
   }
 
   private void sweepRoutes() {

@@ -1,0 +1,50 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.Key;
+import java.lang.ref.WeakReference;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A session references nothing of a call that has ended. */
+class CallRetentionTest extends ScriptedSessionFixture {
+  @Test
+  void releasesTheResultOfAFinishedCall() {
+    WeakReference<Object> result =
+        new WeakReference<>(
+            getResult(
+                database.runTransactionAsync(
+                    transaction -> CompletableFuture.completedFuture(new Object()))));
+
+    assertCollected(result);
+  }
+
+  @Test
+  void releasesTheWritesOfACancelledCallWhoseReadHasNoReply() {
+    WeakReference<Key> writtenKey = cancelCallDuringRead(Key.of("written"));
+
+    loop.advanceMillis(500);
+
+    assertCollected(writtenKey);
+  }
+
+  private WeakReference<Key> cancelCallDuringRead(Key writtenKey) {
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(writtenKey, VALUE);
+              return transaction.getAsync(KEY_1);
+            });
+    loop.advanceMillis(2);
+    assertThat(result.cancel(true)).isTrue();
+    return new WeakReference<>(writtenKey);
+  }
+
+  private static void assertCollected(WeakReference<?> reference) {
+    for (int count = 0; count < 10 && !reference.refersTo(null); count++) {
+      System.gc();
+    }
+    assertThat(reference.get()).isNull();
+  }
+}
