@@ -182,13 +182,26 @@ class IdempotencyTest extends ScriptedClusterFixture {
         .hasMessageContaining("scope");
   }
 
-  @Test
-  void replaysAnUnscopedRowWithTheSameDigestAfterOneRead() {
+  private void writeUnscopedRow() {
     commitWrites(
         transaction ->
             transaction.restoreRow(
                 Key.decode(new BinaryReader(HexFormat.of().parseHex(UNSCOPED_KEY_HEX))),
                 new Value.Bytes(HexFormat.of().parseHex(UNSCOPED_VALUE_HEX))));
+  }
+
+  @Test
+  void refusesAnotherRequestWithTheNameOfAnUnscopedRow() {
+    writeUnscopedRow();
+
+    assertThatThrownBy(() -> commitResult(createOptions("billing", "other"), "invoice"))
+        .hasCauseInstanceOf(IdempotencyMismatchException.class);
+    assertThat(commitResult(createOptions("billing", REQUEST), "invoice")).isEqualTo("bin 17");
+  }
+
+  @Test
+  void replaysAnUnscopedRowWithTheSameDigestAfterOneRead() {
+    writeUnscopedRow();
     List<Request> reads = new ArrayList<>();
     cluster
         .getNetwork()
@@ -201,7 +214,6 @@ class IdempotencyTest extends ScriptedClusterFixture {
 
     assertThat(commitResult(OPTIONS, "bin 18")).isEqualTo("bin 17");
     assertThat(reads).hasSize(1);
-    assertThat(commitResult(createOptions("billing", "other"), "invoice")).isEqualTo("invoice");
   }
 
   @Test

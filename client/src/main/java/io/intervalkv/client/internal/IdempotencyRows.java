@@ -52,10 +52,8 @@ final class IdempotencyRows {
     if (rows.get(0).typedValue() != null && !isFence(rows.get(0))) {
       return rows.get(0);
     }
-    // An unscoped row with another fingerprint may belong to any scope, so it is no mismatch.
-    return rows.get(1).value().filter(row -> hasPrefix(row, unscopedHeader)).isPresent()
-        ? rows.get(1)
-        : null;
+    // An unscoped row may belong to any scope, so ignoring it could commit its key twice.
+    return rows.get(1).typedValue() != null ? rows.get(1) : null;
   }
 
   /**
