@@ -6,8 +6,11 @@ import { once } from 'node:events';
 import { readFile } from 'node:fs/promises';
 import { connect, createServer } from 'node:net';
 import { after, before, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
+import grpc from '@grpc/grpc-js';
+import protoLoader from '@grpc/proto-loader';
 import { reserveResources, setCapacity } from './reservations.js';
 import { Session } from './session.js';
 
@@ -145,6 +148,54 @@ for (const phase of ['connection', 'read', 'commit']) {
     assert.deepEqual(await readValues(resumedSession, [resource]), ['1']);
   });
 }
+
+test('a transaction commits while its gateway shuts down gracefully', async (context) => {
+  const [resource] = createNames(1);
+  const gateway = await startGateway();
+  context.after(() => gateway.child.kill('SIGKILL'));
+  const { session, outcomes } = openSession(context, gateway.address);
+
+  await session.runTransaction(async (transaction) => {
+    await transaction.getAllForUpdate([resource]);
+    gateway.child.kill('SIGTERM');
+    await sleep(3000); // Includes checks of the gateway's liveness.
+    transaction.put(resource, '1');
+  });
+
+  assert.deepEqual(outcomes, []);
+  assert.deepEqual(await gateway.exit, [0, null]);
+});
+
+/** Returns the address of a gateway whose `Transact` method is `transact`. */
+async function startFakeGateway(context, transact) {
+  const server = new grpc.Server();
+  const definition = protoLoader.loadSync(fileURLToPath(new URL('gateway.proto', import.meta.url)));
+  server.addService(definition['intervalkv.v1.Gateway'], { transact });
+  const credentials = grpc.ServerCredentials.createInsecure();
+  const port = await promisify(server.bindAsync).call(server, `${HOST}:0`, credentials);
+  context.after(() => server.forceShutdown());
+  return `${HOST}:${port}`;
+}
+
+test('leaves a gateway that cannot reach the cluster', async (context) => {
+  const address = await startFakeGateway(context, (stream) => {
+    stream.write({ error: { code: 'UNAVAILABLE', message: 'the read timed out' } });
+    stream.end();
+  });
+  const { session } = openSession(context, address);
+
+  await assert.rejects(readValues(session, createNames(1)), { code: 'UNAVAILABLE' });
+  assert.deepEqual(await readValues(session, createNames(1)), [undefined]);
+});
+
+test('reports a refused certificate without a retry', async (context) => {
+  const address = await startFakeGateway(context, (stream) => {
+    stream.emit('error', { code: grpc.status.UNAUTHENTICATED, details: 'the certificate expired' });
+  });
+  const { session } = openSession(context, address);
+
+  await assert.rejects(readValues(session, createNames(1)), { code: 'FAILED', message: /expired/ });
+});
 
 test('a gateway that is killed during commits loses and repeats no booking', async (context) => {
   const [workerCount, bookingsPerWorker, capacity] = [32, 20, 4];

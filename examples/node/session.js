@@ -13,13 +13,16 @@ const { Gateway } = grpc.loadPackageDefinition(
 
 // A paused gateway keeps its connections open, and its kernel accepts new ones.
 const GATEWAY_TIMEOUT_MS = 2000;
+const PROBE_INTERVAL_MS = 1200;
+// No keepalive pings: after a GOAWAY, grpc-js fails to send one, and then drops the running calls.
 const CHANNEL_OPTIONS = {
-  // The gateway allows one ping a second.
-  'grpc.keepalive_time_ms': 1200,
-  'grpc.keepalive_timeout_ms': GATEWAY_TIMEOUT_MS,
+  // A new channel must not reuse the connection of the one that it replaces.
+  'grpc.use_local_subchannel_pool': 1,
   'grpc.max_receive_message_length': 20 * 1024 * 1024,
   'grpc.max_reconnect_backoff_ms': 1000,
 };
+// The gateway sends these before it starts a call, and a repetition has the same certificate.
+const CERTIFICATE_REFUSALS = [grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED];
 const BACKOFF_MS = 50;
 // Lets the gateway time out first, because its error names the cause.
 const DEADLINE_MARGIN_MS = 1000;
@@ -85,13 +88,45 @@ function createCredentials(tlsDirectory) {
   return grpc.credentials.createSsl(...files.map((name) => readFileSync(join(tlsDirectory, name))));
 }
 
-/** Cancels `call` while its gateway does not complete a connection, which no keepalive detects. */
-function limitConnectTime(gateway, call) {
-  const timer = setInterval(() => {
-    const state = gateway.getChannel().getConnectivityState(false);
-    if (state === grpc.connectivityState.CONNECTING) call.cancel();
-  }, GATEWAY_TIMEOUT_MS);
-  call.on('status', () => clearInterval(timer));
+/** The channel to one gateway. Cancels its calls if the gateway stops answering. */
+class GatewayChannel {
+  #createClient;
+  #client;
+  #calls = new Set();
+  #isProbing = false;
+  #timer = setInterval(() => this.#probeGateway(), PROBE_INTERVAL_MS).unref();
+
+  constructor(address, credentials) {
+    this.#createClient = () => new Gateway(address, credentials, CHANNEL_OPTIONS);
+    this.#client = this.#createClient();
+  }
+
+  /** Returns the call that `starter` creates with the gRPC client. */
+  startCall(starter) {
+    const call = starter(this.#client);
+    this.#calls.add(call);
+    call.on('status', () => this.#calls.delete(call));
+    return call;
+  }
+
+  close() {
+    clearInterval(this.#timer);
+    this.#calls.clear();
+    this.#client.close();
+  }
+
+  /** A gateway refuses the empty query at once, also while it is overloaded or shuts down. */
+  #probeGateway() {
+    if (this.#calls.size === 0 || this.#isProbing) return;
+    this.#isProbing = true;
+    this.#client.getOutcome({}, { deadline: Date.now() + GATEWAY_TIMEOUT_MS }, (error) => {
+      this.#isProbing = false;
+      if (error?.code !== grpc.status.DEADLINE_EXCEEDED || this.#calls.size === 0) return;
+      this.#calls.forEach((call) => call.cancel());
+      this.#client.close();
+      this.#client = this.#createClient();
+    });
+  }
 }
 
 export class Session {
@@ -108,7 +143,7 @@ export class Session {
    */
   constructor(addresses, { timeoutMs = 10_000, onResolution = () => {}, tlsDirectory } = {}) {
     const credentials = createCredentials(tlsDirectory);
-    this.#gateways = addresses.map((address) => new Gateway(address, credentials, CHANNEL_OPTIONS));
+    this.#gateways = addresses.map((address) => new GatewayChannel(address, credentials));
     this.#timeoutMs = timeoutMs;
     this.#onResolution = onResolution;
   }
@@ -122,10 +157,13 @@ export class Session {
     for (;;) {
       const gatewayIndex = this.#gatewayIndex;
       try {
-        return await this.#runStream(this.#gateways[gatewayIndex], body, deadline);
+        return await this.#runStream(gatewayIndex, body, deadline);
       } catch (error) {
         if (!(error instanceof StreamBroken)) throw error;
         await this.#failOver(gatewayIndex);
+        if (CERTIFICATE_REFUSALS.includes(error.cause?.code)) {
+          throw new DatabaseError({ code: 'FAILED', message: error.message });
+        }
         if (Date.now() >= deadline) {
           throw new DatabaseError({ code: 'UNAVAILABLE', message: error.message });
         }
@@ -140,10 +178,11 @@ export class Session {
       const gatewayIndex = this.#gatewayIndex;
       const gateway = this.#gateways[gatewayIndex];
       const response = await new Promise((resolve) => {
-        const call = gateway.getOutcome({ transactionId }, { deadline }, (error, result) =>
-          resolve(result ?? { error }),
+        gateway.startCall((client) =>
+          client.getOutcome({ transactionId }, { deadline }, (error, result) =>
+            resolve(result ?? { error }),
+          ),
         );
-        limitConnectTime(gateway, call);
       });
       if (!response.error) {
         this.#advanceToken(response.sessionToken);
@@ -163,9 +202,10 @@ export class Session {
   }
 
   /** Throws StreamBroken only if no attempt of the stream has committed, or ever will. */
-  async #runStream(gateway, body, deadline) {
-    const stream = gateway.transact({ deadline: deadline + DEADLINE_MARGIN_MS });
-    limitConnectTime(gateway, stream);
+  async #runStream(gatewayIndex, body, deadline) {
+    const stream = this.#gateways[gatewayIndex].startCall((client) =>
+      client.transact({ deadline: deadline + DEADLINE_MARGIN_MS }),
+    );
     // The iterator reports errors too, but only while a response is awaited.
     stream.on('error', () => {});
     const responses = stream[Symbol.asyncIterator]();
@@ -175,7 +215,7 @@ export class Session {
         const transaction = new Transaction((request) => {
           stream.write({ options, retryCount, ...request });
           options = undefined;
-          return this.#readResponse(responses);
+          return this.#readResponse(gatewayIndex, responses);
         });
         try {
           const value = await body(transaction);
@@ -200,15 +240,19 @@ export class Session {
     }
   }
 
-  async #readResponse(responses) {
+  async #readResponse(gatewayIndex, responses) {
     const { value: response, done } = await responses.next().catch((error) => {
-      throw new StreamBroken(error.message);
+      throw new StreamBroken(error.message, { cause: error });
     });
     if (done) throw new StreamBroken('the gateway ended the stream');
     this.#advanceToken(response.sessionToken);
     if (response.result === 'retry') throw new AttemptAborted(response.retry.reason);
-    if (response.result === 'error') throw new DatabaseError(response.error, response.transactionId);
-    return response;
+    if (response.result !== 'error') return response;
+    // The gateway may have lost its link to the cluster.
+    if (['UNAVAILABLE', 'OUTCOME_UNKNOWN'].includes(response.error.code)) {
+      await this.#failOver(gatewayIndex);
+    }
+    throw new DatabaseError(response.error, response.transactionId);
   }
 
   #advanceToken(token) {
