@@ -8,13 +8,17 @@ import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.client.tooling.ToolAccess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -109,15 +113,38 @@ final class SnapshotCopy {
     try (WorkDirectory workDirectory = WorkDirectory.lockDirectory(target.getWorkDirectory())) {
       if (workDirectory.hasCheckpoint()) {
         WorkDirectory.Checkpoint checkpoint = workDirectory.readCheckpoint();
-        try (Database database = connector.get()) {
-          database.openSnapshot(SnapshotToken.parse(checkpoint.snapshotToken())).release();
-        } catch (DatabaseException | IllegalArgumentException exception) {
-          logRetainedPin(exception, log);
-        }
+        releasePin(connector, SnapshotToken.parse(checkpoint.snapshotToken()), log);
         target.deleteUnpublishedFiles(checkpoint.files().size());
         workDirectory.deleteCheckpoint();
+      } else {
+        readReleaseToken(workDirectory).ifPresent(token -> releasePin(connector, token, log));
       }
     }
+  }
+
+  private static void releasePin(
+      Supplier<Database> connector, SnapshotToken token, Consumer<String> log) {
+    try (Database database = connector.get()) {
+      releasePin(database, token, log);
+    } catch (DatabaseException | IllegalArgumentException exception) {
+      logRetainedPin(exception, log);
+    }
+  }
+
+  private static void releasePin(Database database, SnapshotToken token, Consumer<String> log) {
+    try {
+      database.openSnapshot(token).release();
+    } catch (DatabaseException | IllegalArgumentException exception) {
+      logRetainedPin(exception, log);
+    }
+  }
+
+  /** Names the pin of a run that has no checkpoint. A release ignores the token's version. */
+  private static Optional<SnapshotToken> readReleaseToken(WorkDirectory workDirectory)
+      throws IOException {
+    return workDirectory
+        .readRequestedPin()
+        .map(pin -> new SnapshotToken(pin.clusterId(), pin.pinId(), /* version= */ 1));
   }
 
   private static WorkDirectory.Checkpoint loadCheckpoint(
@@ -144,9 +171,9 @@ final class SnapshotCopy {
       Duration pinDuration,
       TransferSettings settings)
       throws IOException, InterruptedException {
+    readReleaseToken(workDirectory).ifPresent(token -> releasePin(database, token, settings.log()));
     PinnedSnapshot snapshot =
-        Retries.callWithRetries(
-            settings, () -> database.pinSnapshot(PinRenewal.computePinDuration(pinDuration)));
+        Retries.callWithRetries(settings, () -> requestPin(database, workDirectory, pinDuration));
     try {
       for (WriteJob job : Retries.callWithRetries(settings, () -> WriteJob.listJobs(snapshot))) {
         if (job.isRestore()) {
@@ -171,6 +198,20 @@ final class SnapshotCopy {
         snapshot.close();
       }
     }
+  }
+
+  /** Each call uses a new id, because the removal after a failed call may still be in flight. */
+  private static PinnedSnapshot requestPin(
+      Database database, WorkDirectory workDirectory, Duration pinDuration) {
+    long pinId = new SecureRandom().nextLong();
+    try {
+      workDirectory.writeRequestedPin(
+          new WorkDirectory.RequestedPin(database.getClusterMap().getClusterId(), pinId));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return ToolAccess.getAccess(database)
+        .pinSnapshot(pinId, PinRenewal.computePinDuration(pinDuration));
   }
 
   private TransferResult copyRows(List<OutputFile.State> states)

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 
 /** The locked directory with the checkpoint of an unfinished backup or export. */
 final class WorkDirectory implements AutoCloseable {
@@ -22,6 +23,9 @@ final class WorkDirectory implements AutoCloseable {
       return files.stream().map(OutputFile.State::summary).toList();
     }
   }
+
+  /** Stored before the pin is requested, so that any later process can release it. */
+  record RequestedPin(long clusterId, long pinId) {}
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -67,10 +71,25 @@ final class WorkDirectory implements AutoCloseable {
     Files.deleteIfExists(getCheckpointFile());
   }
 
+  private Path getPinFile() {
+    return path.resolve("pin.json");
+  }
+
+  Optional<RequestedPin> readRequestedPin() throws IOException {
+    return Files.exists(getPinFile())
+        ? Optional.of(JsonFiles.readFile(getPinFile(), RequestedPin.class))
+        : Optional.empty();
+  }
+
+  void writeRequestedPin(RequestedPin pin) throws IOException {
+    JsonFiles.writeFile(getPinFile(), getTemporaryFile(), pin);
+  }
+
   /** Releases the lock, and removes the directory unless it has a checkpoint or a foreign file. */
   @Override
   public void close() throws IOException {
     try (lockChannel) {
+      Files.deleteIfExists(getPinFile());
       if (!hasCheckpoint()) {
         Files.deleteIfExists(getTemporaryFile());
         Files.delete(path.resolve("lock"));

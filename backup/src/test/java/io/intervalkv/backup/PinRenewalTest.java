@@ -1,5 +1,8 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.Administration;
+import io.intervalkv.client.tooling.ToolAccess;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
@@ -12,15 +15,20 @@ class PinRenewalTest extends ClusterFixture {
   @Test
   void pinsForTheResumptionPeriodAndTheIntervalBetweenRenewals() throws Exception {
     List<Duration> pinDurations = new ArrayList<>();
+    Object administration =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Administration.class, ToolAccess.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("pinSnapshot")) {
+                pinDurations.add((Duration) arguments[1]);
+              }
+              return method.invoke(database.getAdministration(), arguments);
+            });
     Database session =
         createProxy(
             Database.class,
-            (method, arguments) -> {
-              if (method.getName().equals("pinSnapshot")) {
-                pinDurations.add((Duration) arguments[0]);
-              }
-              return method.invoke(database, arguments);
-            });
+            (method, arguments) -> method.getName().equals("getAdministration") ? administration : method.invoke(database, arguments));
 
     Backup.createBackup(session, directory.resolve("short"), Duration.ofSeconds(80), STARTING);
     Backup.createBackup(session, directory.resolve("long"), Duration.ofHours(24), STARTING);

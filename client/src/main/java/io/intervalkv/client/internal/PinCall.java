@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one pin request to several shards, and waits for all of them. Confined to the loop. */
@@ -34,12 +35,18 @@ final class PinCall {
 
   /** Pins a fresh version on all shards. After a failure, it removes the pins again. */
   static CompletableFuture<SnapshotToken> createPin(Session session, Duration duration) {
+    return createPin(session, duration, () -> session.getLoop().getRandom().nextLong());
+  }
+
+  /** Calls {@code pinIdSupplier} once, on the loop. */
+  static CompletableFuture<SnapshotToken> createPin(
+      Session session, Duration duration, LongSupplier pinIdSupplier) {
     long durationMicros = convertDuration(duration);
     CompletableFuture<SnapshotToken> result = new CompletableFuture<>();
     session.submitOperation(
         result,
         () -> {
-          long pinId = session.getLoop().getRandom().nextLong();
+          long pinId = pinIdSupplier.getAsLong();
           Request.Pin request =
               new Request.Pin(pinId, session.getVersion(), Request.Read.LATEST, durationMicros);
           new PinCall(session, request, call -> call.finishCreation(result))

@@ -3,6 +3,8 @@ package io.intervalkv.client.internal;
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.UndecidedTransactions;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
@@ -70,6 +72,13 @@ final class SessionAdministration implements Administration, ToolAccess {
   @Override
   public RestoreRun createRestoreRun() {
     return new RestoreCoordinator(session);
+  }
+
+  @Override
+  public PinnedSnapshot pinSnapshot(long pinId, Duration duration) {
+    session.checkBlockingAllowed();
+    SnapshotToken token = session.awaitCall(PinCall.createPin(session, duration, () -> pinId));
+    return new PinnedSnapshotHandle(session, token, /* isCreator= */ true);
   }
 
   @Override

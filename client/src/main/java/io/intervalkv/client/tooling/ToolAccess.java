@@ -1,6 +1,8 @@
 package io.intervalkv.client.tooling;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.PinnedSnapshot;
+import java.time.Duration;
 
 /** The operations of a session that expose wire records, and that applications must not call. */
 public interface ToolAccess {
@@ -15,4 +17,7 @@ public interface ToolAccess {
 
   /** Sends no request. */
   RestoreRun createRestoreRun();
+
+  /** Like {@link Database#pinSnapshot}, with a random, unused id that the caller has recorded. */
+  PinnedSnapshot pinSnapshot(long pinId, Duration duration);
 }
