@@ -201,6 +201,16 @@ tests:
               summary: "Nodes refuse requests: keys_overloaded."
   - interval: 1m
     input_series:
+      - {series: 'intervalkv_events_total{job="intervalkv", event="requests_not_admitted"}', values: 0+600x9}
+    alert_rule_test:
+      - alertname: IntervalKvRequestsRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, event: requests_not_admitted, severity: warning}
+            exp_annotations:
+              summary: "Nodes refuse requests: requests_not_admitted."
+  - interval: 1m
+    input_series:
       - {series: 'intervalkv_events_total{job="intervalkv", event="elections_won"}', values: 0+12x20}
       - {series: 'intervalkv_events_total{job="intervalkv", event="leadership_transfers"}', values: 0x20}
       - {series: 'intervalkv_shards{job="intervalkv"}', values: 13x20}

@@ -125,7 +125,7 @@ groups:
       - alert: IntervalKvRequestsRefused
         expr: |
           sum by (job, event) (rate(intervalkv_events_total{
-            event=~"keys_overloaded|requests_backlogged|requests_overloaded"}[5m])) > 1
+            event=~"keys_overloaded|requests_backlogged|requests_not_admitted|requests_overloaded"}[5m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -54,9 +54,9 @@ class MonitoringTest {
         .hasSizeGreaterThan(10)
         .isSubsetOf(findMatches("(?m)^intervalkv_\\w+", metrics));
     assertThat(findMatches("(?<=# TYPE )intervalkv_\\w+", metrics)).isSubsetOf(documentedNames);
-    Set<String> events = findMatches("\\w+_(overloaded|backlogged|won)", text);
+    Set<String> events = findMatches("\\w+_(overloaded|backlogged|admitted|won)", text);
     assertThat(events)
-        .hasSize(4)
+        .hasSize(5)
         .allSatisfy(event -> assertThat(metrics).contains("{event=\"" + event + "\"}"));
     assertThat(metrics).contains("jvm_gc_collection_seconds", "process_cpu_seconds_total");
   }

@@ -55,6 +55,7 @@ final class NodeCollector {
           CounterNames.LEADERSHIP_TRANSFERS,
           "keys_overloaded",
           "requests_backlogged",
+          "requests_not_admitted",
           "requests_overloaded",
           "slow_leader_transfers");
 
