@@ -12,6 +12,9 @@ import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.nio.file.FileSystemException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.util.Set;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ParameterException;
 
@@ -20,6 +23,8 @@ import picocli.CommandLine.ParameterException;
  * usage error with an {@link IllegalArgumentException} or a {@link ParameterException}.
  */
 public final class ErrorReporter {
+  private static final Set<String> SERVICE_COMMAND_NAMES = Set.of("server", "proxy", "gateway");
+
   private ErrorReporter() {}
 
   static int reportUsageError(ParameterException exception) {
@@ -29,6 +34,20 @@ public final class ErrorReporter {
                 exception.getMessage(),
                 exception.getCommandLine().getCommandSpec().qualifiedName()));
     return ExitCode.USAGE_ERROR;
+  }
+
+  /**
+   * A service manager does not restart after a usage error. But a certificate becomes valid without
+   * a change of the settings, as when the clock is set after a boot.
+   */
+  static int reportCommandFailure(String commandName, Exception failure) {
+    int exitCode = reportFailure(failure);
+    boolean isOutsideValidityPeriod =
+        failure.getCause() instanceof CertificateNotYetValidException
+            || failure.getCause() instanceof CertificateExpiredException;
+    return isOutsideValidityPeriod && SERVICE_COMMAND_NAMES.contains(commandName)
+        ? ExitCode.FAILURE
+        : exitCode;
   }
 
   static int reportFailure(Throwable failure) {

@@ -142,7 +142,9 @@ public final class Main {
         .setExpandAtFiles(false)
         .setPosixClusteredShortOptionsAllowed(false)
         .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
-        .setExecutionExceptionHandler((exception, _, _) -> ErrorReporter.reportFailure(exception));
+        .setExecutionExceptionHandler(
+            (exception, command, _) ->
+                ErrorReporter.reportCommandFailure(command.getCommandName(), exception));
   }
 
   /** Building the models of all subcommands would take a third of the time of a {@code get}. */

@@ -140,7 +140,8 @@ class GatewayLimitsTest {
       // The objects of a request are charged when it is executed.
       long receivedBytes = (long) read.getSerializedSize() + CallBudget.OBJECT_OVERHEAD_BYTES;
       otherGateway.waitUntil(
-          budget -> budget.getBufferedBytes() == receivedBytes + 3 * AttemptMemory.FIELD_OVERHEAD_BYTES);
+          budget ->
+              budget.getBufferedBytes() == receivedBytes + 3 * AttemptMemory.FIELD_OVERHEAD_BYTES);
 
       stream.call().cancel("cancelled by the test", null);
       Thread.sleep(500);

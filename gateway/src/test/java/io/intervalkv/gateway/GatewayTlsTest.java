@@ -60,7 +60,7 @@ class GatewayTlsTest {
   }
 
   @Test
-  void refusesAnExpiredCertificateOnOpenStreamsOpenConnectionsAndResumedSessions()
+  void refusesAnExpiredCertificateOnOpenStreamsAndConnectionsAndResumesNoSession()
       throws Exception {
     assertThat(readRow(connect(createContext("client", "TLSv1.3"))).hasData()).isFalse();
     ExpiringSetup<Caller> setup = ExpiringSetup.runBeforeExpiry(this::startCaller);
@@ -71,11 +71,11 @@ class GatewayTlsTest {
     assertThat(
             caller.stream.sendRequest(createCommit(createPut("key", "a"))).getError().getMessage())
         .contains(expectedText);
-    // A full handshake of the second channel would fail with UNAVAILABLE.
-    for (Channel refusedChannel : List.of(caller.channel, connect(caller.context))) {
-      assertThatThrownBy(() -> readRow(refusedChannel))
-          .hasMessage("UNAUTHENTICATED: " + expectedText);
-    }
+    assertThatThrownBy(() -> readRow(caller.channel))
+        .hasMessage("UNAUTHENTICATED: " + expectedText);
+    // A resumed session would pass the handshake with the old chain, also after a renewal.
+    assertThatThrownBy(() -> readRow(connect(caller.context)))
+        .hasMessageStartingWith("UNAVAILABLE");
     assertThat(readRow(connect(createContext("client", "TLSv1.3"))).hasData()).isFalse();
   }
 

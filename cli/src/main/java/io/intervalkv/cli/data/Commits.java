@@ -5,11 +5,15 @@ import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ErrorReporter;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,6 +30,7 @@ final class Commits {
    * @return false, without any output, if {@code body} wrote nothing
    */
   static boolean commitWrites(ClientOptions options, Consumer<Transaction> body) {
+    checkRole(options);
     Database database = options.connect();
     CompletableFuture<Boolean> reportEnd = new CompletableFuture<>();
     // After a signal, closing the session ends the call with its outcome, or with its id.
@@ -40,6 +45,17 @@ final class Commits {
     } finally {
       reportEnd.complete(true);
       runWithoutFailure(database::close);
+    }
+  }
+
+  /** The shards would also refuse the outcome query of the refused commit. */
+  private static void checkRole(ClientOptions options) {
+    TlsDirectory tls =
+        TlsDirectory.openIfPresent(ConnectString.parse(options.getConnectString()).tlsDirectory());
+    if (tls != null && !tls.hasRole(AccessRole.CLIENT)) {
+      throw new DatabaseException(
+          "permission denied: a write requires the role client, but the certificate has the role "
+              + tls.loadCredentials().getIdentity().role());
     }
   }
 

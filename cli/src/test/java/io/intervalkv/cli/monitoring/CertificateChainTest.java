@@ -1,5 +1,6 @@
 package io.intervalkv.cli.monitoring;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.bouncycastle.asn1.x509.KeyPurposeId.id_kp_clientAuth;
@@ -10,13 +11,17 @@ import static org.bouncycastle.asn1.x509.KeyUsage.keyAgreement;
 import io.intervalkv.certificates.ExpiringSetup;
 import io.intervalkv.cli.CommandResult;
 import io.intervalkv.cli.Commands;
+import io.intervalkv.cli.Conditions;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.transport.tls.TlsCredentials;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -95,7 +100,7 @@ class CertificateChainTest {
   }
 
   @Test
-  void refusesAResumedHttpsSessionWhoseIntermediateHasExpired() throws Exception {
+  void resumesNoHttpsSessionWhoseIntermediateHasExpired() throws Exception {
     ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
     Path node = issueNode(root, nextYear).writeDirectory(parent);
     try (MetricsEndpoints endpoints = startEndpoints(node)) {
@@ -114,9 +119,37 @@ class CertificateChainTest {
               });
       setup.waitForExpiry();
 
-      // A full handshake would fail without a status code.
-      assertThat(endpoints.fetchOverHttps(setup.result()).statusCode()).isEqualTo(403);
+      // A resumed session would pass the handshake, and get a status code.
+      assertThat(endpoints.fetchOverHttps(setup.result()).statusCode()).isZero();
     }
+  }
+
+  @Test
+  void loadsACertificateThatWasInstalledBeforeItsStart() throws Exception {
+    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
+    Path directory = issueNode(root, tomorrow).writeDirectory(parent);
+    TlsDirectory tls = TlsDirectory.openDirectory(directory);
+    Path renewal =
+        root.issueFutureLeaf("node", Instant.now().plusSeconds(3), nextYear).writeDirectory(parent);
+
+    for (String name : List.of("tls.key", "tls.crt")) {
+      Files.move(renewal.resolve(name), directory.resolve(name), REPLACE_EXISTING);
+    }
+
+    Conditions.waitUntil(
+        Duration.ofSeconds(30),
+        () -> tls.loadCredentials().getIdentity().getExpiry().equals(nextYear));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "proxy", "gateway"})
+  void exitsWithARestartableCodeBeforeTheStartOfTheCertificate(String service) throws Exception {
+    ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
+    Path directory = root.issueFutureLeaf("node", tomorrow, nextYear).writeDirectory(parent);
+    ProcessBuilder command = Commands.createCommand(service, "--tls-directory=" + directory);
+    if (service.equals("server")) { command.command().add("--data-directory=" + parent.resolve("data")); }
+
+    Commands.runProcess(command).assertError(ExitCode.FAILURE, "is not valid before");
   }
 
   /** All elements but {@code subject} expire next year. */

@@ -37,6 +37,7 @@ record ExternalCertificate(KeyPair keys, List<X509CertificateHolder> chain) {
   ExternalCertificate issueAuthority(String subject, Instant expiry) throws Exception {
     return issueCertificate(
         subject,
+        Instant.EPOCH,
         expiry,
         Extension.create(Extension.basicConstraints, true, new BasicConstraints(true)));
   }
@@ -45,6 +46,7 @@ record ExternalCertificate(KeyPair keys, List<X509CertificateHolder> chain) {
       throws Exception {
     return issueCertificate(
         "OU=" + role,
+        Instant.EPOCH,
         expiry,
         Extension.create(Extension.keyUsage, true, new KeyUsage(keyUsage)),
         Extension.create(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)),
@@ -52,6 +54,10 @@ record ExternalCertificate(KeyPair keys, List<X509CertificateHolder> chain) {
             Extension.subjectAlternativeName,
             false,
             new GeneralNames(new GeneralName(GeneralName.dNSName, "localhost"))));
+  }
+
+  ExternalCertificate issueFutureLeaf(String role, Instant start, Instant expiry) throws Exception {
+    return issueCertificate("OU=" + role, start, expiry);
   }
 
   /** Creates a TLS directory that trusts {@code otherRoots} and its own root. */
@@ -70,14 +76,14 @@ record ExternalCertificate(KeyPair keys, List<X509CertificateHolder> chain) {
   }
 
   private ExternalCertificate issueCertificate(
-      String subject, Instant expiry, Extension... extensions) throws Exception {
+      String subject, Instant start, Instant expiry, Extension... extensions) throws Exception {
     KeyPair subjectKeys = chain.isEmpty() ? keys : generateKeys();
     X500Name name = new X500Name(subject);
     var builder =
         new JcaX509v3CertificateBuilder(
             chain.isEmpty() ? name : chain.getFirst().getSubject(),
             BigInteger.ONE,
-            Date.from(Instant.EPOCH),
+            Date.from(start),
             Date.from(expiry),
             name,
             subjectKeys.getPublic());

@@ -36,7 +36,7 @@ final class MetricsEndpoints implements AutoCloseable {
     return fetchMetrics(HttpClient.newBuilder(), "http", httpServer);
   }
 
-  /** Opens a new connection, which resumes an earlier session of {@code caller}. */
+  /** Opens a new connection, which offers to resume an earlier session of {@code caller}. */
   HttpProbe.Response fetchOverHttps(TlsCredentials caller) {
     return fetchMetrics(
         HttpClient.newBuilder().sslContext(caller.getContext()), "https", httpsServer);

@@ -2,6 +2,7 @@ package io.intervalkv.cli.monitoring;
 
 import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
@@ -70,6 +71,20 @@ class MonitorRoleTest {
   }
 
   @Test
+  void reportsARefusedWriteAsAFailureAndNotAsAnUnknownOutcome() {
+    Commands.runClient(getConnectString(cluster, AccessRole.MONITOR), "put", "a", "1")
+        .assertError(ExitCode.FAILURE, "requires the role client");
+  }
+
+  @Test
+  void refusesTheRestoreLockToTheRoleClient() {
+    try (Database client = Database.connect(getConnectString(cluster, AccessRole.CLIENT))) {
+      assertThatThrownBy(ToolAccess.getAccess(client).createRestoreRun().beginDeleting()::join)
+          .hasMessageContaining("requires the role administrator");
+    }
+  }
+
+  @Test
   void namesContendedKeysOnlyToTheRoleClient() throws Exception {
     AtomicReference<ClusterStatus> status = new AtomicReference<>();
     try (Database client = Database.connect(getConnectString(cluster, AccessRole.CLIENT));
@@ -106,7 +121,8 @@ class MonitorRoleTest {
   @Test
   void showsARestoreLockWithoutItsBackup() throws Exception {
     try (EmbeddedCluster lockedCluster = startSingleNode();
-        Database client = Database.connect(getConnectString(lockedCluster, AccessRole.CLIENT))) {
+        Database client =
+            Database.connect(getConnectString(lockedCluster, AccessRole.ADMINISTRATOR))) {
       ToolAccess.getAccess(client)
           .createRestoreRun()
           .beginWriting("secret id", "/secret", false)

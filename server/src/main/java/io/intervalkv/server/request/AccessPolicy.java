@@ -44,7 +44,6 @@ public final class AccessPolicy {
           Request.Enumerate _,
           Request.GetFreshVersion _,
           Request.Pin _,
-          Request.UpdateRestore _,
           Request.Resolve _,
           Request.GetOutcome _ ->
           AccessRole.CLIENT;
@@ -53,6 +52,7 @@ public final class AccessPolicy {
           Request.ListUndecided _,
           Request.ListNodes _,
           Request.ConfirmDisk _,
+          Request.UpdateRestore _,
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,

@@ -102,13 +102,13 @@ class AccessPolicyTest {
           Request.Reserve _,
           Request.Resolve _,
           Request.Scan _,
-          Request.UpdateIntents _,
-          Request.UpdateRestore _ ->
+          Request.UpdateIntents _ ->
           List.of(CLIENT, PROXY, ADMINISTRATOR, NODE);
       case Request.GetChecksum _,
           Request.ListNodes _,
           Request.ConfirmDisk _,
           Request.ListUndecided _,
+          Request.UpdateRestore _,
           Request.SetNodeState _ ->
           List.of(ADMINISTRATOR, NODE);
       default -> List.of(NODE);

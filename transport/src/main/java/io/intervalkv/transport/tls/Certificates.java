@@ -2,6 +2,8 @@ package io.intervalkv.transport.tls;
 
 import io.intervalkv.protocol.cluster.AccessRole;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -37,11 +39,11 @@ public final class Certificates {
     Instant now = Instant.now();
     Instant start = certificate.getNotBefore().toInstant();
     if (now.isAfter(getExpiry(certificate))) {
-      throw new CertificateException(
+      throw new CertificateExpiredException(
           describeSubject(certificate) + " expired at " + getExpiry(certificate));
     }
     if (now.isBefore(start)) {
-      throw new CertificateException(
+      throw new CertificateNotYetValidException(
           "%s is not valid before %s, and this machine's time is %s"
               .formatted(describeSubject(certificate), start, now));
     }

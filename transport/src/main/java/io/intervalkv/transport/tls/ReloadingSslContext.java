@@ -10,7 +10,10 @@ import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
-/** Gives each connection the latest certificate, although its listener keeps one context. */
+/**
+ * Gives each connection the latest certificate, although its listener keeps one context. It resumes
+ * no session, because a caller that has renewed its certificate would keep the old one.
+ */
 public final class ReloadingSslContext extends SSLContext {
   public ReloadingSslContext(TlsDirectory tls) {
     super(
@@ -27,7 +30,7 @@ public final class ReloadingSslContext extends SSLContext {
     }
 
     private SSLContext loadContext() {
-      return tls.loadCredentials().getContext();
+      return tls.loadCredentials().createContext();
     }
 
     @Override

@@ -28,6 +28,7 @@ public final class TlsCredentials {
   private final X509Certificate[] chain;
   private final TlsIdentity identity;
   private final RoleTrustManager trustManager;
+  private final KeyManager keyManager;
   private final SSLContext context;
 
   private TlsCredentials(Path directory) throws GeneralSecurityException, IOException {
@@ -37,7 +38,7 @@ public final class TlsCredentials {
     chain =
         PemFiles.readCertificates(directory.resolve(PemFiles.CERTIFICATE_FILE_NAME))
             .toArray(X509Certificate[]::new);
-    KeyManager keyManager =
+    keyManager =
         new SingleKeyManager(
             chain, PemFiles.readPrivateKey(directory.resolve(PemFiles.KEY_FILE_NAME), chain[0]));
     trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
@@ -45,8 +46,18 @@ public final class TlsCredentials {
     if (identity.role() == AccessRole.NODE || identity.role() == AccessRole.PROXY) {
       trustManager.checkServerUsage(chain, AUTHENTICATION_TYPE);
     }
-    context = SSLContext.getInstance(PROTOCOL);
-    context.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
+    context = createContext();
+  }
+
+  /** Returns a context that can resume no session of another one. */
+  SSLContext createContext() {
+    try {
+      SSLContext newContext = SSLContext.getInstance(PROTOCOL);
+      newContext.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
+      return newContext;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK does not support " + PROTOCOL, exception);
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,10 +15,17 @@ import org.slf4j.LoggerFactory;
 public final class TlsDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsDirectory.class);
 
+  /**
+   * Unchanged content can become valid: a certificate may start later, or a read may have failed.
+   */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Path path;
   private final AccessRole role;
   private List<String> fileVersions;
   private TlsCredentials credentials;
+  private boolean isContentInvalid;
+  private long loadNanos;
 
   private TlsDirectory(Path path) {
     this.path = path;
@@ -59,8 +67,11 @@ public final class TlsDirectory {
    */
   public synchronized TlsCredentials loadCredentials() {
     List<String> newVersions = readFileVersions(path);
-    if (!newVersions.equals(fileVersions)) {
+    boolean isChanged = !newVersions.equals(fileVersions);
+    if (isChanged || (isContentInvalid && System.nanoTime() - loadNanos >= RETRY_DELAY_NANOS)) {
       fileVersions = newVersions;
+      loadNanos = System.nanoTime();
+      isContentInvalid = true;
       try {
         TlsCredentials newCredentials = TlsCredentials.readDirectory(path);
         TlsIdentity identity = newCredentials.getIdentity();
@@ -69,9 +80,12 @@ public final class TlsDirectory {
               "the role changed from " + role + " to " + identity.role());
         }
         credentials = newCredentials;
+        isContentInvalid = false;
         LOGGER.info("Reloaded {}; its certificate chain expires at {}", path, identity.getExpiry());
       } catch (IllegalArgumentException exception) {
-        LOGGER.warn("Keeping the previous content of {}: {}", path, exception.getMessage());
+        if (isChanged) {
+          LOGGER.warn("Keeping the previous content of {}: {}", path, exception.getMessage());
+        }
       }
     }
     return credentials;
