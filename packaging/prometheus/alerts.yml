@@ -73,7 +73,12 @@ groups:
         annotations:
           summary: "The node has over 90% of its limit of client connections, and refuses the excess."
       - alert: IntervalKvFilesDamaged
-        expr: intervalkv_damaged_stores > 0 or sum without (event) (increase(intervalkv_events_total{event="state_rewrites"}[1h])) > 0
+        # A database that a node replaces at its start precedes the first sample, and may show no increase.
+        expr: |
+          intervalkv_damaged_stores > 0
+            or sum without (event) (increase(intervalkv_events_total{event="state_rewrites"}[1h])) > 0
+            or (sum without (event) (intervalkv_events_total{event="state_rewrites"}) > 0
+              and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "The node has found damaged files. Read its log, and check its disk."

@@ -1,11 +1,11 @@
 package io.intervalkv.backup;
 
-import io.intervalkv.client.Administration;
-import io.intervalkv.client.tooling.ToolAccess;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.Administration;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.tooling.ToolAccess;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,10 @@ class PinRenewalTest extends ClusterFixture {
     Database session =
         createProxy(
             Database.class,
-            (method, arguments) -> method.getName().equals("getAdministration") ? administration : method.invoke(database, arguments));
+            (method, arguments) ->
+                method.getName().equals("getAdministration")
+                    ? administration
+                    : method.invoke(database, arguments));
 
     Backup.createBackup(session, directory.resolve("short"), Duration.ofSeconds(80), STARTING);
     Backup.createBackup(session, directory.resolve("long"), Duration.ofHours(24), STARTING);

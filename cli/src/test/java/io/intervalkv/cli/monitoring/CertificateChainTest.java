@@ -147,7 +147,9 @@ class CertificateChainTest {
     ExternalCertificate root = ExternalCertificate.createRoot("CN=root", nextYear);
     Path directory = root.issueFutureLeaf("node", tomorrow, nextYear).writeDirectory(parent);
     ProcessBuilder command = Commands.createCommand(service, "--tls-directory=" + directory);
-    if (service.equals("server")) { command.command().add("--data-directory=" + parent.resolve("data")); }
+    if (service.equals("server")) {
+      command.command().add("--data-directory=" + parent.resolve("data"));
+    }
 
     Commands.runProcess(command).assertError(ExitCode.FAILURE, "is not valid before");
   }
