@@ -8,11 +8,10 @@ An independent tester abandoned a booking with `orTimeout`, repeated it, got `BO
 
 - A timeout of the future, or the watchdog, refuses all later attempts of the call.
 - A caller can also abandon a call without telling the client. So a call ends with `UnsettledRequestException` when it reads a fence that it had not seen at first.
-  A fence in its first read counts as later if its version exceeds both the session's version and the cluster time at the call's start.
+  A fence in its first read counts as later unless it is [known to precede the call](fence-order-from-clocks.md).
 - Neither kind of call writes a fence, which would stop the repetition that has replaced it.
 
-What remains cannot be decided. A request that is delayed before it reaches the client or the gateway is a later repetition in every observable way. And a call
-that began within the clock skew before a fence, and has read nothing, cannot be ordered against it.
+What remains cannot be decided. A request that is delayed before it reaches the client or the gateway is a later repetition in every observable way.
 
 **Cost.** A live call that overlaps a failing one gets an unknown outcome instead of a retry, and must be repeated.
 

@@ -62,6 +62,19 @@ class OutageIsolationTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void keepsAKnownOutageIfTheTimeQueryGoesToItsShard() {
+    answerReadsOf(1);
+    var read = database.beginTransaction().getAsync(KEY_2);
+    loop.advanceMillis(60_000);
+    assertThat(read).isCompletedExceptionally();
+
+    var commit = commitPuts(database.beginTransaction(), KEY_2, KEY_1);
+    loop.advanceMillis(2000);
+
+    assertAbortsWithoutPrepare(commit);
+  }
+
+  @Test
   void holdsNoKeyForTheHomeShardOfAnEarlyIdAndThenAvoidsThatShard() {
     answerReadsOf(1);
     Transaction transaction =

@@ -11,6 +11,7 @@ import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt of an earlier call may still be in the network. So a failure is reported only after
  * a <i>fence</i>: a transaction that overwrites the row, which makes that attempt's read stale. A
- * call that finds a fence from after its own start makes no further attempt.
+ * call that finds a fence that may be from after its own start makes no further attempt.
  */
 final class IdempotentCall<T extends @Nullable Object> {
   /** Returns or throws the call's result, once the attempt that created this has committed. */
@@ -38,13 +39,14 @@ final class IdempotentCall<T extends @Nullable Object> {
   private final Session session;
   private final TransactionOptions options;
   private final IdempotencyRows rows;
+  private final Key rowKey;
   private final ResultCodec<T> codec;
   private final TransactionRunner<ResultBuilder<T>> runner;
 
   private final CommitGate gate;
 
-  /** The highest version that the session had observed when this call began. */
-  private final long startVersion;
+  /** A fence at or below this version was committed before this call began. */
+  private final long precedingFenceVersion;
 
   /** The write version of the fence that the first read found; 0 without one, and -1 before. */
   private volatile long firstFenceVersion = -1;
@@ -63,7 +65,9 @@ final class IdempotentCall<T extends @Nullable Object> {
     this.codec = Objects.requireNonNull(codec, "codec");
     this.runner = new TransactionRunner<>(session, options);
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
-    this.startVersion = session.getVersion();
+    this.rowKey = key.getRowKey();
+    this.precedingFenceVersion =
+        session.getKnownFences().getPrecedingVersion(rowKey, session.getConnectMicros());
     runner.setApplicationBody(body);
   }
 
@@ -118,7 +122,7 @@ final class IdempotentCall<T extends @Nullable Object> {
   /**
    * Returns the row that records a commit, or null if the body may run.
    *
-   * @throws TransactionAbortedException if another call has reported a failure since this one began
+   * @throws TransactionAbortedException if another call may have failed since this one began
    */
   private @Nullable VersionedValue inspectRows(Attempt attempt, List<VersionedValue> values) {
     VersionedValue resultRow = rows.findResultRow(values);
@@ -127,19 +131,16 @@ final class IdempotentCall<T extends @Nullable Object> {
     }
     long fenceVersion = IdempotencyRows.isFence(values.get(0)) ? values.get(0).writeVersion() : 0;
     if (firstFenceVersion < 0) {
-      // Only the cluster time can order the start of a call and a fence before its first read.
-      firstFenceVersion =
-          fenceVersion <= startVersion || fenceVersion <= attempt.awaitStartMicros()
-              ? fenceVersion
-              : 0;
+      firstFenceVersion = fenceVersion <= precedingFenceVersion ? fenceVersion : 0;
     }
     if (fenceVersion > firstFenceVersion) {
       isFenced = true;
+      session.getKnownFences().addFence(rowKey, fenceVersion);
       throw new TransactionAbortedException(
           new CommitResult.Aborted(
               AbortReason.STALE_READ,
               values.get(0).key(),
-              "another call with the same idempotency key has failed since this call began"),
+              "a call with the same idempotency key has failed, possibly after this call began"),
           attempt.attemptNumber);
     }
     return null;
@@ -223,6 +224,7 @@ final class IdempotentCall<T extends @Nullable Object> {
   private ResultBuilder<T> writeFence(Attempt attempt, Throwable failure) {
     rows.writeFence(attempt);
     return commitVersion -> {
+      commitVersion.ifPresent(version -> session.getKnownFences().addFence(rowKey, version));
       throw Futures.throwUnchanged(failure);
     };
   }

@@ -27,7 +27,7 @@ final class ServerTimeQuery implements ShardRequester.ReplyHandler {
 
   /**
    * Runs {@code callback} once a node of {@code shardId} has reported its time, or within half of
-   * the time until {@code deadlineNanos}.
+   * the time until {@code deadlineNanos}. After an outage of that shard, it asks another one.
    */
   void runAfterReport(int shardId, long deadlineNanos, Runnable callback) {
     if (session.isClosed() || session.getRouter().isShardUnavailable(shardId)) {
@@ -40,10 +40,18 @@ final class ServerTimeQuery implements ShardRequester.ReplyHandler {
             session.getRemainingNanos(deadlineNanos) / 2, () -> runCallback(callback)));
     if (!isPending) {
       isPending = true;
-      long queryDeadlineNanos = session.getLoop().getMonotonicNanos() + TIMEOUT_NANOS;
-      session
-          .getRouter()
-          .sendRequest(shardId, new Request.GetClusterMap(), queryDeadlineNanos, this);
+      boolean hadOutage = session.getRouter().wasShardUnavailable(shardId);
+      sendQuery(hadOutage ? session.findShardId(session.selectHomePosition()) : shardId);
+    }
+  }
+
+  private void sendQuery(int shardId) {
+    long deadlineNanos = session.getLoop().getMonotonicNanos() + TIMEOUT_NANOS;
+    if (session.getRouter().wasShardUnavailable(shardId)) {
+      // A follower's map would count as the end of the outage. Its redirect has the time too.
+      session.getRouter().probeShard(shardId, deadlineNanos, this);
+    } else {
+      session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, this);
     }
   }
 

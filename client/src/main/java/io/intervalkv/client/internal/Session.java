@@ -36,6 +36,8 @@ final class Session {
   private final PendingTokens pendingTokens;
   private final ServerTimeQuery serverTimeQuery;
   private final long clusterId;
+  private final long connectMicros;
+  private final KnownFences knownFences;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
   private final WritePredictor writePredictor = new WritePredictor();
@@ -65,6 +67,9 @@ final class Session {
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
+    this.connectMicros = router.hasRecentServerTime() ? router.getServerMicros() : 0;
+    this.knownFences =
+        options.isShared() ? KnownFences.getSharedInstance(clusterId) : new KnownFences();
     this.freshVersionQuery = new FreshVersionQuery(this);
     this.pendingTokens = new PendingTokens(this);
     this.serverTimeQuery = new ServerTimeQuery(this);
@@ -125,6 +130,15 @@ final class Session {
 
   WritePredictor getWritePredictor() {
     return writePredictor;
+  }
+
+  /** Returns the cluster time at the connection, or 0 if the node did not know it. */
+  long getConnectMicros() {
+    return connectMicros;
+  }
+
+  KnownFences getKnownFences() {
+    return knownFences;
   }
 
   HotKeys getHotKeys() {

@@ -3,6 +3,7 @@ package io.intervalkv.verification.load;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.ArrayList;
@@ -131,7 +132,13 @@ final class IdempotentRequests {
       TransactionOptions options =
           TransactionOptions.DEFAULT.withIdempotencyKey(
               IdempotentCaller.SCOPE, getKeyName(requestId), CONTENT);
-      String result = restoredDatabase.runTransaction(options, ResultCodec.STRING, _ -> "0");
+      String result;
+      try {
+        result = restoredDatabase.runTransaction(options, ResultCodec.STRING, _ -> "0");
+      } catch (UnsettledRequestException unknownFence) {
+        // The backup has a fence, which this session has now read.
+        result = restoredDatabase.runTransaction(options, ResultCodec.STRING, _ -> "0");
+      }
       recorder.record(new Event.RestoredResponse(requestId, Long.parseLong(result), version));
     }
   }
