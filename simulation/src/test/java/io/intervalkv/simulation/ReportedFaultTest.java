@@ -157,9 +157,12 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   private void expireRecordsOfSecondShard() {
     // Longer than the prepare retention plus the creation time that one range deletion covers.
     cluster.getScheduler().advanceTime(Duration.ofSeconds(100));
-    // The next leader has only the records that are in the store.
-    cluster.findLeader(2).orElseThrow().kill();
-    cluster.waitUntil("a new leader", () -> cluster.findLeader(2).isPresent());
+    // The next leader has only the records that are in the store. The node must keep running,
+    // because the held requests may come from its own resolver.
+    SimulatedNode formerLeader = cluster.findLeader(2).orElseThrow();
+    cluster.waitForResult(formerLeader.drainLeaderships());
+    cluster.waitUntil(
+        "another leader", () -> !cluster.findLeader(2).orElse(formerLeader).equals(formerLeader));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
   }
 

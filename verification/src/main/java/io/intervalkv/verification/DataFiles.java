@@ -64,13 +64,10 @@ final class DataFiles {
         : Stream.empty();
   }
 
-  /**
-   * Flips one bit, which a node may correct, or two. They are in the first half of the file,
-   * because a table ends with unchecked padding.
-   */
+  /** Flips one bit, which a node may correct, or two. */
   static void flipRandomBits(Path path, RandomGenerator random) {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      long offset = random.nextLong(file.length() / 2 + 1);
+      long offset = random.nextLong(file.length());
       file.seek(offset);
       int value = file.read();
       file.seek(offset);
