@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -176,6 +177,16 @@ class AdmissionTest extends ScriptedSessionFixture {
 
     assertThat(errors).isEmpty();
     assertThat(completedCount).isGreaterThan(500);
+  }
+
+  @Test
+  @ExpectedToFail("snapshot reads bypass the session's admission")
+  void sendsNoSnapshotReadToOverloadedLeader() {
+    CompletableFuture<?> read = database.beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ).getAsync(KEY_1);
+    loop.advanceMillis(5);
+
+    assertThat(read).isNotDone();
+    assertThat(cluster.getCalls(Request.Read.class)).isEmpty();
   }
 
   /** A starved transaction would be refused before its timeout of 10 s. */

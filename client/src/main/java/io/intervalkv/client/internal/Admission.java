@@ -7,6 +7,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class Admission extends SessionLoad.BacklogEntry {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
 
   private final Session session;
+  private final BooleanSupplier idleCheck;
   private boolean isAdmitted;
   private int priority = RequestFrame.ADMITTED;
 
@@ -31,10 +33,17 @@ final class Admission extends SessionLoad.BacklogEntry {
 
   /**
    * @param isRetry a retry is always admitted, because its transaction was
+   * @param idleCheck implements {@link #isIdle}
    */
-  Admission(Session session, boolean isRetry) {
+  Admission(Session session, boolean isRetry, BooleanSupplier idleCheck) {
+    this.idleCheck = idleCheck;
     this.session = session;
     this.isAdmitted = isRetry;
+  }
+
+  @Override
+  boolean isIdle() {
+    return idleCheck.getAsBoolean();
   }
 
   boolean isWaiting() {

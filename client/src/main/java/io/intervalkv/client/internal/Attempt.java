@@ -66,7 +66,7 @@ final class Attempt implements Transaction {
     this.inheritedVersion = Math.max(session.getTokenVersion(), context.getTokenVersion());
     long startVersion = session.getVersion();
     this.intents = new IntentSet(session, context, accesses, expiryNanos);
-    this.admission = new Admission(session, /* isRetry= */ attemptNumber > 1);
+    this.admission = new Admission(session, /* isRetry= */ attemptNumber > 1, this::isIdle);
     this.reader =
         new ConsistentReader(
             session,
@@ -332,6 +332,11 @@ final class Attempt implements Transaction {
     intents.endClaims();
     cancelCalls();
     admission.leaveBacklog();
+  }
+
+  /** A commit cancels the calls, and leaves the backlog with its result. */
+  private boolean isIdle() {
+    return !areCallsCancelled;
   }
 
   private void cancelCalls() {

@@ -24,7 +24,7 @@ final class SessionLoad {
   /** A step in the concurrency can span two periods. */
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
-  /** An admitted attempt counts only this long, because the application need not end it. */
+  /** An idle attempt counts only this long, because the application need not end it. */
   private static final long MAX_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** One attempt in the backlog, which it leaves with {@link #removeFromList}. */
@@ -33,6 +33,9 @@ final class SessionLoad {
 
     /** Ends the attempt's backoff, if it has one, in the loop's next iteration. */
     abstract void skipBackoff();
+
+    /** Returns whether the attempt waits for the application, and not for the cluster. */
+    abstract boolean isIdle();
   }
 
   private final DelayController controller =
@@ -74,6 +77,10 @@ final class SessionLoad {
         break;
       }
       oldest.removeFromList();
+      if (!oldest.isIdle()) {
+        oldest.admissionNanos = nowNanos;
+        runningAttempts.addLast(oldest);
+      }
     }
     entry.admissionNanos = nowNanos;
     moveEntry(entry, runningAttempts);
