@@ -10,6 +10,12 @@ public final class EndpointLoad {
   private static final long DECAY_NANOS =
       FlowControlSettings.DEFAULT.maxBackoffNanos() / Priorities.SCALE;
 
+  /**
+   * An inherited threshold falls this many times faster while the endpoint replies, because the
+   * predecessor may have been slow, and not overloaded.
+   */
+  private static final int INHERITED_DECAY_FACTOR = 8;
+
   private int admissionThreshold;
   private boolean hasLargeBacklog;
   private long reportNanos;
@@ -22,6 +28,9 @@ public final class EndpointLoad {
   void recordReply(ReplyFrame frame, long nowNanos) {
     admissionThreshold = frame.admissionThreshold();
     hasLargeBacklog = frame.hasLargeBacklog();
+    inheritedEndNanos -=
+        INHERITED_DECAY_FACTOR
+            * Math.min(nowNanos - reportNanos, FlowControlSettings.DEFAULT.sampleIntervalNanos());
     reportNanos = nowNanos;
     if (nowNanos - inheritanceNanos > FlowControlSettings.DEFAULT.maxBackoffNanos()) {
       inheritedEndNanos = 0; // The endpoint has had the time to measure the new load.
