@@ -18,9 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
@@ -182,7 +182,10 @@ class AdmissionTest extends ScriptedSessionFixture {
   @Test
   @ExpectedToFail("snapshot reads bypass the session's admission")
   void sendsNoSnapshotReadToOverloadedLeader() {
-    CompletableFuture<?> read = database.beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ).getAsync(KEY_1);
+    CompletableFuture<?> read =
+        database
+            .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
+            .getAsync(KEY_1);
     loop.advanceMillis(5);
 
     assertThat(read).isNotDone();

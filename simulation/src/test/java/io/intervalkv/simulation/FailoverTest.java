@@ -210,14 +210,9 @@ class FailoverTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsLeadersIfAllDisksAreSlow(boolean hasProductionLeadership) {
-    ClusterConfiguration configuration =
-        hasProductionLeadership
-            ? ClusterConfiguration.DEFAULT.withProductionLeadership()
-            : ClusterConfiguration.DEFAULT;
-    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP, configuration.tuning());
+  @Test
+  void keepsLeadersIfAllDisksAreSlow() {
+    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
     long electionCount = run.getElectionCount();
     run.cluster.getNodes().forEach(node -> injectFault(run.cluster, node, Fault.SLOW_DISK));
     assertThat(run.measureMaxLatencyMillis(Duration.ofSeconds(20))).isLessThan(4000);

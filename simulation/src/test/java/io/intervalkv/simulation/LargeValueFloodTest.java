@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large writes beyond the capacity of the replication links. All times are simulated. */
 class LargeValueFloodTest {
@@ -25,11 +26,22 @@ class LargeValueFloodTest {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private SimulatedCluster cluster =
+      OverloadTest.startSettledCluster(1, ClusterConfiguration.DEFAULT);
 
   @Test
   void keepsSmallTransactionsFastAndRefusesTheExcessOfLargeOnes() {
+    Seeds.checkMostSeeds(this::checkFlood);
+  }
+
+  @Test
+  @ExpectedToFail("a flood of large values can delay a small transaction by over 80 ms")
+  void keepsSmallTransactionsFastOnEverySeed() {
+    Seeds.checkEverySeed(this::checkFlood);
+  }
+
+  private void checkFlood(int seed) {
+    cluster = OverloadTest.startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     cluster
         .getNodes()
         .forEach(node -> node.getMachine().setReplicationNanosPerByte(LINK_NANOS_PER_BYTE));

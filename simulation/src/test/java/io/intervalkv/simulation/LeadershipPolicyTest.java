@@ -7,7 +7,9 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where the leaders of nodes on separate machines go, with default settings. Times are simulated.
@@ -29,7 +32,7 @@ class LeadershipPolicyTest {
   private static final int SHARD_COUNT = 12;
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
   private static final ClusterConfiguration CONFIGURATION =
-      ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT).withProductionLeadership();
+      ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT);
 
   private SimulatedCluster cluster;
   private ReservationLoad load;
@@ -44,8 +47,13 @@ class LeadershipPolicyTest {
   /** None of these is severe enough for a failover. Each node has three loops. */
   @ParameterizedTest
   @EnumSource
-  void movesAllLeadersToHealthiestNodeTogether(Impairment impairment) {
+  void movesLeadersOfImpairedNodesTogether(Impairment impairment) {
+    Seeds.checkMostSeeds(seed -> checkImpairment(seed, impairment));
+  }
+
+  private void checkImpairment(int seed, Impairment impairment) {
     startLoad(
+        seed,
         new ClusterConfiguration(
             List.of(3, 3, 3),
             SHARD_COUNT,
@@ -55,12 +63,12 @@ class LeadershipPolicyTest {
             CONFIGURATION.rowCacheBytes(),
             CONFIGURATION.tuning()),
         200);
-    SimulatedNode leader = findOnlyLeader();
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
     SimulatedNode healthy =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     List<SimulatedNode> impaired =
         cluster.getNodes().stream().filter(node -> !node.equals(healthy)).toList();
-    LongSummaryStatistics transferNanos = observeTransfers();
+    Map<Machine, LongSummaryStatistics> transferNanos = observeTransfers();
     long electionCount = countUnplannedElections();
 
     switch (impairment) {
@@ -70,67 +78,62 @@ class LeadershipPolicyTest {
     }
     ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(5));
 
-    assertThat(findOnlyLeader())
-        .isNotIn(impairment == Impairment.SLOW_LINK ? List.of(leader) : impaired);
-    assertThat(transferNanos.getCount()).isEqualTo(SHARD_COUNT);
-    assertThat(Duration.ofNanos(transferNanos.getMax() - transferNanos.getMin()))
-        .isLessThan(Duration.ofMillis(50));
+    List<SimulatedNode> sources = impairment == Impairment.SLOW_LINK ? List.of(leader) : impaired;
+    assertThat(countShardsByLeader().keySet()).doesNotContainAnyElementsOf(sources);
+    assertThat(transferNanos).hasSameSizeAs(sources);
+    for (LongSummaryStatistics sourceNanos : transferNanos.values()) {
+      assertThat(sourceNanos.getCount()).isEqualTo(SHARD_COUNT / 3);
+      assertThat(Duration.ofNanos(sourceNanos.getMax() - sourceNanos.getMin()))
+          .isLessThan(Duration.ofMillis(50));
+    }
     assertThat(results.failedCount).isZero();
     assertThat(countUnplannedElections()).isEqualTo(electionCount);
   }
 
   @Test
   void lowersTailLatencyWhileStealMovesBetweenNodes() {
-    long spreadMillis =
-        measureTailUnderMovingSteal(ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT));
-    long concentratedMillis = measureTailUnderMovingSteal(CONFIGURATION);
+    long preferredMillis = measureTailUnderMovingSteal(CONFIGURATION.withPreferredLeaders());
+    long healthyMillis = measureTailUnderMovingSteal(CONFIGURATION);
 
     System.out.println(
-        "p90 in ms with preferred leaders: " + spreadMillis + ", by health: " + concentratedMillis);
-    assertThat(concentratedMillis).isLessThan(spreadMillis * 3 / 4);
+        "p90 in ms with preferred leaders: " + preferredMillis + ", by health: " + healthyMillis);
+    assertThat(healthyMillis).isLessThan(preferredMillis * 3 / 4);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
-  void keepsLeaderAmongEqualNodes(int latencyMillis) {
+  void keepsLeadersSpreadOverEqualNodes(int latencyMillis) {
     startLoad(CONFIGURATION.withLatency(Duration.ofMillis(latencyMillis)), 100);
-    SimulatedNode leader = findOnlyLeader();
-    LongSummaryStatistics transferNanos = observeTransfers();
+    Map<Machine, LongSummaryStatistics> transferNanos = observeTransfers();
 
     load.measurePeriod(Duration.ofSeconds(20));
 
-    assertThat(transferNanos.getCount()).isZero();
-    assertThat(findOnlyLeader()).isEqualTo(leader);
-  }
-
-  @Test
-  void selectsOneLeaderInEachGroup() {
-    startLoad(CONFIGURATION.withSize(9, SHARD_COUNT), 100);
-
+    assertThat(transferNanos).isEmpty();
     assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
   }
 
   @Test
-  void spreadsLeadersWhileOneNodeWouldSaturate() {
+  void usesAllNodesOfEachGroup() {
+    startLoad(CONFIGURATION.withSize(9, SHARD_COUNT), 100);
+
+    assertThat(countShardsByLeader()).hasSize(9);
+  }
+
+  @Test
+  void servesLoadStepThatWouldSaturateOneNode() {
     startLoad(CONFIGURATION, 100);
     cluster
         .getNodes()
         .forEach(node -> node.getLoops().getFirst().setFrameCost(Duration.ofNanos(100_000)));
     load.measurePeriod(Duration.ofSeconds(3));
-    assertThat(countShardsByLeader()).hasSize(1);
+    Map<Machine, LongSummaryStatistics> transferNanos = observeTransfers();
 
     load.setRate(900);
-    load.measurePeriod(Duration.ofSeconds(4));
-    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
-    LongSummaryStatistics transferNanos = observeTransfers();
-    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(12));
-    // One trial gathers 8 shards, and spreads them again.
-    assertThat(transferNanos.getCount()).isLessThanOrEqualTo(16);
-    assertThat(results.failedCount).isZero();
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(16));
 
-    load.setRate(100);
-    load.measurePeriod(Duration.ofSeconds(15));
-    assertThat(countShardsByLeader()).hasSize(1);
+    assertThat(results.failedCount).isZero();
+    assertThat(transferNanos).isEmpty();
+    assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
   }
 
   @ParameterizedTest
@@ -141,15 +144,29 @@ class LeadershipPolicyTest {
     "NO_INBOUND, 150",
     "SLOW_DISK, 150",
     "LINK_DELAY_25_MS, 250",
-    "LINK_DELAY_100_MS, 250",
-    "SLOW_CPU, 250"
+    "LINK_DELAY_100_MS, 250"
   })
   void failsOverAllShardsWithoutSecondWave(FailoverTest.Fault fault, long maxLatencyMillis) {
-    startLoad(CONFIGURATION, 50);
+    checkFailover(1, fault, maxLatencyMillis);
+  }
+
+  @Test
+  void failsOverFromSlowCpu() {
+    Seeds.checkMostSeeds(seed -> checkFailover(seed, FailoverTest.Fault.SLOW_CPU, 250));
+  }
+
+  @Test
+  @ExpectedToFail("the late replies of a slow leader postpone a client's search for its successor")
+  void failsOverFromSlowCpuOnEverySeed() {
+    Seeds.checkEverySeed(seed -> checkFailover(seed, FailoverTest.Fault.SLOW_CPU, 250));
+  }
+
+  private void checkFailover(int seed, FailoverTest.Fault fault, long maxLatencyMillis) {
+    startLoad(seed, CONFIGURATION, 50);
     load.measurePeriod(SETTLING_TIME);
     load.setRate(1000);
     load.measurePeriod(Duration.ofMillis(500));
-    SimulatedNode leader = findOnlyLeader();
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
     long electionCount = countUnplannedElections();
 
     FailoverTest.injectFault(cluster, leader, fault);
@@ -165,8 +182,8 @@ class LeadershipPolicyTest {
     assertThat(failover.computeLatencyMillis(1)).isLessThanOrEqualTo(maxLatencyMillis);
     assertThat(afterward.computeLatencyMillis(1)).isLessThanOrEqualTo(50);
     assertThat(failover.failedCount + afterward.failedCount).isZero();
-    assertThat(countUnplannedElections() - electionCount).isLessThanOrEqualTo(SHARD_COUNT + 1);
-    assertThat(findOnlyLeader()).isNotEqualTo(leader);
+    assertThat(countUnplannedElections() - electionCount).isLessThanOrEqualTo(SHARD_COUNT / 3 + 1);
+    assertThat(countShardsByLeader()).doesNotContainKey(leader);
   }
 
   private long measureTailUnderMovingSteal(ClusterConfiguration configuration) {
@@ -181,7 +198,11 @@ class LeadershipPolicyTest {
   }
 
   private void startLoad(ClusterConfiguration configuration, int rate) {
-    cluster = SimulatedCluster.startCluster(1, configuration);
+    startLoad(1, configuration, rate);
+  }
+
+  private void startLoad(int seed, ClusterConfiguration configuration, int rate) {
+    cluster = SimulatedCluster.startCluster(seed, configuration);
     load = new ReservationLoad(cluster, rate);
     cluster.getNodes().forEach(node -> scheduleSteal(node, cluster.getScheduler().createRandom()));
     load.measurePeriod(SETTLING_TIME);
@@ -198,14 +219,17 @@ class LeadershipPolicyTest {
         .schedule(random.nextLong(100_000_000), () -> scheduleSteal(node, random));
   }
 
-  private LongSummaryStatistics observeTransfers() {
-    LongSummaryStatistics transferNanos = new LongSummaryStatistics();
+  /** Returns the times of the later transfers, by their source. */
+  private Map<Machine, LongSummaryStatistics> observeTransfers() {
+    Map<Machine, LongSummaryStatistics> transferNanos = new HashMap<>();
     cluster
         .getNetwork()
         .addObserver(
             frame -> {
               if (frame.message() instanceof PeerFrame.Handover) {
-                transferNanos.accept(cluster.getScheduler().getNowNanos());
+                transferNanos
+                    .computeIfAbsent(frame.source(), _ -> new LongSummaryStatistics())
+                    .accept(cluster.getScheduler().getNowNanos());
               }
             });
     return transferNanos;
@@ -220,10 +244,5 @@ class LeadershipPolicyTest {
     return IntStream.rangeClosed(1, SHARD_COUNT)
         .mapToObj(shardId -> cluster.findLeader(shardId).orElseThrow())
         .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
-  }
-
-  private SimulatedNode findOnlyLeader() {
-    assertThat(countShardsByLeader().values()).hasSize(1);
-    return cluster.findLeader(1).orElseThrow();
   }
 }

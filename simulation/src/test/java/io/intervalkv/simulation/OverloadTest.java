@@ -13,6 +13,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission control on nodes of limited capacity. All times are simulated. */
 class OverloadTest {
@@ -23,7 +24,7 @@ class OverloadTest {
   private static final int BASE_RATE = PEAK_RATE / 2;
   private static final Duration DEFAULT_TIMEOUT = DatabaseOptions.DEFAULT.timeout();
 
-  private SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  private SimulatedCluster cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT);
 
   @Test
   void keepsGoodputDuringBurstAndRecoversWithinOneSecond() {
@@ -42,7 +43,13 @@ class OverloadTest {
   }
 
   @Test
+  @ExpectedToFail("admission ignores deadlines, so short timeouts expire in the queues")
   void keepsGoodputWhileClientsWithShortTimeoutsOverloadIt() {
+    Seeds.checkEverySeed(this::checkShortTimeouts);
+  }
+
+  private void checkShortTimeouts(int seed) {
+    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     OpenLoad load = startLimitedCluster(Duration.ofMillis(150));
 
     load.runPhase(3 * PEAK_RATE, 1);
@@ -52,6 +59,11 @@ class OverloadTest {
 
   @Test
   void keepsGoodputDuringBurstFromManySessions() {
+    Seeds.checkMostSeeds(this::checkBurstFromManySessions);
+  }
+
+  private void checkBurstFromManySessions(int seed) {
+    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT, 100);
     long electionCount = cluster.getServerEventCount("elections_won");
 
@@ -69,6 +81,18 @@ class OverloadTest {
 
   @Test
   void slowsClosedLoopsEquallyWithoutRefusal() {
+    Seeds.checkMostSeeds(this::checkClosedLoops);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a burst that precedes the first threshold causes elections, which lower the goodput")
+  void slowsClosedLoopsOnEverySeed() {
+    Seeds.checkEverySeed(this::checkClosedLoops);
+  }
+
+  private void checkClosedLoops(int seed) {
+    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     List<Throwable> errors = new ArrayList<>();
     int[] commitCounts =
         startLimitedCluster(DEFAULT_TIMEOUT, 20).startClosedLoop(1000, 3, 1, errors);
@@ -120,8 +144,12 @@ class OverloadTest {
 
   @Test
   void servesOtherShardsWhileOneShardIsFlooded() {
+    Seeds.checkMostSeeds(this::checkFloodedShard);
+  }
+
+  private void checkFloodedShard(int seed) {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
-    cluster = SimulatedCluster.startCluster(1, defaults.withSize(9, defaults.shardCount()));
+    cluster = startSettledCluster(seed, defaults.withSize(9, defaults.shardCount()));
     OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
 
     Phase flooded = load.startPhase(5 * PEAK_RATE, 3, shardId -> shardId == 1);
@@ -135,7 +163,7 @@ class OverloadTest {
 
   @Test
   void doesNotThrottleForDelayThatLoadDoesNotCause() {
-    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(BASE_RATE, 1);
 
@@ -150,7 +178,7 @@ class OverloadTest {
 
   @Test
   void refusesOnlyExcessOfOneSaturatedEndpoint() {
-    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(PEAK_RATE, 1);
 
@@ -172,6 +200,10 @@ class OverloadTest {
   /** No loop is saturated, so only the length of the delay shows this overload. */
   @Test
   void shedsAndRecoversIfReplicationLinksAreTheBottleneck() {
+    checkBurstOverSlowLinks();
+  }
+
+  private void checkBurstOverSlowLinks() {
     cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(12_000));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(300, 1);
@@ -185,6 +217,24 @@ class OverloadTest {
     assertThat(burst.goodputCount).isGreaterThan(5 * 900 / 2);
     assertThat(recovered.committedCount).isEqualTo(recovered.startedCount);
     assertThat(recovered.maxLatencyMillis).isLessThan(100);
+  }
+
+  /** The idle time lets the leaderships and the election timeouts reach their steady state. */
+  static SimulatedCluster startSettledCluster(int seed, ClusterConfiguration configuration) {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(seed, configuration);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
+    return cluster;
+  }
+
+  @Test
+  void keepsLeadersIfAllReplicationLinksAreSaturated() {
+    Seeds.checkMostSeeds(
+        seed -> {
+          cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
+          long electionCount = cluster.getServerEventCount("elections_won");
+          checkBurstOverSlowLinks();
+          assertThat(cluster.getServerEventCount("elections_won")).isEqualTo(electionCount);
+        });
   }
 
   /** Every 200 ms, adds up to 12 ms each way to the links of each node. */

@@ -155,16 +155,10 @@ final class LoopRuntime
     peerMonitor.tick(nowNanos);
 
     restartCheck.tick(nowNanos);
-    int leaderCount = 0;
-    int dataReplicaCount = 0;
     for (ReplicaDriver replica : replicas) {
       replica.tick(nowNanos);
-      if (replica.getShard().shardId() != ClusterMap.METADATA_SHARD_ID) {
-        dataReplicaCount++;
-        leaderCount += replica.isServing() ? 1 : 0;
-      }
     }
-    sampler.tick(leaderCount, dataReplicaCount, nowNanos);
+    sampler.tick(nowNanos);
 
     if (restartCheck.getUncheckedCount() > 0) {
       peerMonitor.getTickTimer().recordActivity();

@@ -85,24 +85,18 @@ public record FailureDetectionSettings(
    * How leadership follows the health of nodes.
    *
    * @param decisionInterval how often a node compares itself with its peers
-   * @param switchMargin by how much a node must be faster than one that leads all shards
+   * @param switchMargin by how much a node must be faster than a leader to replace it
    * @param switchPercent the same, in addition, in percent of its own delay
-   * @param maxBusyPercent the highest load of a loop whose node leads all its shards. With 0,
-   *     shards stay with their preferred leaders.
    */
-  public record Leadership(
-      Duration decisionInterval, Duration switchMargin, int switchPercent, int maxBusyPercent) {
+  public record Leadership(Duration decisionInterval, Duration switchMargin, int switchPercent) {
     public static final Leadership DEFAULT =
-        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25, 85);
+        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25);
 
     public Leadership {
-      if (switchMargin.isNegative()
-          || switchPercent < 0
-          || maxBusyPercent < 0
-          || maxBusyPercent >= 100) {
+      if (switchMargin.isNegative() || switchPercent < 0) {
         throw new IllegalArgumentException(
-            "expected switchMargin=%s >= 0, switchPercent=%d >= 0 and 0 <= maxBusyPercent=%d < 100"
-                .formatted(switchMargin, switchPercent, maxBusyPercent));
+            "expected switchMargin=%s >= 0 and switchPercent=%d >= 0"
+                .formatted(switchMargin, switchPercent));
       }
     }
   }

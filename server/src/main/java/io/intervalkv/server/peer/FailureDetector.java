@@ -108,12 +108,14 @@ public final class FailureDetector {
 
   /**
    * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
+   * @param isCongested whether this loop's own entries queue on all links, so that it would be no
+   *     better leader
    */
-  void updateExclusion(long bestRoundTripNanos) {
+  void updateExclusion(long bestRoundTripNanos, boolean isCongested) {
     isLastRoundTripSlow =
         settings.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
     boolean isImpaired =
-        hasReportedImpairment
+        (hasReportedImpairment && !isCongested)
             || settings.isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos);
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
     if (isExcluded) {

@@ -22,12 +22,7 @@ public final class HealthMonitor {
   public record View(long number, Map<Integer, NodeHealth> healthByNodeId) {}
 
   /** See {@link LoopSampler}. */
-  record LoopSample(
-      long storageNanos,
-      long roundTripNanos,
-      int leaderCount,
-      int replicaCount,
-      boolean isSaturated) {}
+  record LoopSample(long storageNanos, long roundTripNanos) {}
 
   private final FailureDetectionSettings settings;
   private final SchedulingProbe probe;
@@ -79,11 +74,7 @@ public final class HealthMonitor {
         new NodeHealth(
             toMicros((long) schedulingNanos),
             toMicros(samples.stream().mapToLong(LoopSample::storageNanos).max().orElseThrow()),
-            toMicros(samples.stream().mapToLong(LoopSample::roundTripNanos).max().orElseThrow()),
-            100
-                * samples.stream().mapToInt(LoopSample::leaderCount).sum()
-                / Math.max(1, samples.stream().mapToInt(LoopSample::replicaCount).sum()),
-            samples.stream().anyMatch(LoopSample::isSaturated));
+            toMicros(samples.stream().mapToLong(LoopSample::roundTripNanos).max().orElseThrow()));
     for (Peer peer : peers) {
       if (peer.isResponsive()) {
         healthByNodeId.put(Endpoints.getNodeId(peer.getEndpoint()), peer.getNodeHealth());

@@ -11,20 +11,13 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param schedulingMicros the mean delay with which a sleeping thread wakes up
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
- * @param leaderPercent how many of its data shards the node leads
- * @param isSaturated whether the node would be overloaded if it led them all
  */
-public record NodeHealth(
-    int schedulingMicros,
-    int storageMicros,
-    int roundTripMicros,
-    int leaderPercent,
-    boolean isSaturated)
+public record NodeHealth(int schedulingMicros, int storageMicros, int roundTripMicros)
     implements Encodable {
   /** A request needs its leader's thread at its arrival, its round, the sync and the commit. */
   private static final int WAKEUPS_PER_REQUEST = 4;
 
-  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, true);
+  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0);
 
   /** Returns the delay that the node would add to a request as its leader. */
   public long getDelayMicros() {
@@ -36,22 +29,15 @@ public record NodeHealth(
     writer.writeVarLong(schedulingMicros);
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
-    writer.writeVarLong(leaderPercent);
-    writer.writeBoolean(isSaturated);
   }
 
   static NodeHealth decode(BinaryReader reader) {
-    return new NodeHealth(
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readBoolean());
+    return new NodeHealth(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
   }
 
   @Override
   public String toString() {
-    return "scheduling_us=%d storage_us=%d round_trip_us=%d leader_percent=%d saturated=%b"
-        .formatted(schedulingMicros, storageMicros, roundTripMicros, leaderPercent, isSaturated);
+    return "scheduling_us=%d storage_us=%d round_trip_us=%d"
+        .formatted(schedulingMicros, storageMicros, roundTripMicros);
   }
 }

@@ -213,6 +213,10 @@ public final class Peer {
     return probation;
   }
 
+  boolean isReplicationDelayed() {
+    return replicationProbe.isDelayed(detector.getDelays().getSustainedRoundTripNanos());
+  }
+
   boolean isReplicationThrottled() {
     return replicationProbe.isThrottled(detector.getDelays().getSustainedRoundTripNanos());
   }
@@ -253,7 +257,7 @@ public final class Peer {
         replication.hasActivity()
             && !isKeepaliveDue
             && !detector.isLate()
-            && !replicationProbe.isDelayed(detector.getDelays().getSustainedRoundTripNanos());
+            && !isReplicationDelayed();
     long intervalNanos = monitor.getTickTimer().getIntervalNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
     control.tick(nowNanos, intervalNanos, timeoutNanos);

@@ -20,6 +20,9 @@ import java.util.function.Function;
 
 /** The peers of one loop: their connections, their round trips and their wall clocks. */
 public final class PeerMonitor {
+  /** A congestion counts this long, because admission empties the queues from time to time. */
+  private static final long CONGESTION_NANOS = 1_000_000_000;
+
   private final EventLoop loop;
   private final Connector connector;
   private final FailureDetectionSettings settings;
@@ -47,6 +50,7 @@ public final class PeerMonitor {
   private long roundTripNanos;
   private long bestRoundTripNanos = Long.MAX_VALUE;
   private boolean isReplicationThrottled;
+  private long congestionEndNanos = Long.MIN_VALUE;
 
   /**
    * @param reportFactory reports the admissions to a process that may have been replaced
@@ -183,16 +187,21 @@ public final class PeerMonitor {
     long[] roundTripsNanos = new long[activePeers.size()];
     int responsiveCount = 0;
     int throttledCount = 0;
+    int delayedCount = 0;
     for (Peer peer : activePeers) {
       peer.tick(nowNanos, decay);
       if (peer.isResponsive()) {
         roundTripsNanos[responsiveCount++] = peer.getDetector().getDelays().getRoundTripNanos();
         throttledCount += peer.isReplicationThrottled() ? 1 : 0;
+        delayedCount += peer.isReplicationDelayed() ? 1 : 0;
       }
     }
     Arrays.sort(roundTripsNanos, 0, responsiveCount);
     roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
     isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
+    if (delayedCount > 1 && delayedCount == responsiveCount) {
+      congestionEndNanos = nowNanos + CONGESTION_NANOS;
+    }
     clock.updateOffset();
     if (clock.pollAdjustment()) {
       tickTimer.recordActivity();
@@ -229,7 +238,7 @@ public final class PeerMonitor {
         Math.min(latenessNanos, offCpuNanos),
         bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
     for (Peer peer : activePeers) {
-      peer.getDetector().updateExclusion(bestRoundTripNanos);
+      peer.getDetector().updateExclusion(bestRoundTripNanos, nowNanos < congestionEndNanos);
     }
   }
 

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
 /**
- * Selects the leader of a shard. Each shard takes the healthiest of its nodes, and a node counts as
- * healthier the more shards it leads. That gathers the shards of a group on one node without any
- * agreement, and keeps them there until another one is clearly better.
+ * Selects the leader of a shard: its preferred leader, unless that node is clearly less healthy
+ * than another one. Equally healthy nodes share the leaderships, because one node alone could not
+ * serve a burst at the cluster's peak rate.
  */
 final class LeaderSelection {
   private LeaderSelection() {}
@@ -38,13 +38,11 @@ final class LeaderSelection {
         Collections.min(
             candidateIds,
             rankOrder
-                .thenComparingLong(id -> computeCostMicros(healthByEndpoint.apply(id), settings))
+                .thenComparingLong(id -> healthByEndpoint.apply(id).getDelayMicros())
                 .thenComparing(Comparator.naturalOrder()));
 
     boolean isRankTooHigh = rankOrder.compare(bestId, leaderId) < 0;
-    if (shard.shardId() == ClusterMap.METADATA_SHARD_ID
-        || !map.hasSeparateMachines(shard)
-        || settings.maxBusyPercent() == 0) {
+    if (shard.shardId() == ClusterMap.METADATA_SHARD_ID || !map.hasSeparateMachines(shard)) {
       if (candidateIds.contains(preferredId)) {
         return preferredId;
       }
@@ -54,7 +52,7 @@ final class LeaderSelection {
       return leaderId;
     }
     NodeHealth best = healthByEndpoint.apply(bestId);
-    // The nodes that are about as healthy as the best one. The leader has twice the margin.
+    // The nodes that are about as healthy as the best one. A successor has half the margin.
     List<Integer> healthyIds =
         candidateIds.stream()
             .filter(id -> rankOrder.compare(id, bestId) == 0)
@@ -62,24 +60,15 @@ final class LeaderSelection {
                 id ->
                     healthByEndpoint.apply(id).getDelayMicros()
                         <= best.getDelayMicros()
-                            + (id == leaderId ? 2 : 1) * computeMarginMicros(best, settings))
+                            + computeMarginMicros(best, settings) / (id == leaderId ? 1 : 2))
             .sorted()
             .toList();
-    if (healthyIds.stream().noneMatch(id -> healthByEndpoint.apply(id).isSaturated())) {
-      return bestId;
-    }
     if (healthyIds.contains(preferredId)) {
       return preferredId;
     }
     return healthyIds.contains(leaderId)
         ? leaderId
         : healthyIds.get(shard.shardId() % healthyIds.size());
-  }
-
-  private static long computeCostMicros(
-      NodeHealth health, FailureDetectionSettings.Leadership settings) {
-    return health.getDelayMicros()
-        + computeMarginMicros(health, settings) * (100 - health.leaderPercent()) / 100;
   }
 
   private static long computeMarginMicros(

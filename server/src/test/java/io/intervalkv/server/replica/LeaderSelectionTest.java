@@ -20,9 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LeaderSelectionTest {
   private static final List<String> SEPARATE_HOSTS = List.of("10.0.0.1", "10.0.0.2", "10.0.0.3");
 
-  private final NodeHealth[] health = {
-    createHealth(3000, 33), createHealth(3000, 33), createHealth(1000, 33)
-  };
+  private final NodeHealth[] health = {createHealth(3000), createHealth(3000), createHealth(1000)};
   private List<String> hosts = SEPARATE_HOSTS;
   private int avoidingNodeId;
   private boolean isSendingSnapshot;
@@ -41,19 +39,18 @@ class LeaderSelectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2200, 3, 1", "2300, 3, 3", "3500, 1, 1", "3600, 1, 3"})
-  void spreadsFromSaturatedNodeOnlyToHealthyPreferredLeader(
+  @CsvSource({"1600, 3, 1", "1700, 3, 3", "2200, 1, 1", "2300, 1, 3"})
+  void selectsPreferredLeaderOnlyIfItIsHealthy(
       int preferredDelayMicros, int leaderNodeId, int expectedNodeId) {
-    health[0] = createHealth(preferredDelayMicros, 33);
-    health[2] = new NodeHealth(0, 0, 1000, 33, true);
+    health[0] = createHealth(preferredDelayMicros);
     assertThat(selectNodeId(leaderNodeId, 4 - leaderNodeId)).isEqualTo(expectedNodeId);
   }
 
   @ParameterizedTest
   @CsvSource({"2200, 2", "2300, 3"})
-  void leavesLeaderOfAllShardsOnlyBeyondMargin(int leaderDelayMicros, int expectedNodeId) {
-    health[1] = createHealth(leaderDelayMicros, 100);
-    health[2] = createHealth(1000, 0);
+  void leavesLeaderOnlyBeyondMargin(int leaderDelayMicros, int expectedNodeId) {
+    health[1] = createHealth(leaderDelayMicros);
+    health[2] = createHealth(1000);
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
   }
 
@@ -70,8 +67,8 @@ class LeaderSelectionTest {
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
   }
 
-  private static NodeHealth createHealth(int delayMicros, int leaderPercent) {
-    return new NodeHealth(0, 0, delayMicros, leaderPercent, false);
+  private static NodeHealth createHealth(int delayMicros) {
+    return new NodeHealth(0, 0, delayMicros);
   }
 
   private int selectNodeId(int... candidateNodeIds) {

@@ -37,10 +37,7 @@ public record ClusterConfiguration(
     Duration diskLatency,
     long rowCacheBytes,
     NodeTuning tuning) {
-  /**
-   * For scripted tests: three nodes and three shards, with production timeouts and retention.
-   * Shards stay with their preferred leaders, as on nodes that share a machine.
-   */
+  /** For scripted tests: three nodes and three shards, with production timeouts and retention. */
   public static final ClusterConfiguration DEFAULT =
       new ClusterConfiguration(
           List.of(1, 1, 1),
@@ -49,8 +46,7 @@ public record ClusterConfiguration(
           Duration.ofMillis(1),
           Duration.ofMillis(1),
           1 << 20,
-          createTuning(
-              new FailureDetectionSettings.Leadership(Duration.ofSeconds(1), Duration.ZERO, 0, 0)));
+          createTuning(FailureDetectionSettings.Leadership.DEFAULT));
 
   /** The largest values of the workload take three fragments. */
   private static final int VALUE_FRAGMENT_BYTES = 1500;
@@ -68,9 +64,10 @@ public record ClusterConfiguration(
   }
 
   /**
-   * Returns this configuration with the tuning of {@link #DEFAULT}, but leaders that follow health.
+   * Returns this configuration with the tuning of {@link #DEFAULT}, but a margin of health that no
+   * node exceeds.
    */
-  public ClusterConfiguration withProductionLeadership() {
+  public ClusterConfiguration withPreferredLeaders() {
     return new ClusterConfiguration(
         loopCounts,
         shardCount,
@@ -78,7 +75,9 @@ public record ClusterConfiguration(
         networkLatency,
         diskLatency,
         rowCacheBytes,
-        createTuning(FailureDetectionSettings.Leadership.DEFAULT));
+        createTuning(
+            new FailureDetectionSettings.Leadership(
+                Duration.ofSeconds(1), Duration.ofMillis(1), 100_000)));
   }
 
   public ClusterConfiguration withMembership(MembershipSettings settings) {
@@ -185,8 +184,7 @@ public record ClusterConfiguration(
     return new FailureDetectionSettings.Leadership(
         drawDuration(random, 100, 1000),
         hasHysteresis ? defaults.switchMargin() : Duration.ZERO,
-        hasHysteresis ? defaults.switchPercent() : 0,
-        random.nextInt(4) == 0 ? 0 : defaults.maxBusyPercent());
+        hasHysteresis ? defaults.switchPercent() : 0);
   }
 
   /** Half of the rebuild delays are so short that ordinary faults move replicas. */

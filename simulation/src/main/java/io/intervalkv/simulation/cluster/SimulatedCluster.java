@@ -33,6 +33,9 @@ public final class SimulatedCluster {
   /** Bounds each wait for progress without faults, in simulated time. */
   public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Shows whether a scripted test depends on its seed. See docs/simulation.md. */
+  private static final String SEED_OFFSET_PROPERTY = "simulation.seedOffset";
+
   private final Scheduler scheduler;
   private final ClusterConfiguration configuration;
   private final SimulatedNetwork network;
@@ -58,7 +61,9 @@ public final class SimulatedCluster {
   /** Starts a cluster for a scripted test, and waits until all shards serve. */
   public static SimulatedCluster startCluster(long seed, ClusterConfiguration configuration) {
     SimulatedCluster cluster =
-        new SimulatedCluster(new Scheduler(seed, new Trace(null)), configuration);
+        new SimulatedCluster(
+            new Scheduler(seed + Long.getLong(SEED_OFFSET_PROPERTY, 0), new Trace(null)),
+            configuration);
     cluster.nodes.forEach(SimulatedNode::start);
     CompletableFuture<Long> _ = cluster.initializeCluster();
     cluster.waitUntilHealthy();
