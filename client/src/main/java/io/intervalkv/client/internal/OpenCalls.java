@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * The results that a session has yet to complete. Each is removed at its completion, because it
  * then references its values. Thread-safe.
  */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
 final class OpenCalls {
   private final Set<CompletableFuture<?>> results = new LinkedHashSet<>();
 
