@@ -39,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the transport on loopback sockets, with certificates from this module. */
 class TlsConnectionTest {
@@ -92,6 +93,21 @@ class TlsConnectionTest {
     }
     loop.close();
     loop.awaitTermination();
+  }
+
+  @Test
+  @ExpectedToFail("Stalled handshakes keep their permits until their timeout")
+  void acceptsANodeBesideStalledHandshakes() throws Exception {
+    NodeAddress address = startServer(node);
+    NettyEventLoop loop = startLoop(node);
+    for (int round = 0; round < 10; round++) {
+      assertThat(sendOnNewSocket(loop, address, "a").poll(30, TimeUnit.SECONDS)).isEqualTo("a");
+      for (int index = 0; index < 260; index++) {
+        Socket socket = new Socket(InetAddress.ofLiteral(HOST), address.port());
+        resources.push(socket);
+        socket.getOutputStream().write(0x16); // The type of a TLS handshake record.
+      }
+    }
   }
 
   @Test
