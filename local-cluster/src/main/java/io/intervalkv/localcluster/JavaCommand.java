@@ -34,6 +34,7 @@ public final class JavaCommand {
     builder.environment().put("CLASSPATH", getClassPath(mainClass));
     // Each arena keeps its own free memory. bin/intervalkv sets the same value.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
     return builder;
   }
 

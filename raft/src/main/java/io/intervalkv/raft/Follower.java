@@ -45,6 +45,10 @@ final class Follower {
     if (context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT || isBacklogged()) {
       return;
     }
+    if (context.isStateDiscarded && Math.max(leaderCommitIndex, log.getAppliedIndex()) > 0) {
+      declineAppend(request);
+      return;
+    }
     EntryBuffer entries = log.getEntries();
     if (request.previousIndex() > verifiedIndex || verifiedIndex < entries.getBaseIndex()) {
       if (!entries.containsPosition(request.previousIndex(), request.previousTerm())) {
@@ -59,6 +63,17 @@ final class Follower {
       }
     }
     recordMatch(request.previousIndex() + request.entries().size());
+  }
+
+  /**
+   * A commit with this follower's help could make another member discard its state too, and leave
+   * only the leader's. The leader must reach this follower's applied index to send an acceptable
+   * snapshot, so a rejection tells it that this index is committed.
+   */
+  private void declineAppend(AppendRequest request) {
+    if (leaderCommitIndex < log.getAppliedIndex()) {
+      sendRejection(request, log.getAppliedIndex());
+    }
   }
 
   /** Records that the log equals the leader's up to {@code index}. */
@@ -135,6 +150,10 @@ final class Follower {
         Math.max(
             entries.getBaseIndex(),
             entries.findLastIndex(request.previousIndex(), request.previousTerm()));
+    sendRejection(request, hintIndex);
+  }
+
+  private void sendRejection(AppendRequest request, long hintIndex) {
     context.host.sendMessage(
         leaderId,
         new AppendRejection(
@@ -143,7 +162,7 @@ final class Follower {
             request.epoch(),
             request.previousIndex(),
             hintIndex,
-            entries.getTerm(hintIndex),
+            log.getEntries().getTerm(hintIndex),
             log.getCommitIndex()));
   }
 }

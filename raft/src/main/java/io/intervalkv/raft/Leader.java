@@ -200,6 +200,10 @@ final class Leader {
   void handleRejection(int senderId, AppendRejection rejection) {
     FollowerProgress follower = recordResponse(senderId, rejection.credential(), 0);
     if (follower != null) {
+      if (rejection.hintIndex() <= rejection.commitIndex()
+          && log.getEntries().containsPosition(rejection.hintIndex(), rejection.hintTerm())) {
+        log.advanceCommitIndex(rejection.hintIndex());
+      }
       follower.stream.handleRejection(rejection);
     }
   }

@@ -202,6 +202,7 @@ public final class RaftReplica {
         };
     if (isAccepted) {
       installingSnapshot = snapshot;
+      context.isStateDiscarded |= context.isStateMachineUsable();
       context.stateMachineStatus = StateMachineStatus.INSTALLING_SNAPSHOT;
     }
     notifier.notifyHost();
@@ -211,6 +212,7 @@ public final class RaftReplica {
   /** Reports that the state machine durably holds the accepted snapshot. */
   public void finishSnapshotInstall() {
     AppliedPosition snapshot = endSnapshotInstall(StateMachineStatus.USABLE);
+    context.isStateDiscarded = false;
     LogPosition position = snapshot.position();
     if (!log.getEntries().containsPosition(position.index(), position.term())) {
       context.reportDiscardedEntries(log.getCommitIndex() + 1);
@@ -229,6 +231,7 @@ public final class RaftReplica {
    * demands a snapshot, but still votes and acknowledges. No install may be running.
    */
   public void suspendStateMachine() {
+    context.isStateDiscarded = false;
     context.stateMachineStatus = StateMachineStatus.SNAPSHOT_REQUIRED;
     roles.abandonRole();
     scheduleFlush();

@@ -17,6 +17,9 @@ final class ReplicaContext {
 
   StateMachineStatus stateMachineStatus;
 
+  /** Whether an install has deleted an intact state machine, and none has replaced it yet. */
+  boolean isStateDiscarded;
+
   boolean isClosed;
 
   enum StateMachineStatus {
@@ -42,6 +45,7 @@ final class ReplicaContext {
     termState = new TermState(store, startup.log().hardState(), flushScheduler);
     admission = new LocalAdmission(memberId, log, termState, token);
     quorumRules = new QuorumRules(log);
+    isStateDiscarded = startup.isStateDiscarded();
     stateMachineStatus =
         startup.isSnapshotRequired()
             ? StateMachineStatus.SNAPSHOT_REQUIRED

@@ -7,5 +7,10 @@ package io.intervalkv.raft;
  *     initial membership for a new group, or with an empty membership for a joining member
  * @param isSnapshotRequired whether a snapshot install was interrupted; {@code applied} is then the
  *     position before that install
+ * @param isStateDiscarded whether an install, and not damage, has made the snapshot necessary
  */
-public record StartupState(AppliedPosition applied, RecoveredLog log, boolean isSnapshotRequired) {}
+public record StartupState(
+    AppliedPosition applied,
+    RecoveredLog log,
+    boolean isSnapshotRequired,
+    boolean isStateDiscarded) {}

@@ -25,6 +25,9 @@ final class SimulatedDisk {
 
   boolean isInstalling;
 
+  /** False if a test has set {@link #isInstalling} to model a damaged state. */
+  boolean isStateDiscarded;
+
   SimulatedDisk(Membership membership) {
     applied = new AppliedPosition(LogPosition.START, membership);
   }
@@ -38,6 +41,7 @@ final class SimulatedDisk {
     copy.stateHash = stateHash;
     copy.isRecovering = isRecovering;
     copy.isInstalling = isInstalling;
+    copy.isStateDiscarded = isStateDiscarded;
     copy.diskId = diskId;
     copy.isLost = isLost;
     return copy;
@@ -64,6 +68,6 @@ final class SimulatedDisk {
             ? new RecoveredLog(hardState, tail)
             : new RecoveredLog(
                 hardState, tail.stream().map(RecoveredLog::removePayload).toList(), false);
-    return new StartupState(applied, log, isInstalling);
+    return new StartupState(applied, log, isInstalling, isStateDiscarded);
   }
 }

@@ -215,6 +215,7 @@ final class SimulatedMember implements RaftHost {
       AppliedPosition snapshot, long snapshotHash, Consumer<Boolean> resultHandler) {
     disk.applied = replica.getAppliedPosition();
     disk.isInstalling = true;
+    disk.isStateDiscarded = true;
     cluster.scheduleTask(
         SimulatedCluster.INSTALL_DURATION_MILLIS,
         () -> {
@@ -223,6 +224,7 @@ final class SimulatedMember implements RaftHost {
             disk.applied = snapshot;
             disk.stateHash = snapshotHash;
             disk.isInstalling = false;
+            disk.isStateDiscarded = false;
             stateHash = snapshotHash;
             appliedIndex = snapshot.position().index();
             cluster.installCount++;

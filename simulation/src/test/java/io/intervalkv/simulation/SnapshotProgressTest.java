@@ -35,7 +35,7 @@ class SnapshotProgressTest {
       cluster.getNodes().stream().filter(node -> !node.equals(sender)).findFirst().orElseThrow();
   private int writeCount;
 
-  private static ClusterConfiguration createConfiguration() {
+  static ClusterConfiguration createConfiguration() {
     ClusterConfiguration base = ClusterConfiguration.DEFAULT.withSize(5, 1);
     NodeTuning defaults = base.tuning();
     NodeTuning tuning =

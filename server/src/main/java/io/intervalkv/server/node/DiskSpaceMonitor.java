@@ -128,6 +128,12 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   private void checkSpace(DiskSpace space, long bytesPerSecond) {
     lastSpace = space;
     reserveBytes = computeReserveBytes(space.sizeBytes(), loopCount, bytesPerSecond);
+    // The chunks in memtables do not use the disk yet.
+    long unflushedBytes = Math.min(loopCount * MIN_LOOP_BYTES, space.sizeBytes() / 8);
+    environment
+        .getSnapshotScheduler()
+        .getCopySpaceBudget()
+        .setRemainingBytes((space.freeBytes() - reserveBytes - unflushedBytes) / loopCount);
     if (space.freeBytes() >= reserveBytes) {
       return;
     }

@@ -113,7 +113,11 @@ public final class ReplicaDriver implements RequestTarget {
             new Host(),
             storage.logStore(),
             loop.getRandom(),
-            new StartupState(applied, storage.log(), recovered.isInstallInterrupted()));
+            new StartupState(
+                applied,
+                storage.log(),
+                recovered.isInstallInterrupted(),
+                recovered.isInstallInterrupted() && !recovered.isDamaged()));
 
     int shardId = shard.shardId();
     elections = new ElectionPolicy(raft, peers, settings.failureDetection());
@@ -124,7 +128,13 @@ public final class ReplicaDriver implements RequestTarget {
     transferSource = new TransferSource(shardId, raft, peers, gate);
     snapshotSender = new SnapshotSender(environment, settings.snapshot(), shardId, raft, state);
     snapshotReceiver =
-        new SnapshotReceiver(loop, settings.snapshot(), raft, state, this::restoreSnapshot);
+        new SnapshotReceiver(
+            loop,
+            settings.snapshot(),
+            raft,
+            state,
+            environment.getSnapshotScheduler().getCopySpaceBudget(),
+            this::restoreSnapshot);
     logRetention = new LogRetention(shardId, settings.snapshot(), raft, peers);
     leadership =
         new LeadershipPolicy(environment, raft, peers, transferSource, settings.failureDetection());

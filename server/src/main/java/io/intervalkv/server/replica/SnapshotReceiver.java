@@ -12,14 +12,22 @@ import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.SnapshotChunk;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Installs the snapshots that leaders offer to one replica. It remembers only the newest accepted
  * transfer, by term and transfer id, so that a delayed offer cannot restart an install.
  */
 final class SnapshotReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  /** Follows a copy that did not fit, whose deletion makes room for the same failure. */
+  private static final long SPACE_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /**
    * RECEIVING becomes FINISHING with the last chunk, and then COMPLETE. It becomes ABORTED on a
    * timeout, a newer offer or damage.
@@ -62,7 +70,10 @@ final class SnapshotReceiver {
   private final RaftReplica raft;
   private final ReplicaState state;
   private final BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled;
+  private final CopySpaceBudget spaceBudget;
   private @Nullable Transfer transfer;
+  private long spaceRetryNanos = Long.MIN_VALUE;
+  private boolean hasLoggedSpaceShortage;
 
   /**
    * @param onInstalled replaces the state machine, before any entry after the snapshot is applied
@@ -72,11 +83,13 @@ final class SnapshotReceiver {
       SnapshotSettings settings,
       RaftReplica raft,
       ReplicaState state,
+      CopySpaceBudget spaceBudget,
       BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled) {
     this.loop = loop;
     this.settings = settings;
     this.raft = raft;
     this.state = state;
+    this.spaceBudget = spaceBudget;
     this.onInstalled = onInstalled;
   }
 
@@ -89,7 +102,8 @@ final class SnapshotReceiver {
     }
     if (current == null || order < 0) {
       abortTransfer();
-      if (!raft.offerSnapshot(sender.getEndpoint(), offer.term(), offer.position())) {
+      if (!checkDiskSpace(offer)
+          || !raft.offerSnapshot(sender.getEndpoint(), offer.term(), offer.position())) {
         sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
         return;
       }
@@ -113,6 +127,17 @@ final class SnapshotReceiver {
       return;
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
+    if (!checkDiskSpace(current.offer)) {
+      spaceRetryNanos =
+          current.lastFrameNanos
+              + SPACE_RETRY_DELAY_NANOS
+              + loop.getRandom().nextLong(SPACE_RETRY_DELAY_NANOS);
+      abortTransfer();
+      // Deletes the partial copy.
+      state.beginInstall();
+      sendStatus(current);
+      return;
+    }
     current.earlyChunks.put(data.chunkNumber(), data.chunk());
     SnapshotChunk chunk;
     while (current.phase == Phase.RECEIVING
@@ -153,7 +178,21 @@ final class SnapshotReceiver {
     }
   }
 
+  /** Returns whether the copy may continue. Only a new replica is optional, so a voter's may. */
+  private boolean checkDiskSpace(SnapshotOffer offer) {
+    if (raft.getMembership().voters().contains(raft.getMemberId())
+        || (!spaceBudget.isExhausted() && loop.getMonotonicNanos() >= spaceRetryNanos)) {
+      return true;
+    }
+    if (!hasLoggedSpaceShortage) {
+      hasLoggedSpaceShortage = true;
+      LOGGER.warn("The new replica of shard {} waits for free disk space", offer.shardId());
+    }
+    return false;
+  }
+
   private void writeChunk(Transfer current, SnapshotChunk chunk) {
+    spaceBudget.recordWrite(chunk.data().length);
     state.writeSnapshotChunk(
         chunk.data(),
         () -> {

@@ -5,6 +5,7 @@ import java.util.List;
 
 /** Runs a few of a loop's outgoing snapshots at a time, in the order of their requests. */
 public final class SnapshotScheduler {
+  private final CopySpaceBudget copySpaceBudget = new CopySpaceBudget();
   private final int maxTransferCount;
   private final long bytesPerSecond;
 
@@ -30,5 +31,10 @@ public final class SnapshotScheduler {
         transfer.start(bytesPerSecond);
       }
     }
+  }
+
+  /** Returns the bound on the incoming transfers of this loop. */
+  public CopySpaceBudget getCopySpaceBudget() {
+    return copySpaceBudget;
   }
 }

@@ -124,6 +124,11 @@ public final class RocksDbResources implements AutoCloseable {
     return databaseCount.get();
   }
 
+  /** Returns the memory that the cache cannot evict. */
+  long getPinnedBytes() {
+    return blockCache.getPinnedUsage();
+  }
+
   long getMemtableBytes() {
     return memtableBytes;
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksDbLimitsTest {
   private static final int MAX_OPEN_FILE_COUNT = 20;
@@ -128,6 +129,46 @@ class RocksDbLimitsTest {
         var _ = engine.refreshCachedCursor();
         Thread.sleep(20);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The size of a range deletion is kept only in memory")
+  void returnsTheSpaceOfARangeThatWasDeletedBeforeARestart() {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20)) {
+      try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+        writeTable(engine, 0, 1, 8000);
+        engine.rowCollector.reportWrite(Integer.MAX_VALUE);
+        engine.write(batch -> batch.deleteRange(KeySpace.ROWS, createKey(1), createKey(8000)));
+        engine.flush();
+      }
+      try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+        engine.rowCollector.runCheck();
+
+        assertThat(engine.getLiveFileBytes()).isLessThan(1 << 20);
+      }
+    }
+  }
+
+  /** Keys that differ only at their end need index entries of their full length. */
+  @Test
+  void keepsTheIndexesOfLongKeysWithinTheMemoryBudget() throws InterruptedException {
+    try (RocksDbResources resources =
+            new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      engine.stopCompactions();
+      for (int index = 0; index < 8000; index++) {
+        byte[] key = ByteBuffer.allocate(4096).putInt(4092, index).array();
+        engine.write(batch -> batch.put(KeySpace.ROWS, key, new byte[4000]));
+      }
+      engine.flush();
+
+      // The indexes have about 8 MiB. The flushed memtables are released in the background.
+      var _ = engine.refreshCachedCursor();
+      for (int count = 0; count < 500 && resources.getPinnedBytes() >= 4 << 20; count++) {
+        Thread.sleep(20);
+      }
+      assertThat(resources.getPinnedBytes()).isLessThan(4 << 20);
     }
   }
 
