@@ -13,3 +13,6 @@ cannot be told from a stale address. Only `cluster-id` excludes that case, and a
 **Cost.** Two seeds of which one is a silent proxy, or a silent machine that never was a member, no longer connect without `cluster-id`.
 
 **Tests.** `ClusterIdTest.refusesToChooseBetweenTwoClustersWhileOneIsSilent`, and the two tests after it.
+
+**Open.** The map does not keep the addresses of removed nodes, so each removal excuses one silent seed of another cluster.
+`refusesASilentSeedOfAnotherClusterAfterTheRemovalOfANode` is expected to fail. A reviewer of the fix read this from the code.

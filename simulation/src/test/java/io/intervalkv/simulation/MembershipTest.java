@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replica moves in a cluster with one data shard and production timeouts. Times are simulated. */
 class MembershipTest {
@@ -347,6 +348,19 @@ class MembershipTest {
 
     assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
     verifyAndChangeValue();
+  }
+
+  @Test
+  @ExpectedToFail("only a silent node is marked down, and this one answers pings")
+  void cancelsMoveToTargetWithHungDisk() {
+    SimulatedNode target = addNode();
+    setNodeState(leader, NodeState.DRAINING);
+    cluster.waitUntil("the new replicas", () -> target.getReplicas().size() == 2);
+    target.getMachine().setDiskLatencyNanos(Duration.ofHours(1).toNanos());
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(3));
+
+    assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueStagingTest {
   private static final int FRAGMENT_BYTES = ShardSettings.DEFAULT.valueFragmentBytes();
@@ -44,7 +43,6 @@ class ValueStagingTest {
   }
 
   @Test
-  @ExpectedToFail("only values are staged, so 16 MB of keys are one entry, which each stage copies")
   void logsLongKeysInFragments() {
     Key partition = shard.createKey();
     KeyAccess[] accesses = new KeyAccess[1000];
@@ -54,9 +52,12 @@ class ValueStagingTest {
             createWrite(
                 partition.withSort(ByteBuffer.allocate(4000).putInt(index).array()), new byte[1]));
 
-    assertThat(shard.sendPrepare(id, accesses).getVote()).isNotNull();
+    long version = shard.sendPrepare(id, accesses).getVote().lower();
+    shard.changeLeader();
+    shard.sendDecision(id, new Committed(version));
 
     assertThat(shard.getMaxEntryBytes()).isLessThan(4 * FRAGMENT_BYTES);
+    assertValuesWritten(accesses);
   }
 
   @Test
@@ -102,9 +103,13 @@ class ValueStagingTest {
   }
 
   private void assertValuesWritten() {
+    assertValuesWritten(writes);
+  }
+
+  private void assertValuesWritten(KeyAccess[] accesses) {
     shard.advanceMillis(20);
     shard.changeLeader();
-    for (KeyAccess write : writes) {
+    for (KeyAccess write : accesses) {
       assertThat(shard.readLatest(write.key()).getResult().value()).isEqualTo(write.value());
     }
   }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each connect starts at a random seed, so every test makes many. */
 class ClusterIdTest {
@@ -131,6 +132,18 @@ class ClusterIdTest {
     connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("node", 2)), 0, 600);
 
     assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("the map does not keep the addresses of removed nodes")
+  void refusesASilentSeedOfAnotherClusterAfterTheRemovalOfANode() {
+    cluster.map = ScriptedCluster.createMap(1, List.of(1, 3), List.of(1, 3));
+    moveToOtherCluster(4);
+    silentNodeIds.add(4);
+
+    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("node", 4)), 0, 10_100);
+
+    assertThat(routers).isEmpty();
   }
 
   private void moveToOtherCluster(int nodeId) {

@@ -102,13 +102,17 @@ public final class VoteLedger {
   /**
    * Logs the vote of a validating attempt, and takes its holds.
    *
-   * @param isStaged whether the log already holds the values of the request as fragments
+   * @param isStaged whether the log already holds the keys and values of the request as fragments
    */
   public void logVote(
       ShardAttempt attempt, Validation validation, Vote vote, long mapEpoch, boolean isStaged) {
     bounds.checkVote(attempt.getId(), vote);
     Accept accept = createAccept(validation.getRequest(), validation.states, vote, mapEpoch);
-    ShardCommand command = isStaged ? ShardCommand.StagedAccept.removeValues(accept) : accept;
+    ShardCommand command =
+        isStaged
+            ? ShardCommand.IndexedAccept.removeKeysAndValues(
+                accept, validation.getRequest().accesses().stream().map(KeyAccess::key).toList())
+            : accept;
     acquireHolds(attempt, accept, log.appendCommand(command));
   }
 

@@ -7,13 +7,15 @@ import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.replicated.ByteSequence;
 import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.statemachine.LoopContext;
+import java.util.AbstractList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Logs the values of a large prepare request in fragments, before its validation. A log commits in
- * order, so the votes of other transactions then wait for the transfer and the sync of one
- * fragment, and not of all values. See journal/large-values.md.
+ * Logs the keys and values of a large prepare request in fragments, before its validation. A log
+ * commits in order, so the votes of other transactions then wait for the transfer and the sync of
+ * one fragment, and not of all values. See journal/large-values.md.
  */
 final class ValueStaging {
   /** Smaller values stay in the vote, which saves them the additional replication rounds. */
@@ -47,20 +49,37 @@ final class ValueStaging {
     this.log = log;
     this.fragmentBytes = fragmentBytes;
     this.id = request.id();
-    this.values =
-        new ByteSequence(
-            request.accesses().stream().map(KeyAccess::value).filter(Objects::nonNull).toList());
+    this.values = new ByteSequence(listKeysAndValues(request.accesses()));
     this.completion = completion;
   }
 
-  /** Returns whether the values of {@code request} are too large for its vote. */
+  /** Encodes each key on demand, so that no second copy of all keys is retained. */
+  private static List<byte[]> listKeysAndValues(List<KeyAccess> accesses) {
+    List<byte[]> values = accesses.stream().map(KeyAccess::value).filter(Objects::nonNull).toList();
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        return index < accesses.size()
+            ? accesses.get(index).key().encodeToBytes()
+            : values.get(index - accesses.size());
+      }
+
+      @Override
+      public int size() {
+        return accesses.size() + values.size();
+      }
+    };
+  }
+
+  /** Returns whether the keys and values of {@code request} are too large for its vote. */
   static boolean isStagingNeeded(Request.Prepare request, int fragmentBytes) {
-    long valueBytes = 0;
+    long sizeBytes = 0;
     for (int index = 0; index < request.accesses().size(); index++) {
-      byte[] value = request.accesses().get(index).value();
-      valueBytes += value == null ? 0 : value.length;
+      KeyAccess access = request.accesses().get(index);
+      byte[] value = access.value();
+      sizeBytes += access.key().getSizeBytes() + (value == null ? 0 : value.length);
     }
-    return valueBytes > (long) MAX_INLINE_FRAGMENT_COUNT * fragmentBytes;
+    return sizeBytes > (long) MAX_INLINE_FRAGMENT_COUNT * fragmentBytes;
   }
 
   void logFragments() {

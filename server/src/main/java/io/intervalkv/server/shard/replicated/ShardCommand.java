@@ -12,7 +12,10 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.RestoreRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public sealed interface ShardCommand extends Encodable {
   int SET_EARLY_COLLECTION_TAG = 14;
   int SET_ELAPSED_TIME_TAG = 17;
   int SET_EXPIRY_LIMITS_TAG = 18;
+  int INDEXED_ACCEPT_TAG = 19;
 
   /**
    * A write that takes effect if its transaction commits.
@@ -111,6 +115,24 @@ public sealed interface ShardCommand extends Encodable {
           heldRanges,
           newWrites,
           adds);
+    }
+
+    Accept mapKeys(UnaryOperator<Key> mapper) {
+      return new Accept(
+          id,
+          mapEpoch,
+          decisionFunctionVersion,
+          participants,
+          vote,
+          heldReads.stream().map(mapper).toList(),
+          heldRanges,
+          writes.stream()
+              .map(
+                  write ->
+                      new PendingWrite(
+                          mapper.apply(write.key()), write.previousVersion(), write.value()))
+              .toList(),
+          adds.stream().map(add -> new PendingAdd(mapper.apply(add.key()), add.add())).toList());
     }
 
     public Stream<Key> getModifiedKeys() {
@@ -243,7 +265,7 @@ public sealed interface ShardCommand extends Encodable {
     }
   }
 
-  /** The next part of the concatenated values of an attempt that has no vote yet. */
+  /** The next part of the concatenated keys and values of an attempt that has no vote yet. */
   record Fragment(AttemptId id, byte[] bytes) implements ShardCommand {
     @Override
     public void encode(BinaryWriter writer) {
@@ -282,6 +304,45 @@ public sealed interface ShardCommand extends Encodable {
     public void encode(BinaryWriter writer) {
       writer.writeByte(STAGED_ACCEPT_TAG);
       accept.encodeFields(writer);
+    }
+  }
+
+  /**
+   * Accepts an attempt whose fragments hold the keys of its request, and then its values.
+   *
+   * @param keyLengths the size of each key's encoding
+   * @param staged each of its keys is replaced by the key's index in the request, in 4 bytes
+   */
+  record IndexedAccept(int[] keyLengths, StagedAccept staged) implements ShardCommand {
+    public static IndexedAccept removeKeysAndValues(Accept accept, List<Key> requestKeys) {
+      Map<Key, Key> indexesByKey = new HashMap<>();
+      int[] keyLengths = new int[requestKeys.size()];
+      for (int index = 0; index < keyLengths.length; index++) {
+        Key key = requestKeys.get(index);
+        keyLengths[index] = key.encodeToBytes().length;
+        indexesByKey.put(key, Key.of(ByteBuffer.allocate(Integer.BYTES).putInt(index).array()));
+      }
+      return new IndexedAccept(
+          keyLengths,
+          StagedAccept.removeValues(
+              accept.mapKeys(key -> Objects.requireNonNull(indexesByKey.get(key)))));
+    }
+
+    Accept restoreKeysAndValues(ByteSequence bytes) {
+      List<Key> keys = new ArrayList<>(keyLengths.length);
+      for (int keyLength : keyLengths) {
+        keys.add(Key.decode(new BinaryReader(bytes.readBytes(keyLength))));
+      }
+      return staged
+          .restoreValues(bytes)
+          .mapKeys(index -> keys.get(ByteBuffer.wrap(index.getPartition()).getInt()));
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(INDEXED_ACCEPT_TAG);
+      writer.writeIntArray(keyLengths);
+      staged.accept().encodeFields(writer);
     }
   }
 
@@ -348,6 +409,8 @@ public sealed interface ShardCommand extends Encodable {
       case FRAGMENT_TAG -> new Fragment(AttemptId.decode(reader), reader.readBytes());
       case DISCARD_FRAGMENTS_TAG -> new DiscardFragments(AttemptId.decode(reader));
       case STAGED_ACCEPT_TAG -> new StagedAccept(Accept.decodeFields(reader));
+      case INDEXED_ACCEPT_TAG ->
+          new IndexedAccept(reader.readIntArray(), new StagedAccept(Accept.decodeFields(reader)));
       case STORED_FRAGMENTS_TAG ->
           new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
       case SET_RESTORE_TAG -> new SetRestore(RestoreRecord.decode(reader));

@@ -19,6 +19,7 @@ import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,10 @@ public final class ShardStateMachine {
       case ShardCommand.SetEarlyCollection update -> earlyCollection = update.collection();
       case ShardCommand.Fragment fragment -> applyFragment(fragment);
       case ShardCommand.DiscardFragments discard -> removeFragments(discard.id());
-      case ShardCommand.StagedAccept staged -> applyStagedAccept(staged);
+      case ShardCommand.StagedAccept staged ->
+          applyStagedAccept(staged.accept().id(), staged::restoreValues);
+      case ShardCommand.IndexedAccept indexed ->
+          applyStagedAccept(indexed.staged().accept().id(), indexed::restoreKeysAndValues);
       case Accept _, Finish _, ShardCommand.CommittedAdds _, StoredFragments _ ->
           throw createViolation("unexpected " + command.getClass().getSimpleName());
     }
@@ -170,10 +174,9 @@ public final class ShardStateMachine {
     store.putVote(fragment.id(), new StoredFragments(fragment.id(), fragments));
   }
 
-  private void applyStagedAccept(ShardCommand.StagedAccept staged) {
-    AttemptId id = staged.accept().id();
+  private void applyStagedAccept(AttemptId id, Function<ByteSequence, Accept> decoder) {
     ByteSequence values = new ByteSequence(removeFragments(id));
-    StoredVote vote = new StoredVote.Decoded(staged.restoreValues(values));
+    StoredVote vote = new StoredVote.Decoded(decoder.apply(values));
     recordNewVote(vote, id.creationMicros(), store.putVote(id, vote));
     if (values.getRemainingBytes() != 0) {
       throw createViolation("the fragments of id=" + id + " are longer than its values");
