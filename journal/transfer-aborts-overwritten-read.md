@@ -7,6 +7,7 @@ one then aborted with `STALE_READ`. Without the transfer it commits below the in
 
 **Fix.** It takes the superseded version from the log entry, which has it for the garbage collection.
 
-**Limit.** The entry does not say whether that version is a tombstone. If the standby has not cached a tombstone that is collectable but not yet collected, the reader still aborts.
+**Open.** The entry does not say whether that version is a tombstone. If the leader still knows a tombstone below the garbage collection version,
+and the standby has not cached it, the reader still aborts. A retry commits. A fix needs a new log format.
 
 **Test.** `OverwrittenReadTransferTest`.

@@ -9,3 +9,6 @@
 **Test.** `DeletedRangeTest.boundsTheSearchForTheNextVersionAfterManyInserts`.
 
 **Cost.** Such a transaction can no longer commit between its scan and the first of those writes.
+
+**Open.** One page of an enumeration still visits all rows of another namespace with the same 32-bit hash, because a cursor cannot point
+into that namespace. The result is correct (`DeletedRangeTest.boundsThePageOfANamespaceWhoseHashCollides`).

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the work of scans over deleted rows. {@link RangeReadModelTest} checks their results. */
 class DeletedRangeTest {
@@ -228,6 +229,25 @@ class DeletedRangeTest {
         runtime.awaitResult(callback -> state.findNextVersion(ALL_ROWS, version, callback::accept));
     assertThat(nextVersion).isBetween(version + 1, version + 2);
     assertThat(stepCount).isLessThan(2 * Limits.MAX_PAGE_ROW_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A cursor cannot point into another namespace", withExceptions = AssertionError.class)
+  void boundsThePageOfANamespaceWhoseHashCollides() {
+    Map<Integer, String> namespacesByHash = new HashMap<>();
+    String namespace;
+    String collidingNamespace;
+    do {
+      namespace = "n" + Long.toHexString(runtime.getRandom().nextLong());
+      collidingNamespace = namespacesByHash.put(RowFormat.computeNamespaceHash(namespace), namespace);
+    } while (collidingNamespace == null);
+    openReplica(new MemoryEngine());
+    writeRows(createKeys(QUEUE.withNamespace(collidingNamespace), 5000), new byte[1], 5000);
+
+    String emptyNamespace = namespace;
+    stepCount = 0;
+    runtime.<RowPage>awaitResult(callback -> state.enumerateRows(emptyNamespace, null, lastVersion, new PageLimits(10, 1000), callback));
+    assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
   }
 
   @Test
