@@ -1,13 +1,11 @@
 package io.intervalkv.server.loop;
 
-import io.intervalkv.protocol.message.Reply;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +51,7 @@ public final class ParticipantMonitor {
    * Returns false if the memory is exhausted, and one of {@code shardIds} other than {@code
    * localShardId} is silent. While it is exhausted, this call probes those shards.
    */
-  public boolean canWaitFor(int[] shardIds, int localShardId) {
+  public boolean canWaitFor(int[] shardIds, int localShardId, IntConsumer probeSender) {
     if (undecidedBytes <= maxUndecidedBytes) {
       return true;
     }
@@ -63,7 +61,7 @@ public final class ParticipantMonitor {
       if (shardId != localShardId) {
         Participant participant = getParticipant(shardId);
         if (participant.pendingCount == 0 && nowNanos >= participant.nextProbeNanos) {
-          sendRequest(shardId, new Request.GetFreshVersion(), _ -> {});
+          probeSender.accept(shardId);
         }
         Long startNanos = participant.silenceStartNanos;
         isAnySilent |= startNanos != null && nowNanos - startNanos > SILENCE_NANOS;
@@ -76,33 +74,27 @@ public final class ParticipantMonitor {
     return getParticipant(shardId).pendingCount < MAX_PENDING_COUNT;
   }
 
-  /** Passes the reply to {@code handler}, or null after {@link #REQUEST_TIMEOUT_NANOS}. */
-  public void sendRequest(int shardId, Request request, Consumer<@Nullable Reply> handler) {
+  public void recordRequest(int shardId) {
     Participant participant = getParticipant(shardId);
-    long nowNanos = loop.getMonotonicNanos();
     participant.pendingCount++;
     if (participant.silenceStartNanos == null) {
-      participant.silenceStartNanos = nowNanos;
+      participant.silenceStartNanos = loop.getMonotonicNanos();
     }
-    requester.sendRequest(
-        shardId,
-        request,
-        nowNanos + REQUEST_TIMEOUT_NANOS,
-        new ShardRequester.ReplyHandler() {
-          @Override
-          public void handleReply(Reply reply) {
-            long replyNanos = loop.getMonotonicNanos();
-            participant.silenceStartNanos = --participant.pendingCount == 0 ? null : replyNanos;
-            participant.nextProbeNanos = replyNanos + SILENCE_NANOS;
-            handler.accept(reply);
-          }
+  }
 
-          @Override
-          public void handleTimeout(String lastError) {
-            participant.pendingCount--;
-            handler.accept(null);
-          }
-        });
+  public void recordReply(int shardId) {
+    Participant participant = getParticipant(shardId);
+    long nowNanos = loop.getMonotonicNanos();
+    participant.silenceStartNanos = --participant.pendingCount == 0 ? null : nowNanos;
+    participant.nextProbeNanos = nowNanos + SILENCE_NANOS;
+  }
+
+  public void recordTimeout(int shardId) {
+    getParticipant(shardId).pendingCount--;
+  }
+
+  public ShardRequester getRequester() {
+    return requester;
   }
 
   private Participant getParticipant(int shardId) {

@@ -55,7 +55,8 @@ class UnavailableParticipantTest {
     shard.advanceMillis(20);
     rejectAsOtherShard();
     assertThat(shard.getUndecidedCount()).isZero();
-    assertThat(shard.participantMonitor.canWaitFor(new int[] {OTHER_SHARD_ID}, 1)).isTrue();
+    assertThat(shard.participantMonitor.canWaitFor(new int[] {OTHER_SHARD_ID}, 1, _ -> {}))
+        .isTrue();
     shard.advanceMillis(1000);
     assertThat(prepareLargeValue().getState()).isInstanceOf(Vote.class);
     assertThat(shard.sentRequests).as("probes within the budget").isEmpty();

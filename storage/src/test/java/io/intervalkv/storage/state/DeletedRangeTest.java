@@ -232,21 +232,27 @@ class DeletedRangeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A cursor cannot point into another namespace", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A cursor cannot point into another namespace",
+      withExceptions = AssertionError.class)
   void boundsThePageOfANamespaceWhoseHashCollides() {
     Map<Integer, String> namespacesByHash = new HashMap<>();
     String namespace;
     String collidingNamespace;
     do {
       namespace = "n" + Long.toHexString(runtime.getRandom().nextLong());
-      collidingNamespace = namespacesByHash.put(RowFormat.computeNamespaceHash(namespace), namespace);
+      collidingNamespace =
+          namespacesByHash.put(RowFormat.computeNamespaceHash(namespace), namespace);
     } while (collidingNamespace == null);
     openReplica(new MemoryEngine());
     writeRows(createKeys(QUEUE.withNamespace(collidingNamespace), 5000), new byte[1], 5000);
 
     String emptyNamespace = namespace;
     stepCount = 0;
-    runtime.<RowPage>awaitResult(callback -> state.enumerateRows(emptyNamespace, null, lastVersion, new PageLimits(10, 1000), callback));
+    runtime.<RowPage>awaitResult(
+        callback ->
+            state.enumerateRows(
+                emptyNamespace, null, lastVersion, new PageLimits(10, 1000), callback));
     assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
   }
 

@@ -31,7 +31,7 @@ public final class Validator {
 
   private final EventLoop eventLoop;
   private final ShardContext loopContext;
-  private final int shardId;
+  private final Predicate<int[]> waitCheck;
   private final ShardState store;
   private final ShardStateMachine stateMachine;
   private final VersionBounds bounds;
@@ -42,7 +42,7 @@ public final class Validator {
 
   public Validator(
       ShardContext loopContext,
-      int shardId,
+      Predicate<int[]> waitCheck,
       ShardState store,
       ShardStateMachine stateMachine,
       VersionBounds bounds,
@@ -50,7 +50,7 @@ public final class Validator {
       RangeTable ranges,
       EffectiveRoundTrip roundTrip) {
     this.loopContext = loopContext;
-    this.shardId = shardId;
+    this.waitCheck = waitCheck;
     this.store = store;
     this.stateMachine = stateMachine;
     this.bounds = bounds;
@@ -62,7 +62,7 @@ public final class Validator {
 
   /** Returns whether the loop has memory for work that waits for {@code participants}. */
   public boolean canWaitFor(int[] participants) {
-    return loopContext.getParticipantMonitor().canWaitFor(participants, shardId);
+    return waitCheck.test(participants);
   }
 
   /** Pins the keys of {@code validation}, and starts to track the writes in its ranges. */

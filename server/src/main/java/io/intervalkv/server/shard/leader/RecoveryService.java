@@ -37,6 +37,7 @@ final class RecoveryService {
   private final int shardId;
   private final AttemptTable attempts;
   private final DecisionRecorder decisions;
+  private final ParticipantRequester participantRequester;
 
   private boolean isSweepScheduled;
 
@@ -53,6 +54,7 @@ final class RecoveryService {
     this.shardId = shardId;
     this.attempts = attempts;
     this.decisions = decisions;
+    this.participantRequester = new ParticipantRequester(loopContext, shardId);
   }
 
   /** Starts the recovery delay of a new vote. It is shorter on the home shard, which goes first. */
@@ -134,7 +136,7 @@ final class RecoveryService {
     loopContext.countEvent("resolutions");
     new Resolution(
             loopContext.getRequester(),
-            loopContext.getParticipantMonitor(),
+            participantRequester,
             term,
             shardId,
             decisions,
@@ -145,8 +147,7 @@ final class RecoveryService {
 
   private boolean hasRequestSlots(ShardAttempt attempt) {
     for (int participantId : attempt.getParticipants()) {
-      if (participantId != shardId
-          && !loopContext.getParticipantMonitor().hasRequestSlot(participantId)) {
+      if (participantId != shardId && !participantRequester.hasRequestSlot(participantId)) {
         return false;
       }
     }

@@ -5,7 +5,6 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Resolution {
   private final ShardRequester requester;
-  private final ParticipantMonitor monitor;
+  private final ParticipantRequester participantRequester;
   private final LeaderTerm term;
   private final int shardId;
   private final DecisionRecorder decisions;
@@ -34,14 +33,14 @@ final class Resolution {
    */
   Resolution(
       ShardRequester requester,
-      ParticipantMonitor monitor,
+      ParticipantRequester participantRequester,
       LeaderTerm term,
       int shardId,
       DecisionRecorder decisions,
       ShardAttempt attempt,
       Runnable endCallback) {
     this.requester = requester;
-    this.monitor = monitor;
+    this.participantRequester = participantRequester;
     this.term = term;
     this.shardId = shardId;
     this.decisions = decisions;
@@ -63,8 +62,8 @@ final class Resolution {
       int participantIndex = index;
       if (participants[index] == shardId) {
         finishParticipant(index, accept.vote());
-      } else if (monitor.hasRequestSlot(participants[index])) {
-        monitor.sendRequest(
+      } else if (participantRequester.hasRequestSlot(participants[index])) {
+        participantRequester.sendRequest(
             participants[index],
             new Request.Resolve(accept.id()),
             reply ->

@@ -84,7 +84,15 @@ final class ShardLeader implements LeaderService {
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
     EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
     Validator validator =
-        new Validator(context, shardId, store, stateMachine, bounds, keys, ranges, roundTrip);
+        new Validator(
+            context,
+            new ParticipantRequester(context, shardId)::canWaitFor,
+            store,
+            stateMachine,
+            bounds,
+            keys,
+            ranges,
+            roundTrip);
     ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
 
     term = new LeaderTerm(eventLoop);

@@ -1,0 +1,64 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.shard.ShardContext;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's requests to other participants, and records them in the {@link
+ * ParticipantMonitor}.
+ */
+final class ParticipantRequester {
+  private final ShardContext context;
+  private final ParticipantMonitor monitor;
+  private final int localShardId;
+  private final IntConsumer probeSender = this::sendProbe;
+
+  ParticipantRequester(ShardContext context, int localShardId) {
+    this.context = context;
+    this.monitor = context.getParticipantMonitor();
+    this.localShardId = localShardId;
+  }
+
+  /** See {@link ParticipantMonitor#canWaitFor}. */
+  boolean canWaitFor(int[] shardIds) {
+    return monitor.canWaitFor(shardIds, localShardId, probeSender);
+  }
+
+  boolean hasRequestSlot(int shardId) {
+    return monitor.hasRequestSlot(shardId);
+  }
+
+  private void sendProbe(int shardId) {
+    sendRequest(shardId, new Request.GetFreshVersion(), _ -> {});
+  }
+
+  /** Passes the reply to {@code handler}, or null after a timeout. */
+  void sendRequest(int shardId, Request request, Consumer<@Nullable Reply> handler) {
+    monitor.recordRequest(shardId);
+    monitor
+        .getRequester()
+        .sendRequest(
+            shardId,
+            request,
+            context.getEventLoop().getMonotonicNanos() + ParticipantMonitor.REQUEST_TIMEOUT_NANOS,
+            new ShardRequester.ReplyHandler() {
+              @Override
+              public void handleReply(Reply reply) {
+                monitor.recordReply(shardId);
+                handler.accept(reply);
+              }
+
+              @Override
+              public void handleTimeout(String lastError) {
+                monitor.recordTimeout(shardId);
+                handler.accept(null);
+              }
+            });
+  }
+}
