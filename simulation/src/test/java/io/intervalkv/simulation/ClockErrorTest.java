@@ -117,8 +117,7 @@ class ClockErrorTest extends ScriptedClusterFixture {
         .isInstanceOf(CommitResult.Committed.class);
   }
 
-  @Test
-  void commitsInSessionsThatConnectToDrainedNodeWithWrongClock() {
+  private static SimulatedCluster drainNodeWithWrongClock() {
     SimulatedCluster fourNodes =
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(4, 3));
     SimulatedNode node = fourNodes.getNodes().getFirst();
@@ -129,7 +128,23 @@ class ClockErrorTest extends ScriptedClusterFixture {
     fourNodes.waitForResult(
         fourNodes.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
     fourNodes.waitUntil("the drain", () -> node.getReplicas().isEmpty());
+    return fourNodes;
+  }
 
+  @Test
+  void reportsClockOffsetOfDrainedNode() {
+    SimulatedCluster fourNodes = drainNodeWithWrongClock();
+    fourNodes.getScheduler().advanceTime(Duration.ofSeconds(30));
+    Database session = fourNodes.waitForResult(fourNodes.startClient().connect(DatabaseOptions.DEFAULT));
+
+    assertThat(fourNodes.waitForResult(session.getClusterStatusAsync()).nodes())
+        .map(report -> Math.round(report.status().loops().getFirst().clockOffsetMicros() / 1e6))
+        .containsExactlyInAnyOrder(60L, 0L, 0L, 0L);
+  }
+
+  @Test
+  void commitsInSessionsThatConnectToDrainedNodeWithWrongClock() {
+    SimulatedCluster fourNodes = drainNodeWithWrongClock();
     for (int index = 0; index < 20; index++) {
       Transaction transaction =
           fourNodes

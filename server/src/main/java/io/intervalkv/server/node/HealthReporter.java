@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells the metadata shard which nodes are down, and that this one is up. It sends nothing while
+ * Tells the metadata shard which nodes are down, and that this one is up. It reports nothing while
  * the map agrees with the loop's own heartbeats. Only a serving leader reports another node, so
  * that a partitioned node reports no other node as down.
  */
@@ -25,12 +25,15 @@ final class HealthReporter {
   /** Limits how much of a pause of this loop counts against its peers. */
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long TIME_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final ReplicaEnvironment environment;
   private final List<ReplicaDriver> replicas;
   private final long rebuildDelayNanos;
   private final MetadataReporter reporter;
   private Map<Integer, Long> silentNanosByEndpoint = new HashMap<>();
   private long lastCheckNanos;
+  private long nextTimeQueryNanos = Long.MIN_VALUE;
 
   HealthReporter(
       ReplicaEnvironment environment, List<ReplicaDriver> replicas, Duration rebuildDelay) {
@@ -58,6 +61,7 @@ final class HealthReporter {
     if (localNode.isDown() && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
       sendReport(localNode.nodeId(), false);
     }
+    queryClusterTime(map, localNode, nowNanos);
     Map<Integer, Long> previousSilences = silentNanosByEndpoint;
     silentNanosByEndpoint = new HashMap<>();
     for (Peer peer : environment.getPeerMonitor().getActivePeers()) {
@@ -70,6 +74,17 @@ final class HealthReporter {
           sendReport(node.nodeId(), true);
         }
       }
+    }
+  }
+
+  /** A node without replicas has no peer, so only a reply can show the offset of its clock. */
+  private void queryClusterTime(ClusterMap map, NodeInfo localNode, long nowNanos) {
+    if (nowNanos >= nextTimeQueryNanos
+        && replicas.isEmpty()
+        && Endpoints.getLoopIndex(environment.getEndpoint()) == 0
+        && map.listHostedShards(localNode.nodeId()).isEmpty()
+        && reporter.sendReport(new Request.ListNodes())) {
+      nextTimeQueryNanos = nowNanos + TIME_QUERY_INTERVAL_NANOS;
     }
   }
 

@@ -197,6 +197,12 @@ final class LoopRuntime
     }
   }
 
+  private long getClockOffsetMicros() {
+    return !isClockVerified() && router.hasRecentServerTime()
+        ? loop.getWallClockMicros() - router.getServerMicros()
+        : peerMonitor.getClock().getLocalErrorMicros();
+  }
+
   void addStatus(NodeStatus status) {
     LoopHealth health = peerMonitor.getHealth();
     status
@@ -208,7 +214,7 @@ final class LoopRuntime
                 loop.getBusyNanos() / 1000,
                 health.getMeanStorageNanos() / 1000,
                 health.getMeanLatenessNanos() / 1000,
-                peerMonitor.getClock().getLocalErrorMicros(),
+                getClockOffsetMicros(),
                 peerMonitor.listUnresponsiveNodeIds()));
     status
         .counters()
