@@ -1,7 +1,6 @@
 package io.intervalkv.server.loop;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.transport.routing.ShardRequester;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -31,14 +30,12 @@ public final class ParticipantMonitor {
   }
 
   private final EventLoop loop;
-  private final ShardRequester requester;
   private final long maxUndecidedBytes;
   private final Map<Integer, Participant> participantsByShardId = new HashMap<>();
   private long undecidedBytes;
 
-  public ParticipantMonitor(EventLoop loop, ShardRequester requester, long maxUndecidedBytes) {
+  public ParticipantMonitor(EventLoop loop, long maxUndecidedBytes) {
     this.loop = loop;
-    this.requester = requester;
     this.maxUndecidedBytes = maxUndecidedBytes;
   }
 
@@ -91,10 +88,6 @@ public final class ParticipantMonitor {
 
   public void recordTimeout(int shardId) {
     getParticipant(shardId).pendingCount--;
-  }
-
-  public ShardRequester getRequester() {
-    return requester;
   }
 
   private Participant getParticipant(int shardId) {

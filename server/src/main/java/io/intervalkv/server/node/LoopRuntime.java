@@ -109,7 +109,7 @@ final class LoopRuntime
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     // A leader has two copies of each vote, and the loop follows about twice as many shards.
     this.participantMonitor =
-        new ParticipantMonitor(loop, router, tuning.requestLimits().maxUnansweredBytes() / 4);
+        new ParticipantMonitor(loop, tuning.requestLimits().maxUnansweredBytes() / 4);
     this.snapshotScheduler =
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);

@@ -145,7 +145,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   IntentBudget intentBudget = new IntentBudget(Long.MAX_VALUE);
 
   /** A replacement takes effect with the next leader. */
-  ParticipantMonitor participantMonitor = new ParticipantMonitor(loop, this, Long.MAX_VALUE);
+  ParticipantMonitor participantMonitor = new ParticipantMonitor(loop, Long.MAX_VALUE);
 
   long roundTripNanos;
   final List<String> slowLines = new ArrayList<>();

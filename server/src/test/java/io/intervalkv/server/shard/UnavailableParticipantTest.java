@@ -34,7 +34,7 @@ class UnavailableParticipantTest {
 
   @BeforeEach
   void limitMemory() {
-    shard.participantMonitor = new ParticipantMonitor(shard.loop, shard, BUDGET_BYTES);
+    shard.participantMonitor = new ParticipantMonitor(shard.loop, BUDGET_BYTES);
     shard.changeLeader();
   }
 

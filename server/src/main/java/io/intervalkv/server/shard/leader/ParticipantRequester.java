@@ -41,7 +41,7 @@ final class ParticipantRequester {
   /** Passes the reply to {@code handler}, or null after a timeout. */
   void sendRequest(int shardId, Request request, Consumer<@Nullable Reply> handler) {
     monitor.recordRequest(shardId);
-    monitor
+    context
         .getRequester()
         .sendRequest(
             shardId,
