@@ -243,11 +243,6 @@ final class Attempt implements Transaction {
     return knownId != null ? knownId : computeOnLoop(this::getOrCreateId);
   }
 
-  /** Returns the cluster time at the start of the first attempt. */
-  long awaitStartMicros() {
-    return computeOnLoop(context::getStartMicros);
-  }
-
   private <T> T computeOnLoop(Supplier<T> supplier) {
     CompletableFuture<T> result = new CompletableFuture<>();
     session.submitOperation(result, () -> result.complete(supplier.get()));
