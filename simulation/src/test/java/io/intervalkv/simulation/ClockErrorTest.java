@@ -135,7 +135,8 @@ class ClockErrorTest extends ScriptedClusterFixture {
   void reportsClockOffsetOfDrainedNode() {
     SimulatedCluster fourNodes = drainNodeWithWrongClock();
     fourNodes.getScheduler().advanceTime(Duration.ofSeconds(30));
-    Database session = fourNodes.waitForResult(fourNodes.startClient().connect(DatabaseOptions.DEFAULT));
+    Database session =
+        fourNodes.waitForResult(fourNodes.startClient().connect(DatabaseOptions.DEFAULT));
 
     assertThat(fourNodes.waitForResult(session.getClusterStatusAsync()).nodes())
         .map(report -> Math.round(report.status().loops().getFirst().clockOffsetMicros() / 1e6))
