@@ -12,3 +12,6 @@ a new leader under load sent a second snapshot.
 
 **Cost.** During a copy, the followers' logs grow like the leader's. If the sender dies, the next copy starts up to 5 s later. A sender that restarts or
 is silent for 5 s still makes the copy start again.
+
+**Open.** The retention ignores the disk reserve. An independent tester drained at 1 MiB/s under 6 MB/s of overwrites, and in one run of two that filled
+two of three disks of 1,400 MiB. Before this fix, only the leader retained that log. No test shows it yet.
