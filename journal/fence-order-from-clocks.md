@@ -11,10 +11,8 @@ forward step of the nodes' clocks, the first call committed. Conversely, a dista
 **No rule can always run the first repetition.** Take an idle session whose machine is suspended while the fence commits. A call that begins just before the suspension and one
 that begins just after it read the same clocks and exchange the same messages. The first must not commit, so neither may. The message now says "possibly".
 
-**One use of the nodes' clocks remains.** A caller that connects for each repetition knows no fence, and would be refused for 24 hours. So a fence also precedes a call if it is 10 s
-older than the cluster time at the session's connection, or than a fence that was evicted from the 10,000 known ones. That is wrong only if a shard commits at a version 10 s below a cluster time
-that a node had reported before the call began. Avoiding it would take a round to every shard in each connection.
+A caller that connects for each repetition knows no fence. [A logged time](fence-order-from-cluster-time.md) lets it commit.
 
-**Cost.** The first repetition in another session or gateway gets an unknown outcome. A caller that connects for each repetition is refused for 10 s.
+**Cost.** The first repetition in another session or gateway gets an unknown outcome.
 
 **Tests.** `FenceOrderTest` and `KnownFencesTest`.

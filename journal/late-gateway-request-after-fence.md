@@ -7,8 +7,7 @@ another, and got an error with `settled`. The first gateway continued, read the 
 request, after the fence. No timeout helps: `timeout_ms` and gRPC's deadline are both relative.
 
 **Fix.** If the first attempt finds a fence, the first request gets `retry`. Only a caller that still waits can send the next `retry_count`.
-A session token at or above the fence shows the same, and saves that round trip.
 
-**Tests.** `GatewayRepetitionTest.commitsNoAbandonedRequestThatArrivesAfterASettledFailure` and `commitsARepetitionThatAnswersTheRetryOrHasTheTokenOfTheFailure`.
+**Tests.** `GatewayRepetitionTest.commitsNoAbandonedRequestThatArrivesAfterASettledFailure` and `commitsARepetitionThatAnswersTheRetry`.
 
-**Cost.** A caller that repeats a request after a settled failure has to answer `retry` on its stream, or pass the token.
+**Cost.** A caller that repeats a request after a settled failure has to answer `retry` on its stream.

@@ -14,7 +14,6 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
-import io.intervalkv.client.VersionedValue;
 import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.Read;
@@ -242,7 +241,8 @@ final class TransactionStream implements GatewayCall {
   /**
    * The first request may have waited for any time, in the network or in a paused gateway. Its
    * caller may meanwhile have repeated it, and have been told that it cannot commit. So after a
-   * fence, only a later token or the answer to a {@code retry} shows that the caller still waits.
+   * fence, only the answer to a {@code retry} shows that the caller still waits. A token above the
+   * fence does not: a shard with a faster clock may have issued it before.
    */
   private CompletableFuture<Transaction> checkFence(Transaction transaction, IdempotencyKey key) {
     // The client has read the row, and runs the body only if that is absent or a fence.
@@ -250,10 +250,7 @@ final class TransactionStream implements GatewayCall {
         .getAllVersionedAsync(List.of(key.getRowKey()))
         .thenApply(
             rows -> {
-              VersionedValue row = rows.getFirst();
-              mayPrecedeFence =
-                  row.typedValue() != null
-                      && (callerToken == null || callerToken.version() < row.writeVersion());
+              mayPrecedeFence = rows.getFirst().typedValue() != null;
               return transaction;
             });
   }

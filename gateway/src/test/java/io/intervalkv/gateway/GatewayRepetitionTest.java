@@ -57,8 +57,21 @@ class GatewayRepetitionTest {
     assertThat(gateway.sendRequest(createRead("late")).getRows().getRows(0).hasData()).isFalse();
   }
 
+  /** A shard with a fast clock can have issued such a token before the failure. */
   @Test
-  void commitsARepetitionThatAnswersTheRetryOrHasTheTokenOfTheFailure() throws Exception {
+  void commitsNoAbandonedRequestWhoseTokenIsAboveTheFence() throws Exception {
+    String token = failRequest("token").getSessionToken();
+
+    TransactResponse response =
+        gateway
+            .openStream()
+            .sendRequest(createCommit().setOptions(createOptions("token").setSessionToken(token)));
+
+    assertThat(response.hasRetry()).isTrue();
+  }
+
+  @Test
+  void commitsARepetitionThatAnswersTheRetry() throws Exception {
     failRequest("retry");
     TestGateway.Stream stream = gateway.openStream();
     TransactRequest.Builder request = createWrites(createPut("discarded", "booked"));
@@ -67,10 +80,6 @@ class GatewayRepetitionTest {
     gateway.waitUntilIdle();
     assertThat(gateway.sendRequest(createRead("discarded")).getRows().getRows(0).hasData())
         .isFalse();
-
-    String token = failRequest("token").getSessionToken();
-    request = createCommit().setOptions(createOptions("token").setSessionToken(token));
-    assertThat(gateway.sendRequest(request).hasCommitted()).isTrue();
   }
 
   private TransactResponse failRequest(String name) throws Exception {

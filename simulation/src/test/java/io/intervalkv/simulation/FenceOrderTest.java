@@ -8,9 +8,12 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.network.FrameRule;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,32 @@ class FenceOrderTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void commitsNoEarlierCallOfSessionThatConnectedDuringClockError() {
+    SimulatedClient firstClient = cluster.startClient();
+    // The wrong time does not spread, so the fence gets a version far below it.
+    FrameRule bounds =
+        cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.ReportResolved.class));
+    setNodeClockOffsets(60_000_000);
+    Database session = connectSession(firstClient);
+    setNodeClockOffsets(0);
+    bounds.releaseFrames();
+    FrameRule rule =
+        cluster.getNetwork().holdFrames(frame -> frame.source().equals(firstClient.getMachine()));
+    var firstCall = runRequest(session);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+
+    failRequest(database);
+    rule.releaseFrames();
+
+    assertUnsettled(firstCall);
+  }
+
+  private void setNodeClockOffsets(long offsetMicros) {
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(offsetMicros));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(600));
+  }
+
+  @Test
   void commitsSecondRepetitionOfDistantSession() {
     SimulatedClient distantClient = cluster.startClient();
     distantClient.getMachine().setNetworkDelayNanos(Duration.ofMillis(20).toNanos());
@@ -68,6 +97,34 @@ class FenceOrderTest extends ScriptedClusterFixture {
 
     assertThat(cluster.waitForResult(runRequest(connectSession(cluster.startClient()))))
         .isEqualTo("booked");
+  }
+
+  @Test
+  void commitsRepetitionWhoseFenceWasEvicted() {
+    failRequest(connectSession(cluster.startClient()));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(11));
+    assertUnsettled(runRequest(database));
+
+    evictFences();
+
+    assertThat(cluster.waitForResult(runRequest(database))).isEqualTo("booked");
+  }
+
+  private void evictFences() {
+    for (int batch = 0; batch < 100; batch++) {
+      List<CompletableFuture<String>> calls = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        String name = batch + "/" + index;
+        calls.add(
+            database
+                .runTransactionAsync(
+                    OPTIONS.withIdempotencyKey("booking", name, new byte[0]),
+                    ResultCodec.STRING,
+                    _ -> CompletableFuture.failedFuture(new IllegalStateException("sold out")))
+                .exceptionally(Throwable::getMessage));
+      }
+      calls.forEach(cluster::waitForResult);
+    }
   }
 
   private Database connectSession(SimulatedClient simulatedClient) {

@@ -66,8 +66,7 @@ final class IdempotentCall<T extends @Nullable Object> {
     this.runner = new TransactionRunner<>(session, options);
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
     this.rowKey = key.getRowKey();
-    this.precedingFenceVersion =
-        session.getKnownFences().getPrecedingVersion(rowKey, session.getConnectMicros());
+    this.precedingFenceVersion = session.getKnownFences().getPrecedingVersion(rowKey);
     runner.setApplicationBody(body);
   }
 
@@ -136,6 +135,7 @@ final class IdempotentCall<T extends @Nullable Object> {
     if (fenceVersion > firstFenceVersion) {
       isFenced = true;
       session.getKnownFences().addFence(rowKey, fenceVersion);
+      session.getMinPreferredVersionQuery().sendIfDue(rowKey);
       throw new TransactionAbortedException(
           new CommitResult.Aborted(
               AbortReason.STALE_READ,

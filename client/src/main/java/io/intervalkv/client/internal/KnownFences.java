@@ -1,7 +1,6 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.Limits;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +17,9 @@ final class KnownFences {
 
   private final Map<Key, Long> versionsByRowKey =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-  private long maxEvictedVersion;
+
+  /** A fence commits at its preferred version or above, so no later one is below this version. */
+  private long minPreferredVersion;
 
   /** Returns the instance of all shared sessions, since a repetition may reach any of them. */
   static KnownFences getSharedInstance(long clusterId) {
@@ -29,20 +30,22 @@ final class KnownFences {
     versionsByRowKey.merge(rowKey, version, Math::max);
     if (versionsByRowKey.size() > MAX_FENCE_COUNT) {
       Iterator<Long> versions = versionsByRowKey.values().iterator();
-      maxEvictedVersion = Math.max(maxEvictedVersion, versions.next());
+      versions.next();
       versions.remove();
     }
+  }
+
+  synchronized void raiseMinPreferredVersion(long version) {
+    minPreferredVersion = Math.max(minPreferredVersion, version);
   }
 
   /**
    * Returns the highest version of a fence at {@code rowKey} that precedes a call that begins now.
    *
-   * <p>That includes fences from long before {@code connectMicros} or an evicted fence. Otherwise a
-   * caller that connects for each repetition, or whose fence is always evicted, could never commit.
+   * <p>That includes all fences below {@link #minPreferredVersion}. Otherwise a caller that
+   * connects for each repetition, or whose fence is always evicted, could never commit.
    */
-  synchronized long getPrecedingVersion(Key rowKey, long connectMicros) {
-    return Math.max(
-        versionsByRowKey.getOrDefault(rowKey, 0L),
-        Math.max(connectMicros, maxEvictedVersion) - Limits.MAX_CLOCK_LEAD_MICROS);
+  synchronized long getPrecedingVersion(Key rowKey) {
+    return Math.max(versionsByRowKey.getOrDefault(rowKey, 0L), minPreferredVersion - 1);
   }
 }

@@ -35,8 +35,8 @@ final class Session {
   private final FreshVersionQuery freshVersionQuery;
   private final PendingTokens pendingTokens;
   private final ServerTimeQuery serverTimeQuery;
+  private final MinPreferredVersionQuery minPreferredVersionQuery;
   private final long clusterId;
-  private final long connectMicros;
   private final KnownFences knownFences;
   private final Set<Delay> delays = new LinkedHashSet<>();
   private final HotKeys hotKeys = new HotKeys();
@@ -67,12 +67,13 @@ final class Session {
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
-    this.connectMicros = router.hasRecentServerTime() ? router.getServerMicros() : 0;
     this.knownFences =
         options.isShared() ? KnownFences.getSharedInstance(clusterId) : new KnownFences();
+    knownFences.raiseMinPreferredVersion(router.getInitialMinPreferredVersion());
     this.freshVersionQuery = new FreshVersionQuery(this);
     this.pendingTokens = new PendingTokens(this);
     this.serverTimeQuery = new ServerTimeQuery(this);
+    this.minPreferredVersionQuery = new MinPreferredVersionQuery(this);
     this.conflictBudget = new RetryBudget(this);
     this.failureBudget = new RetryBudget(this);
   }
@@ -132,11 +133,6 @@ final class Session {
     return writePredictor;
   }
 
-  /** Returns the cluster time at the connection, or 0 if the node did not know it. */
-  long getConnectMicros() {
-    return connectMicros;
-  }
-
   KnownFences getKnownFences() {
     return knownFences;
   }
@@ -182,6 +178,10 @@ final class Session {
 
   ServerTimeQuery getServerTimeQuery() {
     return serverTimeQuery;
+  }
+
+  MinPreferredVersionQuery getMinPreferredVersionQuery() {
+    return minPreferredVersionQuery;
   }
 
   FreshVersionQuery getFreshVersionQuery() {

@@ -3,7 +3,6 @@ package io.intervalkv.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.Limits;
 import org.junit.jupiter.api.Test;
 
 class KnownFencesTest {
@@ -14,23 +13,24 @@ class KnownFencesTest {
   void ordersOnlyItsOwnKeyUntilAFenceIsEvicted() {
     KnownFences fences = new KnownFences();
     fences.addFence(ROW_KEY, VERSION);
-    assertThat(fences.getPrecedingVersion(ROW_KEY, 0)).isEqualTo(VERSION);
-    assertThat(fences.getPrecedingVersion(Key.of("other"), 0)).isZero();
+    assertThat(fences.getPrecedingVersion(ROW_KEY)).isEqualTo(VERSION);
+    assertThat(fences.getPrecedingVersion(Key.of("other"))).isZero();
 
     for (int index = 0; index < KnownFences.MAX_FENCE_COUNT; index++) {
-      fences.addFence(Key.of("order" + index), VERSION + 1);
+      fences.addFence(Key.of("order" + index), 2 * VERSION);
     }
 
-    assertThat(fences.getPrecedingVersion(ROW_KEY, 0))
-        .isEqualTo(VERSION - Limits.MAX_CLOCK_LEAD_MICROS);
+    // An evicted fence may be from a shard with a fast clock.
+    assertThat(fences.getPrecedingVersion(ROW_KEY)).isZero();
+    fences.raiseMinPreferredVersion(VERSION + 1);
+    assertThat(fences.getPrecedingVersion(ROW_KEY)).isEqualTo(VERSION);
   }
 
   @Test
   void sharesFencesOnlyWithinACluster() {
     KnownFences.getSharedInstance(-1).addFence(ROW_KEY, VERSION);
 
-    assertThat(KnownFences.getSharedInstance(-1).getPrecedingVersion(ROW_KEY, 0))
-        .isEqualTo(VERSION);
-    assertThat(KnownFences.getSharedInstance(-2).getPrecedingVersion(ROW_KEY, 0)).isZero();
+    assertThat(KnownFences.getSharedInstance(-1).getPrecedingVersion(ROW_KEY)).isEqualTo(VERSION);
+    assertThat(KnownFences.getSharedInstance(-2).getPrecedingVersion(ROW_KEY)).isZero();
   }
 }

@@ -13,12 +13,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's answer to a {@link Request}. */
 public sealed interface Reply extends Encodable {
-  /** The node's newest cluster map. */
-  record MapReply(ClusterMap map) implements Reply {
+  /**
+   * The node's newest cluster map.
+   *
+   * @param minPreferredVersion no later vote of any shard prefers a lower version, whatever the
+   *     clocks show; 0 if unknown
+   */
+  record MapReply(ClusterMap map, long minPreferredVersion) implements Reply {
+    public MapReply(ClusterMap map) {
+      this(map, 0);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(0);
       map.encode(writer);
+      writer.writeVarLong(minPreferredVersion);
     }
   }
 
@@ -194,7 +204,7 @@ public sealed interface Reply extends Encodable {
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 -> new MapReply(ClusterMap.decode(reader));
+      case 0 -> new MapReply(ClusterMap.decode(reader), reader.readVarLong());
       case 1 -> new StatusReply(NodeStatus.decode(reader));
       case 2 -> new ReadReply(reader.readList(ReadResult::decode));
       case 3 -> new StateReply(ParticipantState.decode(reader));

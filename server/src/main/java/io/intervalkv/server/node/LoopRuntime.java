@@ -289,6 +289,16 @@ final class LoopRuntime
   }
 
   @Override
+  public void raiseMinPreferredVersion(long version) {
+    node.minPreferredVersion.accumulateAndGet(version, Math::max);
+  }
+
+  @Override
+  public long getMinPreferredVersion() {
+    return node.minPreferredVersion.get();
+  }
+
+  @Override
   public long getRoundTripNanos() {
     return peerMonitor.getRoundTripNanos();
   }

@@ -46,6 +46,9 @@ public final class Node {
   /** See {@link DiskSpaceMonitor}. */
   final AtomicLong writtenBytesPerSecond = new AtomicLong();
 
+  /** The maximum of all loops, because the loop that a client asks may have no data replica. */
+  final AtomicLong minPreferredVersion = new AtomicLong();
+
   final RoundClock roundClock = new RoundClock();
 
   final HealthMonitor healthMonitor;

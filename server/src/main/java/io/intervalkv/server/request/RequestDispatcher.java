@@ -47,6 +47,9 @@ public final class RequestDispatcher {
 
     long getMaxClockSkewMicros();
 
+    /** See {@link Reply.MapReply#minPreferredVersion}. */
+    long getMinPreferredVersion();
+
     @Nullable RequestTarget findReplica(int shardId);
 
     Collection<? extends RequestTarget> getReplicas();
@@ -143,7 +146,9 @@ public final class RequestDispatcher {
         request.sendReply(NOT_ADMITTED);
       }
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
-      case Request.GetClusterMap _ -> request.sendReply(new Reply.MapReply(host.getClusterMap()));
+      case Request.GetClusterMap _ ->
+          request.sendReply(
+              new Reply.MapReply(host.getClusterMap(), host.getMinPreferredVersion()));
       case Request.GetStatus _ -> sendStatus(host, connection, request);
       case Request.ConfirmDisk _ -> {
         host.confirmNodeDisk();

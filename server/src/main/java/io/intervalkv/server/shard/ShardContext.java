@@ -15,4 +15,7 @@ public interface ShardContext extends LoopContext {
   public ParticipantMonitor getParticipantMonitor();
 
   public ProposalScheduler getProposalScheduler();
+
+  /** Reports a time that every data shard has logged, and below which none will vote. */
+  public void raiseMinPreferredVersion(long version);
 }

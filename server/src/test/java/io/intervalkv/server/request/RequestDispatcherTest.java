@@ -341,6 +341,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public long getMinPreferredVersion() {
+      return 0;
+    }
+
+    @Override
     public long getMaxClockSkewMicros() {
       return 0;
     }

@@ -499,6 +499,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   public void observeLoggedTime(long micros) {}
 
   @Override
+  public void raiseMinPreferredVersion(long version) {}
+
+  @Override
   public long getRoundTripNanos() {
     return roundTripNanos;
   }

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.routing;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
@@ -25,7 +24,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private static final int MAX_UNDELAYED_COUNT = 8;
 
   interface MapHandler {
-    void handleMap(NodeAddress sender, ClusterMap map, long serverMicros);
+    void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros);
 
     /** Reports that all addresses have failed, for a reason that a retry is unlikely to remove. */
     default void handleFailure(ConnectFailureHandler.Reason reason) {}
@@ -97,7 +96,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
     if (frame.reply() instanceof Reply.MapReply reply) {
       if (expectedClusterId == 0 || reply.map().getClusterId() == expectedClusterId) {
         close();
-        handler.handleMap(channel.getAddress(), reply.map(), frame.serverMicros());
+        handler.handleMap(channel.getAddress(), reply, frame.serverMicros());
       } else {
         recordMismatch(channel.getAddress(), reply.map().getClusterId());
       }

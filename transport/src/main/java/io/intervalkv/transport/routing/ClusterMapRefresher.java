@@ -148,9 +148,9 @@ final class ClusterMapRefresher {
             new Handshake(
                 Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, Endpoints.NONE),
             map.getClusterId(),
-            (sender, newMap, serverMicros) -> {
+            (sender, reply, serverMicros) -> {
               finishSearch();
-              router.updateClusterMap(newMap);
+              router.updateClusterMap(reply.map());
             });
     searchTimeout = loop.schedule(SEARCH_TIMEOUT_NANOS, this::finishSearch);
     search.sendNextRequest();

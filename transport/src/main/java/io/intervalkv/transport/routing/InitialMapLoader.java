@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
@@ -52,8 +53,9 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
   }
 
   @Override
-  public void handleMap(NodeAddress sender, ClusterMap map, long serverMicros) {
+  public void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros) {
     timer.cancel();
+    ClusterMap map = reply.map();
     ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, cluster.seeds());
     SeedComparison comparison =
         new SeedComparison(
@@ -66,7 +68,7 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
               loop.execute(router::close);
               failureHandler.handleFailure(reason, message);
             });
-    router.startSession(serverMicros, comparison);
+    router.startSession(serverMicros, reply.minPreferredVersion(), comparison);
     if (cluster.clusterId() != 0) {
       routerHandler.accept(router);
     } else {

@@ -96,7 +96,7 @@ public final class MemberLocator {
             new Handshake(
                 Handshake.Purpose.REQUESTS, getClusterId(), Endpoints.NONE, Endpoints.NONE),
             getClusterId(),
-            (sender, newMap, serverMicros) -> handleMap(sender, newMap));
+            (sender, reply, serverMicros) -> handleMap(sender, reply.map()));
     searchTimeout =
         loop.schedule(
             SEARCH_TIMEOUT_NANOS,

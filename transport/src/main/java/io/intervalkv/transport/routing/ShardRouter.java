@@ -53,6 +53,7 @@ public final class ShardRouter implements ShardRequester {
   private @Nullable SeedComparison seedComparison;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
+  private long initialMinPreferredVersion;
   private boolean isClosed;
 
   /**
@@ -96,7 +97,8 @@ public final class ShardRouter implements ShardRequester {
   }
 
   /** Completes the router of a client, which then closes {@code comparison} with itself. */
-  void startSession(long serverMicros, SeedComparison comparison) {
+  void startSession(long serverMicros, long minPreferredVersion, SeedComparison comparison) {
+    initialMinPreferredVersion = minPreferredVersion;
     seedComparison = comparison;
     clock.addSample(0, serverMicros, loop.getMonotonicNanos());
     refresher.scheduleIdleSearch();
@@ -150,6 +152,11 @@ public final class ShardRouter implements ShardRequester {
    */
   public void runWithCurrentMap(Runnable callback) {
     refresher.runAfterFetch(callback);
+  }
+
+  /** Returns the {@link Reply.MapReply#minPreferredVersion} of a client's first map. */
+  public long getInitialMinPreferredVersion() {
+    return initialMinPreferredVersion;
   }
 
   public PastVersionBound getPastVersionBound() {

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.replicated.LoggedBounds;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LeaderState;
@@ -13,6 +14,7 @@ import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.storage.state.ShardState;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a data shard: its replicated state, and its leader while the replica leads. */
@@ -35,8 +37,20 @@ public final class DataShard implements StateMachine {
     this.settings = settings;
     this.shard = shard;
     this.store = store;
-    this.stateMachine = new ShardStateMachine(shard, store, image, shardContext::observeLoggedTime);
+    this.stateMachine = new ShardStateMachine(shard, store, image, this::observeBounds);
     this.cache = new ReplicaCache(shardContext, settings, store, stateMachine);
+  }
+
+  /**
+   * Each shard has committed a prepare horizon at or above the watermark, and with it a time that
+   * is later by the prepare retention. The cluster time of its leaders never falls below that.
+   */
+  private void observeBounds(LoggedBounds bounds) {
+    shardContext.observeLoggedTime(bounds.loggedMicros());
+    if (bounds.watermarkMicros() > 0) {
+      shardContext.raiseMinPreferredVersion(
+          bounds.watermarkMicros() + TimeUnit.MICROSECONDS.convert(settings.prepareRetention()));
+    }
   }
 
   @Override
