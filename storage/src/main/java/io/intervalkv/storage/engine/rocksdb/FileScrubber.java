@@ -4,6 +4,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.ScrubPass;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -45,6 +46,10 @@ final class FileScrubber {
   }
 
   synchronized ScrubStep scrubFile(ScrubPosition position) throws RocksDBException {
+    return DescriptorRetry.callWithRetry(() -> verifyNextRange(position));
+  }
+
+  private ScrubStep verifyNextRange(ScrubPosition position) throws RocksDBException {
     Map.Entry<Long, Path> entry = pass.selectFile(listLiveFiles(), position);
     if (entry == null) {
       verifyManifest();

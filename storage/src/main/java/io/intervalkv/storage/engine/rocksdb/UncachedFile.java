@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
+import org.rocksdb.RocksDBException;
 
 /**
  * Reads a file from the disk, so that the page cache neither hides damage nor loses its content.
@@ -60,7 +62,9 @@ final class UncachedFile implements AutoCloseable {
    * Classifies a failed read of a database file. A lack of descriptors or permissions is no damage.
    */
   static RuntimeException translateException(Path path, Exception exception) {
-    return exception instanceof FileSystemException && !(exception instanceof NoSuchFileException)
+    return (exception instanceof FileSystemException && !(exception instanceof NoSuchFileException))
+            || (exception instanceof RocksDBException
+                && DescriptorRetry.isDescriptorShortage(exception))
         ? new StorageIoException("cannot open " + path + ": " + exception, exception)
         : new CorruptStorageException(path.toString(), exception.toString());
   }

@@ -68,7 +68,11 @@ public final class LocalDirectory implements StorageDirectory {
   /** Like {@link FileTrees#deleteTree}, but a failure is a {@link StorageIoException}. */
   public static void deleteTree(Path root) {
     try {
-      FileTrees.deleteTree(root);
+      DescriptorRetry.callWithRetry(
+          () -> {
+            FileTrees.deleteTree(root);
+            return root;
+          });
     } catch (UncheckedIOException exception) {
       throw createFailure("delete", root, Objects.requireNonNull(exception.getCause()));
     }
@@ -76,8 +80,13 @@ public final class LocalDirectory implements StorageDirectory {
 
   @Override
   public List<String> listFiles() {
-    try (Stream<Path> files = Files.list(path)) {
-      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    try {
+      return DescriptorRetry.callWithRetry(
+          () -> {
+            try (Stream<Path> files = Files.list(path)) {
+              return files.map(file -> file.getFileName().toString()).sorted().toList();
+            }
+          });
     } catch (IOException exception) {
       throw createFailure("list", path, exception);
     }
@@ -88,7 +97,10 @@ public final class LocalDirectory implements StorageDirectory {
     Path file = path.resolve(name);
     try {
       Files.deleteIfExists(file);
-      return new LocalFile(file, PrivateFiles.openFile(file, CREATE_NEW, READ, WRITE));
+      return new LocalFile(
+          file,
+          DescriptorRetry.callWithRetry(
+              () -> PrivateFiles.openFile(file, CREATE_NEW, READ, WRITE)));
     } catch (IOException exception) {
       throw createFailure("create", file, exception);
     }
@@ -98,7 +110,8 @@ public final class LocalDirectory implements StorageDirectory {
   public StorageFile openFile(String name) {
     Path file = path.resolve(name);
     try {
-      return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+      return new LocalFile(
+          file, DescriptorRetry.callWithRetry(() -> FileChannel.open(file, READ, WRITE)));
     } catch (IOException exception) {
       throw createFailure("open", file, exception);
     }
@@ -126,7 +139,7 @@ public final class LocalDirectory implements StorageDirectory {
 
   @Override
   public void syncDirectory() {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
+    try (FileChannel channel = DescriptorRetry.callWithRetry(() -> FileChannel.open(path, READ))) {
       channel.force(true);
     } catch (IOException exception) {
       throw createFailure("sync", path, exception);

@@ -1,0 +1,103 @@
+package io.intervalkv.storage.engine.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.local.LocalDirectory;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the file operations of a running node in a process that has no free descriptor. */
+@EnabledOnOs(OS.LINUX)
+class DescriptorExhaustionTest {
+  @Test
+  void finishesEachOperationOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
+    Path output = directory.resolve("output");
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "ulimit -n 512 && exec \"$@\"",
+                "sh",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                getClass().getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor(3, TimeUnit.MINUTES)).as("has exited").isTrue();
+      assertThat(process.exitValue()).as(Files.readString(output)).isZero();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Path root = Path.of(arguments[0]);
+    LocalDirectory directory = LocalDirectory.openDirectory(root);
+    runWithoutDescriptors(directory::listFiles);
+    runWithoutDescriptors(() -> directory.createFile("file").close());
+    runWithoutDescriptors(() -> directory.openFile("file").close());
+    runWithoutDescriptors(directory::syncDirectory);
+    runWithoutDescriptors(
+        () -> {
+          if (!root.resolve("tree").toFile().mkdir()) {
+            throw new AssertionError("the directory was not deleted");
+          }
+          LocalDirectory.deleteTree(root.resolve("tree"));
+        });
+    try (RocksDbResources resources =
+            new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+        StorageEngine engine = RocksDbEngine.openEngine(root.resolve("state"), resources)) {
+      // Without a table, the step verifies the manifest.
+      runWithoutDescriptors(() -> engine.scrubFile(ScrubPosition.START));
+      engine.write(writer -> writer.put(KeySpace.ROWS, new byte[20], new byte[20]));
+      engine.flush();
+      runWithoutDescriptors(() -> engine.scrubFile(ScrubPosition.START));
+    }
+  }
+
+  private static void runWithoutDescriptors(Runnable operation) throws Exception {
+    // Loading a class from a directory needs a descriptor.
+    operation.run();
+    FutureTask<Boolean> task = new FutureTask<>(operation, true);
+    Thread thread = new Thread(task);
+    List<FileInputStream> streams = exhaustDescriptors();
+    thread.start();
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    for (FileInputStream stream : streams) {
+      stream.close();
+    }
+    task.get();
+  }
+
+  private static List<FileInputStream> exhaustDescriptors() {
+    List<FileInputStream> streams = new ArrayList<>();
+    try {
+      while (true) {
+        streams.add(new FileInputStream("/dev/null"));
+      }
+    } catch (FileNotFoundException _) {
+      return streams;
+    }
+  }
+}
