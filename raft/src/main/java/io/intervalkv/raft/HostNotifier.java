@@ -39,10 +39,16 @@ final class HostNotifier {
     } finally {
       isRunning = false;
     }
+    replayReader.releaseUnusedEntries();
     Leader leader = roles.getLeader();
     context.log.evictEntries(
         leader == null ? Long.MAX_VALUE : leader.findLowestMatchIndex(),
         context.settings.maxRetainedBytes());
+  }
+
+  /** Follows the closing of the replica. */
+  void close() {
+    replayReader.releaseUnusedEntries();
   }
 
   private boolean reportNextChange() {

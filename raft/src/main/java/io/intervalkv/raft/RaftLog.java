@@ -54,6 +54,13 @@ final class RaftLog {
     startup.log().entries().forEach(this::bufferEntry);
     durableIndex = entries.getLastIndex();
     lastUnloadedIndex = startup.log().arePayloadsLoaded() ? 0 : durableIndex;
+    store.setEntryCache(this::findLoadedEntry);
+  }
+
+  private @Nullable LogEntry findLoadedEntry(long index) {
+    return index > Math.max(entries.getBaseIndex(), lastUnloadedIndex) && index <= getLastIndex()
+        ? entries.getEntry(index)
+        : null;
   }
 
   /** Returns the index through which only the store has the payloads of commands, or 0. */

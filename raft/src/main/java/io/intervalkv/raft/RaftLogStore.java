@@ -2,6 +2,8 @@ package io.intervalkv.raft;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable log of one replica. Writes are asynchronous and become durable in the order of the
@@ -28,4 +30,14 @@ public interface RaftLogStore {
    */
   void readEntries(
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+  /** Returns the limiter that all replicas of this thread share. */
+  ReplayLimiter getReplayLimiter();
+
+  /**
+   * Offers the replica's entries in memory, from which the store may replace damaged ones.
+   *
+   * @param cache returns the entry at an index, or null
+   */
+  default void setEntryCache(LongFunction<@Nullable LogEntry> cache) {}
 }

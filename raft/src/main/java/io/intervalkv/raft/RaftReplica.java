@@ -287,6 +287,7 @@ public final class RaftReplica {
   public void close() {
     context.isClosed = true;
     roles.abandonRole();
+    notifier.close();
   }
 
   public int getMemberId() {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class SimulatedCluster {
   final SafetyChecker checker = new SafetyChecker();
   final List<Envelope> sentEnvelopes = new ArrayList<>();
   Predicate<Envelope> dropFilter = _ -> false;
+  Supplier<ReplayLimiter> replayLimiterFactory = ReplayLimiter::new;
 
   /** Whether an operator confirms each intact disk at a restart. */
   boolean isConfirmingDisks;

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Writes to a {@link SimulatedDisk} in delayed batches, for one process of a member. */
 final class SimulatedLogStore implements RaftLogStore {
@@ -12,14 +14,17 @@ final class SimulatedLogStore implements RaftLogStore {
   private final SimulatedCluster cluster;
   private final SimulatedDisk disk;
   private final ArrayDeque<Operation> operations = new ArrayDeque<>();
+  private final ReplayLimiter replayLimiter;
   private boolean isSyncScheduled;
   private boolean isCrashed;
   boolean isStalled;
   int readCount;
+  LongFunction<@Nullable LogEntry> entryCache = _ -> null;
 
   SimulatedLogStore(SimulatedCluster cluster, SimulatedDisk disk) {
     this.cluster = cluster;
     this.disk = disk;
+    this.replayLimiter = cluster.replayLimiterFactory.get();
   }
 
   @Override
@@ -78,6 +83,16 @@ final class SimulatedLogStore implements RaftLogStore {
             callback.accept(result);
           }
         });
+  }
+
+  @Override
+  public ReplayLimiter getReplayLimiter() {
+    return replayLimiter;
+  }
+
+  @Override
+  public void setEntryCache(LongFunction<@Nullable LogEntry> cache) {
+    entryCache = cache;
   }
 
   int getPendingCount() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.simulation.check.ReplicaComparator;
@@ -184,6 +185,42 @@ class DamagedReplicaTest {
     cluster.getScheduler().advanceTime(SimulatedCluster.PROGRESS_TIMEOUT);
     nodes.forEach(SimulatedNode::cutPower);
     nodes.forEach(SimulatedNode::start);
+
+    verifyRecovery();
+  }
+
+  /** The marker of the lost state is not flushed, so each start must detect the loss again. */
+  @Test
+  void recoversFromALostStateDespiteCrashesBeforeItsSnapshot() {
+    for (int index = 0; index < 40; index++) {
+      Transaction transaction = database.beginTransaction();
+      transaction.put(ScriptedClusterFixture.findKey(database, 1), new byte[20_000]);
+      cluster.waitForResult(transaction.commitAsync());
+      cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+    }
+    commitValues();
+    SimulatedNode node = nodes.getFirst();
+    node.kill();
+    FrameRule frames =
+        cluster.getNetwork().holdFrames(frame -> frame.target().equals(node.getMachine()));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      // The second empty engine stands for a crash that loses all unflushed writes.
+      SimulatedDisk disk = node.getDisk();
+      node.replaceDisk(
+          new SimulatedDisk(
+              disk.nodeDirectory(), disk.logDirectories(), List.of(new MemoryEngine())));
+      node.start();
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+      assertThat(node.getReplicas())
+          .filteredOn(replica -> replica.shardId() == 1)
+          .singleElement()
+          .matches(
+              replica ->
+                  replica.role() == ReplicaStatus.Role.DAMAGED && replica.appliedIndex() > 0);
+      node.cutPower();
+    }
+    frames.remove();
+    node.start();
 
     verifyRecovery();
   }

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -62,6 +63,10 @@ final class EntryRelocator {
     }
   }
 
+  private int getStepBytes() {
+    return Math.min(MAX_STEP_BYTES, settings.segmentBytes());
+  }
+
   private long countUnflushedBytes() {
     return state.groups.values().stream().mapToLong(GroupLog::countUnflushedBytes).sum();
   }
@@ -94,12 +99,30 @@ final class EntryRelocator {
               group,
               copy.getLastIndex() + 1,
               lastPosition.index(),
-              Math.min(MAX_STEP_BYTES, settings.segmentBytes()));
+              getStepBytes());
       backgroundExecutor.submit(
           read::loadEntries, entries -> copyEntries(read.finishRead(entries)));
     }
 
-    private void copyEntries(List<LogEntry> entries) {
+    /** Returns the next entries as far as the replica has them in memory, for a damaged one. */
+    private List<LogEntry> listCachedEntries() {
+      List<LogEntry> entries = new ArrayList<>();
+      long sizeBytes = 0;
+      for (long index = copy.getLastIndex() + 1;
+          sizeBytes < getStepBytes() && index <= lastPosition.index() && group.containsEntry(index);
+          index++) {
+        LogEntry entry = group.entryCache.apply(index);
+        if (entry == null || entry.term() != group.getTerm(index)) {
+          break;
+        }
+        entries.add(entry);
+        sizeBytes += group.getRecordSize(index);
+      }
+      return entries;
+    }
+
+    private void copyEntries(List<LogEntry> storedEntries) {
+      List<LogEntry> entries = storedEntries.isEmpty() ? listCachedEntries() : storedEntries;
       if (entries.isEmpty() || hasGroupChanged()) {
         isRunning = false;
         return;

@@ -1,9 +1,11 @@
 package io.intervalkv.storage.wal;
 
 import io.intervalkv.raft.HardState;
+import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class GroupLog {
 
   /** The replica has no copy in memory of the entries that it recovered through this index. */
   long lastUnloadedIndex;
+
+  /** See {@link io.intervalkv.raft.RaftLogStore#setEntryCache}. */
+  LongFunction<@Nullable LogEntry> entryCache = _ -> null;
 
   /** The first index of each run of equal terms, from {@link #baseIndex} on. */
   private final TreeMap<Long, Long> termsByFirstIndex = new TreeMap<>();

@@ -7,8 +7,11 @@ import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftLogStore;
+import io.intervalkv.raft.ReplayLimiter;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One group's view of a {@link WriteAheadLog}. */
 final class GroupLogStore implements RaftLogStore {
@@ -17,6 +20,7 @@ final class GroupLogStore implements RaftLogStore {
   private final GroupCommitter committer;
   private final SegmentChain segments;
   private final BlockingExecutor backgroundExecutor;
+  private final ReplayLimiter replayLimiter;
   private boolean isRemoved;
 
   GroupLogStore(
@@ -24,7 +28,9 @@ final class GroupLogStore implements RaftLogStore {
       GroupLog group,
       GroupCommitter committer,
       SegmentChain segments,
-      BlockingExecutor backgroundExecutor) {
+      BlockingExecutor backgroundExecutor,
+      ReplayLimiter replayLimiter) {
+    this.replayLimiter = replayLimiter;
     this.groupId = groupId;
     this.group = group;
     this.committer = committer;
@@ -95,6 +101,16 @@ final class GroupLogStore implements RaftLogStore {
             callback.accept(storedEntries);
           });
     }
+  }
+
+  @Override
+  public ReplayLimiter getReplayLimiter() {
+    return replayLimiter;
+  }
+
+  @Override
+  public void setEntryCache(LongFunction<@Nullable LogEntry> cache) {
+    group.entryCache = cache;
   }
 
   /** Makes later reads empty and later writes an error. */

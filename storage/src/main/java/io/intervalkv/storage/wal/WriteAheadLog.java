@@ -7,6 +7,7 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftLogStore;
 import io.intervalkv.raft.RecoveredLog;
+import io.intervalkv.raft.ReplayLimiter;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageIoException;
@@ -39,6 +40,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final TaskGuard guard = new TaskGuard();
   private final Map<Integer, GroupLogStore> stores = new HashMap<>();
   private final Map<Integer, RecoveredLog> recoveredLogs = new HashMap<>();
+  private final ReplayLimiter replayLimiter = new ReplayLimiter();
   private final SegmentFiles files;
   private final BlockingExecutor backgroundExecutor;
   private final SegmentChain segments;
@@ -46,6 +48,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final LogScrubber scrubber;
   private final EntryRelocator relocator;
   private final EndRecordFile endRecord;
+  private final long initialEndAddress;
   private volatile boolean hasUnverifiedTail;
 
   /**
@@ -110,6 +113,7 @@ public final class WriteAheadLog implements AutoCloseable {
     segments =
         new SegmentChain(
             settings, state, files, this.backgroundExecutor, usedSegments, activeSegment);
+    initialEndAddress = segments.getEndAddress();
     committer =
         new GroupCommitter(
             loop,
@@ -210,7 +214,12 @@ public final class WriteAheadLog implements AutoCloseable {
         groupId,
         _ ->
             new GroupLogStore(
-                groupId, state.getOrCreateGroup(groupId), committer, segments, backgroundExecutor));
+                groupId,
+                state.getOrCreateGroup(groupId),
+                committer,
+                segments,
+                backgroundExecutor,
+                replayLimiter));
   }
 
   /** Returns the ids of all groups in the log, in ascending order. */
@@ -310,6 +319,11 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Returns the number of batches synced since the log was opened. */
   public long getSyncCount() {
     return committer.getSyncCount();
+  }
+
+  /** Returns the size of the batches submitted since the log was opened, with their padding. */
+  public long getWrittenBytes() {
+    return segments.getEndAddress() - initialEndAddress;
   }
 
   /** Returns the bytes that are not durable yet. The host bounds them by refusing new work. */

@@ -42,6 +42,26 @@ class StalledGroupTest {
   }
 
   @Test
+  void boundsTheLogAlthoughTheStalledEntriesAreDamaged() {
+    createStalledGroups(0);
+    stalledEntries.forEach(
+        (groupId, entries) ->
+            log.getLogStore(groupId).setEntryCache(index -> entries.get((int) index - 1)));
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(".log")) {
+        directory.corruptByte(name, PAYLOAD_BYTES);
+      }
+    }
+    for (int index = 0; index < 300; index++) {
+      appendActiveEntry();
+      scheduler.runUntilIdle();
+      assertThat(directory.listFiles()).hasSizeLessThan(30);
+    }
+    verifyReads();
+    restartAndVerify();
+  }
+
+  @Test
   void keepsAllEntriesThroughCrashesAndChangesDuringACopy() {
     for (int seed = 0; seed < 100; seed++) {
       createStalledGroups(seed);
