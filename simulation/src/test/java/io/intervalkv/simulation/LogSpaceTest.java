@@ -40,7 +40,7 @@ class LogSpaceTest extends ScriptedClusterFixture {
     cluster.waitUntilHealthy();
   }
 
-  private static long measureBytes(InMemoryDirectory directory) {
+  static long measureBytes(InMemoryDirectory directory) {
     long sizeBytes = 0;
     for (String name : directory.listFiles()) {
       try (StorageFile file = directory.openFile(name)) {

@@ -14,11 +14,14 @@ import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.wal.LogSettings;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of five replicas gets a snapshot that takes 8 s. Times are simulated. */
 class SnapshotProgressTest {
@@ -102,6 +105,31 @@ class SnapshotProgressTest {
     cluster.waitUntil("the recovery", receiver::isRecovered);
 
     assertThat(cluster.getServerEventCount("snapshots_installed")).isOne();
+  }
+
+  /** The other voters yield above the reserve of about 300 MiB, and the sender below it. */
+  @ParameterizedTest
+  @CsvSource({"1000,true,true", "320,true,false", "60,false,false"})
+  void retainsTheLogOnlyWithFreeSpace(
+      long freeMebibytes, boolean isRetainedBySender, boolean isRetainedByOthers) {
+    writeValues(200, Duration.ofMillis(2));
+    DiskSpace space = new DiskSpace(freeMebibytes << 20, 1200L << 20);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getDisk().engines().getFirst().setDiskSpace(space);
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!node.equals(receiver)) {
+        long logBytes = LogSpaceTest.measureBytes(node.getDisk().logDirectories().getFirst());
+        assertThat(logBytes > 200 * VALUE_BYTES)
+            .as("%s has logBytes=%d", node, logBytes)
+            .isEqualTo(node.equals(sender) ? isRetainedBySender : isRetainedByOthers);
+      }
+    }
+    cluster.waitUntil("the recovery", receiver::isRecovered);
+    new ReplicaComparator(cluster).waitForConvergence();
   }
 
   private void writeValues(int count, Duration interval) {

@@ -101,16 +101,20 @@ final class SnapshotSender {
   /**
    * Returns the lowest index of a snapshot whose receiver still needs the entries after it, or
    * {@link Long#MAX_VALUE}. If the log dropped them, each transfer would be followed by another.
+   *
+   * @param minIndex snapshots below this index are ignored
    */
-  long findRetainedIndex() {
+  long findRetainedIndex(long minIndex) {
     long index = Long.MAX_VALUE;
     for (OutgoingSnapshot transfer : transfersByMemberId.values()) {
-      if (transfer.isStarted() && !transfer.isEnded()) {
+      if (transfer.isStarted() && !transfer.isEnded() && transfer.getStartIndex() >= minIndex) {
         index = Math.min(index, transfer.getStartIndex());
       }
     }
     for (CatchUp catchUp : catchUpsByMemberId.values()) {
-      index = Math.min(index, catchUp.index);
+      if (catchUp.index >= minIndex) {
+        index = Math.min(index, catchUp.index);
+      }
     }
     return index;
   }
