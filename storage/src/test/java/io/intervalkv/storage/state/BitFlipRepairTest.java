@@ -77,6 +77,19 @@ class BitFlipRepairTest {
     }
   }
 
+  /** With the unreferenced table of a kill, the stored positions are read before the open. */
+  @Test
+  void flippedBitInATableAfterAKillLosesNoReplica() throws IOException {
+    Files.write(originalDirectory.resolve("state/000999.sst"), new byte[100]);
+    for (Path table : listFiles(".sst")) {
+      for (int offset : new int[] {20, (int) Files.size(table) - 1}) {
+        assertThat(findLostShardIds(table, content -> flipRandomBit(content, offset)))
+            .as("%s at offset %d", table, offset)
+            .isEmpty();
+      }
+    }
+  }
+
   @Test
   void flippedBitInTheHeaderOrFooterOfABlobFileLosesNoReplica() throws IOException {
     Path file = listFiles(".blob").getLast();
@@ -205,7 +218,10 @@ class BitFlipRepairTest {
       engine =
           new ReplaceableEngine(
               new RocksDbDirectory(
-                  directory, resources, /* isRebuildable= */ true, new StateCheck(Map.of())));
+                  directory,
+                  resources,
+                  /* isRebuildable= */ true,
+                  new StateCheck(Map.of(1, ShardModel.getPosition(FLUSH_COUNT)))));
       store =
           StateStore.openStore(
               runtime,

@@ -20,7 +20,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Verifies a closed database without modifying it. RocksDB opens any prefix of a manifest, and a
+ * Verifies a closed database without deleting a file. RocksDB opens any prefix of a manifest, and a
  * read-write open deletes the tables and blob files that this prefix does not reference.
  */
 final class DatabaseVerifier {
@@ -46,6 +46,16 @@ final class DatabaseVerifier {
           directory.toString(), RocksDbEngine.CURRENT_FILE_NAME + " is missing");
     }
     ManifestFormat.verifyClosedManifest(directory);
+    BitFlipCorrector corrector = new BitFlipCorrector();
+    boolean isVerified = false;
+    while (!isVerified) {
+      isVerified = tryVerifyContent(directory, dataFiles, check, corrector);
+    }
+  }
+
+  /** Returns false if it has corrected a flipped bit in a table that {@code check} reads. */
+  private static boolean tryVerifyContent(
+      Path directory, Set<String> dataFiles, ContentCheck check, BitFlipCorrector corrector) {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (Options options =
             new Options().setParanoidChecks(false).setMaxOpenFiles(MIN_OPEN_FILE_COUNT);
@@ -59,7 +69,15 @@ final class DatabaseVerifier {
                     .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
                     .toList(),
                 families)) {
-      verifyContent(directory, database, dataFiles, check);
+      try {
+        verifyContent(directory, database, dataFiles, check);
+        return true;
+      } catch (CorruptStorageException exception) {
+        if (corrector.correctAnyTable(database.getLiveFilesMetaData(), exception.toString())) {
+          return false;
+        }
+        throw exception;
+      }
     } catch (RocksDBException exception) {
       throw RocksDbEngine.translateException(directory, "read-only open", exception);
     }
