@@ -125,6 +125,7 @@ public final class DamageMonitor {
       rewrite.startIfRequired();
       if (nowNanos >= nextCheckNanos) {
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        storage.stateStore.releaseCompactedFiles();
         checkFiles();
       }
     }

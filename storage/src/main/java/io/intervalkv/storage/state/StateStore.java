@@ -223,6 +223,16 @@ public final class StateStore {
     return writeScheduler.getPendingBytes();
   }
 
+  /**
+   * Lets the engine delete the files that were compacted since the last write. The view of cached
+   * lookups keeps them, and a store without replicas has no further write.
+   */
+  public void releaseCompactedFiles() {
+    if (!writeScheduler.hasTasks()) {
+      readScheduler.refreshCachedCursor();
+    }
+  }
+
   /** Returns whether the writer is so far behind that backpressure is near. */
   public boolean isCongested() {
     // Above the size of the unsealed buffers, so the writer alone can end this state.

@@ -69,6 +69,10 @@ final class WriteScheduler {
     return bufferedBytes + queuedBytes;
   }
 
+  boolean hasTasks() {
+    return !taskQueue.isEmpty();
+  }
+
   /** Registers the first applied entry of the buffer of {@code replica}. */
   void markDirty(ReplicaState replica) {
     dirtyReplicas.add(replica);

@@ -77,9 +77,7 @@ final class BlobCollector implements AutoCloseable {
 
   private void runCheck() {
     try {
-      if (engine.compactionGuard.areCompactionsEnabled()) {
-        collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
-      }
+      collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
       // BackgroundErrors handles the cause.
       if (!executor.isShutdown()) {
@@ -100,7 +98,13 @@ final class BlobCollector implements AutoCloseable {
   private void collectGarbage(boolean mayCompactKeys) throws RocksDBException {
     if (mayCompactKeys && hasNewDeletions && getProperty("num-blob-files") > 0) {
       hasNewDeletions = false;
-      compactKeys();
+      if (!compactKeys()) {
+        hasNewDeletions = true;
+        return;
+      }
+    }
+    if (!engine.compactionGuard.areCompactionsEnabled()) {
+      return;
     }
     // The limit ends the loop if an open snapshot keeps the garbage alive.
     for (int stepCount = 0; stepCount < 1 / MIN_STEP_RATIO && hasExcessGarbage(); stepCount++) {
@@ -109,7 +113,9 @@ final class BlobCollector implements AutoCloseable {
       // RocksDB rounds the number of files down.
       setRelocatedRatio(Math.min(1, ratio + 1.0 / getProperty("num-blob-files")));
       try {
-        compactKeys();
+        if (!compactKeys()) {
+          return;
+        }
       } finally {
         setRelocatedRatio(0);
       }
@@ -126,12 +132,12 @@ final class BlobCollector implements AutoCloseable {
   }
 
   /** Cheap, because the tables hold only keys. Its flush is atomic over all column families. */
-  private void compactKeys() throws RocksDBException {
-    database.compactRange(columnFamily, null, null, compactionOptions);
+  private boolean compactKeys() throws RocksDBException {
+    return engine.compactionGuard.compactColumnFamily(columnFamily, compactionOptions);
   }
 
   private void setRelocatedRatio(double ratio) throws RocksDBException {
-    database.setOptions(
+    engine.setOptions(
         columnFamily,
         MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(ratio).build());
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import org.rocksdb.CompactRangeOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.ColumnFamilyHandle;
@@ -19,6 +20,9 @@ final class CompactionGuard {
   /** A log segment. It is below the space with which a node restarts. */
   static final long MIN_FREE_BYTES = 32L << 20;
 
+  /** A manual compaction may use half of this, which is more than it writes between two checks. */
+  private static final long MIN_MANUAL_FREE_BYTES = 8L << 20;
+
   /** Deletions or an operator may have made room by then. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -28,6 +32,13 @@ final class CompactionGuard {
   private volatile boolean isPaused;
   private volatile boolean isStopped;
   private long pauseNanos;
+  private int manualCompactionCount;
+
+  /** The free space below which the manual compactions of a paused database are aborted. */
+  private long manualAbortBytes;
+
+  private boolean isManualRetryDelayed;
+  private long manualAbortNanos;
 
   CompactionGuard(RocksDbEngine engine, RocksDB database, List<ColumnFamilyHandle> columnFamilies) {
     this.engine = engine;
@@ -48,33 +59,81 @@ final class CompactionGuard {
   }
 
   /**
+   * Flushes the database and compacts all of {@code family}. It also does so while the automatic
+   * compactions pause, because only a compaction returns the space of deleted rows.
+   *
+   * @return false if the free space does not suffice, or if {@code options} were cancelled
+   */
+  boolean compactColumnFamily(ColumnFamilyHandle family, CompactRangeOptions options)
+      throws RocksDBException {
+    if (!admitManualCompaction(engine.measureFreeShareBytes())) {
+      return false;
+    }
+    try {
+      database.compactRange(family, null, null, options);
+      return true;
+    } catch (RocksDBException exception) {
+      if (RocksDbEngine.isIncomplete(exception)) {
+        return false;
+      }
+      throw exception;
+    } finally {
+      synchronized (this) {
+        manualCompactionCount--;
+      }
+    }
+  }
+
+  private synchronized boolean admitManualCompaction(long freeBytes) {
+    if (isStopped || isManualRetryDelayed || freeBytes < MIN_MANUAL_FREE_BYTES) {
+      return false;
+    }
+    if (manualCompactionCount++ == 0) {
+      manualAbortBytes = Math.min(MIN_FREE_BYTES, freeBytes / 2);
+    }
+    return true;
+  }
+
+  /**
    * Aborts a compaction before it fills the disk. The size of its output is not known in advance,
    * and is smallest when it frees the most space.
    *
-   * @param freeBytes this database's share of the free space
+   * @param freeBytes see {@link RocksDbEngine#measureFreeShareBytes}
    */
   synchronized void checkSpace(long freeBytes, long nowNanos) throws RocksDBException {
     if (isStopped) {
       return;
     }
-    if (isPaused) {
-      if (nowNanos - pauseNanos >= RETRY_DELAY_NANOS && freeBytes >= MIN_FREE_BYTES) {
-        database.resumeAllCompactions();
-        setAutoCompactionsDisabled(false);
-        isPaused = false;
+    isManualRetryDelayed &= nowNanos - manualAbortNanos < RETRY_DELAY_NANOS;
+    if (!isPaused) {
+      if (freeBytes < MIN_FREE_BYTES) {
+        LOGGER.warn("The compactions of {} pause, because the disk is almost full", engine);
+        pauseNanos = nowNanos;
+        abortCompactions();
+        isPaused = true;
       }
-    } else if (freeBytes < MIN_FREE_BYTES) {
-      LOGGER.warn("The compactions of {} pause, because the disk is almost full", engine);
-      pauseNanos = nowNanos;
-      setAutoCompactionsDisabled(true);
-      database.abortAllCompactions();
-      isPaused = true;
+    } else if (manualCompactionCount > 0) {
+      if (freeBytes < manualAbortBytes) {
+        isManualRetryDelayed = true;
+        manualAbortNanos = nowNanos;
+        abortCompactions();
+      }
+    } else if (nowNanos - pauseNanos >= RETRY_DELAY_NANOS && freeBytes >= MIN_FREE_BYTES) {
+      setAutoCompactionsDisabled(false);
+      isPaused = false;
     }
+  }
+
+  /** The abort comes first, because a change of options waits for the disk. */
+  private void abortCompactions() throws RocksDBException {
+    database.abortAllCompactions();
+    setAutoCompactionsDisabled(true);
+    database.resumeAllCompactions();
   }
 
   private void setAutoCompactionsDisabled(boolean isDisabled) throws RocksDBException {
     for (ColumnFamilyHandle family : columnFamilies) {
-      database.setOptions(
+      engine.setOptions(
           family,
           MutableColumnFamilyOptions.builder().setDisableAutoCompactions(isDisabled).build());
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import org.rocksdb.MutableColumnFamilyOptions;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
@@ -159,9 +160,28 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
-  /** The databases of a process may share one disk. */
-  private long measureFreeShareBytes() {
-    return usableBytes.getAsLong() / Math.max(1, resources.getDatabaseCount());
+  /**
+   * Returns the free space that this database has after a flush. The databases of a process may
+   * share one disk.
+   */
+  long measureFreeShareBytes() throws RocksDBException {
+    return usableBytes.getAsLong() / Math.max(1, resources.getDatabaseCount())
+        - database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  /**
+   * RocksDB applies the options before it writes them to a file, which nothing reads. So the change
+   * also succeeds without free space or a free file descriptor.
+   */
+  void setOptions(ColumnFamilyHandle family, MutableColumnFamilyOptions options)
+      throws RocksDBException {
+    try {
+      database.setOptions(family, options);
+    } catch (RocksDBException exception) {
+      if (!String.valueOf(exception.getMessage()).startsWith("Unable to persist options")) {
+        throw exception;
+      }
+    }
   }
 
   /**
@@ -192,6 +212,7 @@ public final class RocksDbEngine implements StorageEngine {
         delayWrite(writeBatch.getDataSize(), updateCompactionRate());
         database.write(writeOptions, writeBatch);
         rowCollector.reportWrite(writeBatch.getDataSize());
+        rowCollector.reportDeletions(writer.getDeletedRowCount(), writer.getDeletedRangeBytes());
       }
       if (writer.hasLargeDeletions()) {
         blobCollector.reportDeletions();
@@ -216,7 +237,7 @@ public final class RocksDbEngine implements StorageEngine {
     throttle.setDisabled(isUrgent);
     try {
       updateCompactionRate();
-      database.setOptions(
+      setOptions(
           getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
@@ -291,8 +312,7 @@ public final class RocksDbEngine implements StorageEngine {
       iterator.status();
       return iterator.isValid();
     } catch (RocksDBException exception) {
-      Status status = exception.getStatus();
-      if (status != null && status.getCode() == Status.Code.Incomplete) {
+      if (isIncomplete(exception)) {
         return true;
       }
       throw translateException("read", exception);
@@ -399,6 +419,12 @@ public final class RocksDbEngine implements StorageEngine {
   @SuppressWarnings("EnumOrdinal")
   ColumnFamilyHandle getColumnFamily(KeySpace keySpace) {
     return columnFamilies.get(keySpace.ordinal());
+  }
+
+  /** Returns whether an operation was aborted, or has reached a limit of its options. */
+  static boolean isIncomplete(RocksDBException exception) {
+    Status status = exception.getStatus();
+    return status != null && status.getCode() == Status.Code.Incomplete;
   }
 
   RuntimeException translateException(String operation, RocksDBException exception) {

@@ -155,6 +155,8 @@ public final class RocksDbResources implements AutoCloseable {
         .setBytesPerSync(WRITEBACK_BYTES)
         .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
+        // A compaction would allocate 70 MiB at once, between two checks of CompactionGuard.
+        .setAllowFAllocate(false)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(32L << 20)
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)

@@ -21,6 +21,8 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   private final RocksDbEngine engine;
   private final WriteBatch batch;
   private boolean hasLargeDeletions;
+  private long deletedRowCount;
+  private long deletedRangeBytes;
 
   RocksDbWriter(RocksDbEngine engine, WriteBatch batch) {
     this.engine = engine;
@@ -29,6 +31,19 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
 
   boolean hasLargeDeletions() {
     return hasLargeDeletions;
+  }
+
+  long getDeletedRowCount() {
+    return deletedRowCount;
+  }
+
+  long getDeletedRangeBytes() {
+    return deletedRangeBytes;
+  }
+
+  private void recordDeletion(KeySpace keySpace) {
+    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    deletedRowCount += keySpace == KeySpace.ROWS ? 1 : 0;
   }
 
   @Override
@@ -62,7 +77,7 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
 
   @Override
   public void delete(KeySpace keySpace, byte[] key) {
-    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    recordDeletion(keySpace);
     try {
       batch.delete(engine.getColumnFamily(keySpace), key);
     } catch (RocksDBException exception) {
@@ -76,7 +91,7 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
       EngineWriter.super.deleteSlice(keySpace, source, offset, length);
       return;
     }
-    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    recordDeletion(keySpace);
     try {
       batch.delete(engine.getColumnFamily(keySpace), fillBuffer(keyBuffer, source, offset, length));
     } catch (RocksDBException exception) {
@@ -86,9 +101,9 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
 
   @Override
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
-    hasLargeDeletions |= keySpace == KeySpace.LARGE_ROWS;
+    recordDeletion(keySpace);
     if (keySpace == KeySpace.ROWS) {
-      engine.rowCollector.reportRangeDeletion(startKey, endKey);
+      deletedRangeBytes += engine.rowCollector.measureRangeBytes(startKey, endKey);
     }
     try {
       batch.deleteRange(engine.getColumnFamily(keySpace), startKey, endKey);

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.Arrays;
 import java.util.List;
@@ -19,8 +20,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Returns the disk space of deleted small rows, on a thread of its own. RocksDB compacts their
- * tombstones only after the flushes of further writes.
+ * Returns the disk space of deleted small rows and of their queue records, on a thread of its own.
+ * RocksDB compacts their tombstones only after the flushes of further writes.
+ *
+ * <p>A tombstone does not tell the size of its row. Rows count with the mean size, and once the
+ * deletions have ended, with the maximum size.
  */
 final class RowCollector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RowCollector.class);
@@ -30,6 +34,14 @@ final class RowCollector implements AutoCloseable {
   /** With more writes per check, their flushes start compactions. */
   private static final long MAX_IDLE_WRITE_BYTES = 16 << 20;
 
+  /** With at most this many deleted rows per check, the deletions count as ended. */
+  private static final long MAX_IDLE_DELETION_COUNT = 100;
+
+  /** A larger value is in a blob file. */
+  private static final long MAX_ROW_BYTES = (4 << 10) + StorageEngine.MAX_KEY_BYTES;
+
+  private static final long MAX_QUEUE_RECORD_BYTES = 64 << 10;
+
   /** Above this share and size, all rows are compacted. */
   private static final double MAX_GARBAGE_RATIO = 0.25;
 
@@ -37,21 +49,24 @@ final class RowCollector implements AutoCloseable {
 
   private final RocksDbEngine engine;
   private final RocksDB database;
-  private final ColumnFamilyHandle columnFamily;
   private final CompactRangeOptions compactionOptions = new CompactRangeOptions();
+
+  /** For a compaction that may free little. Further writes cancel it. */
+  private final CompactRangeOptions speculativeOptions = new CompactRangeOptions();
+
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("row-collector").factory());
   private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLong deletedRowCount = new AtomicLong();
   private final AtomicLong deletedRangeBytes = new AtomicLong();
 
-  /** The tombstones that the last compaction has left, because a snapshot needs their rows. */
-  private long retainedDeletionCount;
+  /** Whether an earlier process may have left range deletions, whose size is unknown. */
+  private boolean mayHaveUnmeasuredRanges = true;
 
   RowCollector(RocksDbEngine engine, RocksDB database) {
     this.engine = engine;
     this.database = database;
-    columnFamily = engine.getColumnFamily(KeySpace.ROWS);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // runCheck logs its failures.
@@ -61,26 +76,43 @@ final class RowCollector implements AutoCloseable {
   }
 
   void reportWrite(long sizeBytes) {
-    writtenBytes.addAndGet(sizeBytes);
+    if (writtenBytes.addAndGet(sizeBytes) > MAX_IDLE_WRITE_BYTES) {
+      speculativeOptions.setCanceled(true);
+    }
+  }
+
+  /** Must follow the write of the deletions. */
+  void reportDeletions(long rowCount, long rangeBytes) {
+    deletedRowCount.addAndGet(rowCount);
+    deletedRangeBytes.addAndGet(rangeBytes);
   }
 
   /** One tombstone covers all rows of a range, so their size is measured. */
-  void reportRangeDeletion(byte[] startKey, byte[] endKey) {
+  long measureRangeBytes(byte[] startKey, byte[] endKey) {
     try (Slice start = new Slice(startKey);
         Slice end = new Slice(endKey)) {
-      long[] sizes =
-          database.getApproximateSizes(
-              columnFamily, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES);
-      deletedRangeBytes.addAndGet(sizes[0]);
+      return database
+          .getApproximateSizes(
+              engine.getColumnFamily(KeySpace.ROWS),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 
   synchronized void runCheck() {
     try {
-      if (writtenBytes.getAndSet(0) <= MAX_IDLE_WRITE_BYTES
-          && engine.compactionGuard.areCompactionsEnabled()) {
-        collectGarbage();
+      boolean haveDeletionsEnded = deletedRowCount.getAndSet(0) <= MAX_IDLE_DELETION_COUNT;
+      if (writtenBytes.getAndSet(0) > MAX_IDLE_WRITE_BYTES) {
+        return;
       }
+      speculativeOptions.setCanceled(false);
+      mayHaveUnmeasuredRanges = mayHaveUnmeasuredRanges && hasRangeDeletions();
+      long rangeBytes = deletedRangeBytes.get();
+      if (collectGarbage(KeySpace.ROWS, rangeBytes, haveDeletionsEnded)) {
+        deletedRangeBytes.addAndGet(-rangeBytes);
+        mayHaveUnmeasuredRanges = false;
+      }
+      collectGarbage(KeySpace.METADATA, 0, haveDeletionsEnded);
     } catch (RocksDBException | RuntimeException exception) {
       // BackgroundErrors handles the cause.
       if (!executor.isShutdown()) {
@@ -89,35 +121,55 @@ final class RowCollector implements AutoCloseable {
     }
   }
 
-  private void collectGarbage() throws RocksDBException {
-    List<LiveFileMetaData> tables = listTables();
-    long sizeBytes = tables.stream().mapToLong(LiveFileMetaData::size).sum();
-    long rowCount =
-        tables.stream().mapToLong(table -> table.numEntries() - table.numDeletions()).sum();
-    long deletionCount = countDeletions(tables);
-    retainedDeletionCount = Math.min(retainedDeletionCount, deletionCount);
-    double deletedRatio =
-        Math.min(1, (double) (deletionCount - retainedDeletionCount) / Math.max(1, rowCount));
-    long rangeBytes = deletedRangeBytes.get();
-    if (deletedRatio * sizeBytes + rangeBytes
-        > Math.max(MIN_GARBAGE_BYTES, MAX_GARBAGE_RATIO * sizeBytes)) {
-      // Its flush is atomic over all column families.
-      database.compactRange(columnFamily, null, null, compactionOptions);
-      deletedRangeBytes.addAndGet(-rangeBytes);
-      retainedDeletionCount = Math.min(deletionCount, countDeletions(listTables()));
+  /** Returns whether it has compacted all of {@code keySpace}. */
+  private boolean collectGarbage(KeySpace keySpace, long rangeBytes, boolean haveDeletionsEnded)
+      throws RocksDBException {
+    ColumnFamilyHandle family = engine.getColumnFamily(keySpace);
+    long sizeBytes = 0;
+    long entryCount = 0;
+    long deletionCount = database.getLongProperty(family, "rocksdb.num-deletes-active-mem-table");
+    boolean hasRetainedDeletions = false;
+    for (LiveFileMetaData table : listTables(family)) {
+      sizeBytes += table.size();
+      entryCount += table.numEntries() - table.numDeletions();
+      if (table.level() < database.numberLevels(family) - 1) {
+        deletionCount += table.numDeletions();
+      } else {
+        hasRetainedDeletions |= table.numDeletions() > 0;
+      }
     }
+    if (hasRetainedDeletions && haveDeletionsEnded) {
+      // A snapshot has kept them in the last level. RocksDB compacts that level when a snapshot is
+      // released, but not when it ends with its process.
+      database.releaseSnapshot(database.getSnapshot());
+    }
+    double allowedBytes = Math.max(MIN_GARBAGE_BYTES, MAX_GARBAGE_RATIO * sizeBytes);
+    double deletedRatio = Math.min(1, (double) deletionCount / Math.max(1, entryCount));
+    if (deletedRatio * sizeBytes + rangeBytes > allowedBytes) {
+      return engine.compactionGuard.compactColumnFamily(family, compactionOptions);
+    }
+    long maxGarbageBytes =
+        keySpace != KeySpace.ROWS
+            ? deletionCount * MAX_QUEUE_RECORD_BYTES
+            : mayHaveUnmeasuredRanges ? sizeBytes : deletionCount * MAX_ROW_BYTES + rangeBytes;
+    return haveDeletionsEnded
+        && Math.min(sizeBytes, maxGarbageBytes) > allowedBytes
+        && engine.compactionGuard.compactColumnFamily(family, speculativeOptions);
   }
 
-  private List<LiveFileMetaData> listTables() throws RocksDBException {
-    byte[] name = columnFamily.getName();
+  private boolean hasRangeDeletions() throws RocksDBException {
+    return database
+        .getPropertiesOfAllTables(engine.getColumnFamily(KeySpace.ROWS))
+        .values()
+        .stream()
+        .anyMatch(table -> table.getNumRangeDeletions() > 0);
+  }
+
+  private List<LiveFileMetaData> listTables(ColumnFamilyHandle family) throws RocksDBException {
+    byte[] name = family.getName();
     return database.getLiveFilesMetaData().stream()
         .filter(table -> Arrays.equals(table.columnFamilyName(), name))
         .toList();
-  }
-
-  private long countDeletions(List<LiveFileMetaData> tables) throws RocksDBException {
-    return tables.stream().mapToLong(LiveFileMetaData::numDeletions).sum()
-        + database.getLongProperty(columnFamily, "rocksdb.num-deletes-active-mem-table");
   }
 
   /** Ends all flushes and compactions of the database, and waits for the collector's thread. */
@@ -127,5 +179,6 @@ final class RowCollector implements AutoCloseable {
     database.cancelAllBackgroundWork(/* wait= */ false);
     executor.close();
     compactionOptions.close();
+    speculativeOptions.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.storage.engine.KeySpace;
@@ -133,7 +134,6 @@ class RocksDbLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("The size of a range deletion is kept only in memory")
   void returnsTheSpaceOfARangeThatWasDeletedBeforeARestart() {
     try (RocksDbResources resources = new RocksDbResources(512L << 20)) {
       try (RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
@@ -147,6 +147,164 @@ class RocksDbLimitsTest {
 
         assertThat(engine.getLiveFileBytes()).isLessThan(1 << 20);
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void returnsTheSpaceThatASnapshotRetainedUntilARestart() throws InterruptedException {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20)) {
+      try (RocksDbEngine engine = openUnpacedEngine(resources)) {
+        writeTable(engine, 0, 1, 8000);
+        engine.rowCollector.runCheck();
+        var _ = engine.openSnapshot();
+        deleteRows(engine, 0, 8000);
+        engine.write(batch -> batch.put(KeySpace.METADATA, createKey(0), new byte[1]));
+        engine.rowCollector.runCheck();
+      }
+      try (RocksDbEngine engine = openUnpacedEngine(resources)) {
+        engine.rowCollector.runCheck();
+
+        while (engine.getLiveFileBytes() > 1 << 20) {
+          Thread.sleep(20);
+        }
+      }
+    }
+  }
+
+  @Test
+  void returnsTheSpaceOfRowsThatWereDeletedDuringACompaction() throws InterruptedException {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      writeTable(engine, 0, 1, 14_000);
+      engine.rowCollector.runCheck();
+      deleteRows(engine, 0, 7000);
+      Thread collection = Thread.ofPlatform().start(engine.rowCollector::runCheck);
+      while (collection.isAlive() && listTables().size() < 2) {
+        Thread.sleep(5);
+      }
+      deleteRows(engine, 7000, 14_000);
+      collection.join();
+
+      engine.rowCollector.runCheck();
+
+      assertThat(engine.getLiveFileBytes()).isLessThan(1 << 20);
+    }
+  }
+
+  /** With the mean size, the deleted entries would count as 1.5 MiB. */
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "METADATA"})
+  void returnsTheSpaceOfEntriesBesideManySmallerOnes(KeySpace keySpace) {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      engine.write(
+          batch -> {
+            for (int index = 0; index < 100_000; index++) {
+              batch.put(keySpace, createKey(index), new byte[index < 6000 ? 3000 : 1]);
+            }
+          });
+      engine.flush();
+      engine.rowCollector.runCheck();
+      engine.write(
+          batch ->
+              IntStream.range(0, 6000).forEach(index -> batch.delete(keySpace, createKey(index))));
+
+      engine.rowCollector.runCheck();
+      engine.rowCollector.runCheck();
+
+      assertThat(engine.getLiveFileBytes()).isLessThan(4 << 20);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "LARGE_ROWS"})
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void returnsTheSpaceOfDeletedRowsWhileCompactionsPause(KeySpace keySpace) throws Exception {
+    AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources, freeBytes::get)) {
+      engine.write(batch -> batch.put(keySpace, createKey(0), new byte[9 << 20]));
+      engine.write(batch -> batch.put(keySpace, createKey(1), new byte[9 << 20]));
+      engine.flush();
+      engine.rowCollector.runCheck();
+      freeBytes.set(CompactionGuard.MIN_FREE_BYTES - 1);
+      waitUntilCompactionsPause(engine);
+      engine.write(batch -> batch.delete(keySpace, createKey(0)));
+      engine.write(batch -> batch.delete(keySpace, createKey(1)));
+
+      engine.setReclamationUrgent(true);
+      engine.rowCollector.runCheck();
+
+      while (engine.getLiveFileBytes() > 1 << 20) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void abortsACollectionThatWouldFillTheDiskWhileCompactionsPause() throws Exception {
+    AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(
+                directory, resources, () -> diskBytes.get() - sumFileBytes())) {
+      writeTable(engine, 0, 1, 30_000);
+      engine.rowCollector.runCheck();
+      List<File> inputTables = listTables();
+      diskBytes.set(sumFileBytes() + (16 << 20));
+      waitUntilCompactionsPause(engine);
+      deleteRows(engine, 20_000, 30_000);
+
+      engine.rowCollector.runCheck();
+
+      assertThat(listTables()).hasSizeGreaterThan(inputTables.size()).containsAll(inputTables);
+      engine.checkFiles();
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void leavesTheSpaceOfTheMemtablesToTheirFlush() throws InterruptedException {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(
+                directory, resources, () -> CompactionGuard.MIN_FREE_BYTES + (8 << 20))) {
+      engine.write(batch -> batch.put(KeySpace.ROWS, createKey(0), new byte[16 << 20]));
+
+      waitUntilCompactionsPause(engine);
+    }
+  }
+
+  @Test
+  void pausesCompactionsAlthoughItCannotWriteTheOptionsFile() throws Exception {
+    try (RocksDbResources resources = new RocksDbResources(64L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      for (int number = 0; number < 200; number++) {
+        Files.createDirectories(directory.resolve("OPTIONS-%06d.dbtmp/file".formatted(number)));
+      }
+
+      engine.setReclamationUrgent(true);
+      engine.compactionGuard.checkSpace(0, System.nanoTime());
+
+      assertThat(engine.compactionGuard.areCompactionsEnabled()).isFalse();
+      writeTable(engine, 0, 1, 1);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void allocatesNoSpaceInAdvance() throws IOException {
+    try (RocksDbResources resources = new RocksDbResources(64L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources)) {
+      writeTable(engine, 0, 1, 1);
+
+      // The option that preallocates 4 MiB for it also applies to the output of a compaction.
+      Process process =
+          new ProcessBuilder("du", "-k", ManifestFormat.findManifest(directory).toString()).start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(Long.parseLong(output.substring(0, output.indexOf('\t')))).isLessThan(1024);
     }
   }
 
@@ -180,6 +338,25 @@ class RocksDbLimitsTest {
           }
         });
     engine.flush();
+  }
+
+  private RocksDbEngine openUnpacedEngine(RocksDbResources resources) {
+    RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources);
+    engine.setReclamationUrgent(true);
+    return engine;
+  }
+
+  private static void deleteRows(RocksDbEngine engine, int startIndex, int endIndex) {
+    engine.write(
+        batch ->
+            IntStream.range(startIndex, endIndex)
+                .forEach(index -> batch.delete(KeySpace.ROWS, createKey(index))));
+  }
+
+  private static void waitUntilCompactionsPause(RocksDbEngine engine) throws InterruptedException {
+    while (engine.compactionGuard.areCompactionsEnabled()) {
+      Thread.sleep(20);
+    }
   }
 
   private List<File> listTables() {
