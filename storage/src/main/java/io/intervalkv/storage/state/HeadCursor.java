@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import java.util.Arrays;
 import io.intervalkv.storage.engine.EngineCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,13 @@ final class HeadCursor {
     seekCount = 0;
     hasOlderEntry = stepCount > 1;
     return true;
+  }
+
+  /** Omits the keys below {@code nextKey}, in a forward read. */
+  void skipToKey(byte[] nextKey) {
+    if (nextRowKey != null && Arrays.compareUnsigned(nextRowKey, nextKey) < 0) {
+      readPosition(cursor.seek(nextKey, endKey));
+    }
   }
 
   private void seekPastKey() {

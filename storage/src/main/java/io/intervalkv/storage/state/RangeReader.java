@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import java.nio.ByteBuffer;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeReader implements AutoCloseable {
   /** The cost of visiting a row, in addition to its bytes, which bounds pages of tombstones. */
   private static final int ROW_OVERHEAD_BYTES = 32;
+
+  /** {@link #findKeyBetween} then needs at most about a million attempts. */
+  private static final long MIN_HASH_GAP = 4096;
 
   private final EngineReader engine;
   private final SkippingCursor cursor;
@@ -78,17 +82,43 @@ final class RangeReader implements AutoCloseable {
   /** Reads the rows of {@code namespace}, or of any if it is null, in {@code range}. */
   RowPage readRange(KeyRange range, @Nullable String namespace, boolean isReverse) {
     HeadCursor heads = new HeadCursor(cursor, range.startKey(), range.endKey(), isReverse);
+    Key lastKey = null;
+    long startPosition = -1;
     while (heads.moveToNextKey()) {
       Key key = RowFormat.decodeKey(heads.getRowKey(), keyWriter);
-      // Namespaces whose hashes collide share a range.
       if (namespace == null || key.getNamespace().equals(namespace)) {
         addRow(key, findVisibleVersion(heads));
         if (finishKey(key) && heads.hasNextKey()) {
           return createPage(key);
         }
+        lastKey = key;
+        continue;
       }
+      // Namespaces whose hashes collide share a range.
+      long position = Integer.toUnsignedLong(key.getHashPosition());
+      startPosition = startPosition < 0 ? position : startPosition;
+      if (finishKey(key) && (lastKey != null || position - startPosition > MIN_HASH_GAP)) {
+        return createPage(
+            lastKey != null ? lastKey : findKeyBetween(namespace, startPosition, position));
+      }
+      heads.skipToKey(RowFormat.encodePartitionEnd(key));
     }
     return createPage(null);
+  }
+
+  /**
+   * Returns a key of {@code namespace} whose hash position is strictly between the given ones. A
+   * cursor is a key of its own namespace, also after a page that has met only another one.
+   */
+  private static Key findKeyBetween(String namespace, long startPosition, long endPosition) {
+    for (long number = 0; ; number++) {
+      Key key =
+          Key.of(namespace, ByteBuffer.allocate(Long.BYTES).putLong(number).array(), new byte[0]);
+      long position = Integer.toUnsignedLong(key.getHashPosition());
+      if (position > startPosition && position < endPosition) {
+        return key;
+      }
+    }
   }
 
   private RowPage createPage(@Nullable Key lastKey) {

@@ -139,6 +139,11 @@ final class RowFormat {
         encodeBound(range.partition(), endSort == null ? END_SORT : endSort));
   }
 
+  /** Returns the end of the rows in the partition of {@code key}. */
+  static byte[] encodePartitionEnd(Key key) {
+    return encodeBound(key.withSort(new byte[0]), END_SORT);
+  }
+
   private static byte[] encodeBound(Key partition, byte[] sort) {
     // One byte more than the partition's longest sort key decides every comparison. The rest could
     // exceed the engine's key size.

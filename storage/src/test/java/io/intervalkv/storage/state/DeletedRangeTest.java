@@ -232,28 +232,66 @@ class DeletedRangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cursor cannot point into another namespace",
-      withExceptions = AssertionError.class)
   void boundsThePageOfANamespaceWhoseHashCollides() {
-    Map<Integer, String> namespacesByHash = new HashMap<>();
-    String namespace;
-    String collidingNamespace;
-    do {
-      namespace = "n" + Long.toHexString(runtime.getRandom().nextLong());
-      collidingNamespace =
-          namespacesByHash.put(RowFormat.computeNamespaceHash(namespace), namespace);
-    } while (collidingNamespace == null);
+    List<String> namespaces = findCollidingNamespaces();
+    String collidingNamespace = namespaces.getLast();
     openReplica(new MemoryEngine());
     writeRows(createKeys(QUEUE.withNamespace(collidingNamespace), 5000), new byte[1], 5000);
 
-    String emptyNamespace = namespace;
+    String emptyNamespace = namespaces.getFirst();
     stepCount = 0;
     runtime.<RowPage>awaitResult(
         callback ->
             state.enumerateRows(
                 emptyNamespace, null, lastVersion, new PageLimits(10, 1000), callback));
     assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
+  }
+
+  @Test
+  void enumeratesInBoundedPagesBesideManyPartitionsOfACollidingNamespace() {
+    List<String> namespaces = findCollidingNamespaces();
+    openReplica(new MemoryEngine());
+    List<Key> keys =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                index ->
+                    Key.of("key" + index).withNamespace(namespaces.get(index < 5 ? 0 : 1)))
+            .toList();
+    writeRows(keys, new byte[1], 5000);
+
+    List<Key> foundKeys = new ArrayList<>();
+    Key lastKey = null;
+    do {
+      Key afterKey = lastKey;
+      stepCount = 0;
+      RowPage page =
+          runtime.awaitResult(
+              callback ->
+                  state.enumerateRows(
+                      namespaces.getFirst(),
+                      afterKey,
+                      lastVersion,
+                      new PageLimits(10, 1000),
+                      callback));
+      assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
+      page.rows().forEach(row -> foundKeys.add(row.key()));
+      lastKey = page.lastKey();
+      assertThat(lastKey == null || lastKey.getNamespace().equals(namespaces.getFirst())).isTrue();
+    } while (lastKey != null);
+
+    assertThat(foundKeys).containsExactlyInAnyOrderElementsOf(keys.subList(0, 5));
+  }
+
+  private List<String> findCollidingNamespaces() {
+    Map<Integer, String> namespacesByHash = new HashMap<>();
+    while (true) {
+      String namespace = "n" + Long.toHexString(runtime.getRandom().nextLong());
+      String collidingNamespace =
+          namespacesByHash.put(RowFormat.computeNamespaceHash(namespace), namespace);
+      if (collidingNamespace != null) {
+        return List.of(namespace, collidingNamespace);
+      }
+    }
   }
 
   @Test
