@@ -4,18 +4,23 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.tls.TlsDirectory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,11 +37,25 @@ final class ChecksumRound {
   /** Enough to read tens of gigabytes on one node. */
   private static final long REPLY_TIMEOUT_MINUTES = 10;
 
+  /** Follows the last sign that a node can still compute its checksums. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int PROBE_COUNT_PER_STALL_TIMEOUT = 5;
+
   private ChecksumRound() {}
 
-  /** See {@link ReplicaComparison.ChecksumSource}. */
+  /**
+   * See {@link ReplicaComparison.ChecksumSource}.
+   *
+   * @param nodeIds the nodes to ask, a concurrent set. It loses each node that is silent for {@code
+   *     stallTimeout}, or whose remaining replicas lag for so long, as they do on a hung disk.
+   */
   static Map<Integer, Map<Integer, Reply.ChecksumReply>> fetchChecksums(
-      ClusterMap map, List<ShardInfo> shards, Set<Integer> nodeIds, @Nullable TlsDirectory tls) {
+      ClusterMap map,
+      List<ShardInfo> shards,
+      Set<Integer> nodeIds,
+      @Nullable TlsDirectory tls,
+      Duration stallTimeout) {
     Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums = new ConcurrentHashMap<>();
     Map<Integer, EndpointQuery> queries = new HashMap<>();
     for (ShardInfo shard : shards) {
@@ -56,7 +75,13 @@ final class ChecksumRound {
                 .toArray(CompletableFuture<?>[]::new));
     try (NettyEventLoop loop =
         new NettyEventLoop("replica-checksums", true, tls, completion::completeExceptionally)) {
-      loop.execute(() -> queries.values().forEach(query -> query.sendRequests(loop, map)));
+      long probeIntervalNanos = stallTimeout.toNanos() / PROBE_COUNT_PER_STALL_TIMEOUT;
+      for (EndpointQuery query : queries.values()) {
+        loop.execute(
+            () ->
+                query.scheduleProbe(
+                    loop, query.sendRequests(loop, map), probeIntervalNanos, nodeIds));
+      }
       completion.completeOnTimeout(null, REPLY_TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
     }
     return checksums;
@@ -67,14 +92,17 @@ final class ChecksumRound {
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final int endpoint;
     private final Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums;
-    private int replyCount;
+    private final Set<Integer> pendingShardIds = new HashSet<>();
+    private long lastRequestId;
+    private int failedProbeCount;
 
     EndpointQuery(int endpoint, Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums) {
       this.endpoint = endpoint;
       this.checksums = checksums;
     }
 
-    void sendRequests(Connector connector, ClusterMap map) {
+    Connection sendRequests(Connector connector, ClusterMap map) {
+      pendingShardIds.addAll(shardIds);
       Connection connection =
           connector.connect(
               map.getNode(Endpoints.getNodeId(endpoint)).address(),
@@ -85,22 +113,52 @@ final class ChecksumRound {
       for (int index = 0; index < shardIds.size(); index++) {
         connection.send(
             new RequestFrame(
-                index + 1L, shardIds.get(index), map.getEpoch(), new Request.GetChecksum()));
+                ++lastRequestId, shardIds.get(index), map.getEpoch(), new Request.GetChecksum()));
       }
+      return connection;
+    }
+
+    void scheduleProbe(
+        EventLoop loop, Connection connection, long intervalNanos, Set<Integer> nodeIds) {
+      loop.schedule(
+          intervalNanos,
+          () -> {
+            if (completion.isDone()) {
+              return;
+            }
+            if (++failedProbeCount >= PROBE_COUNT_PER_STALL_TIMEOUT) {
+              nodeIds.remove(Endpoints.getNodeId(endpoint));
+              completion.complete(false);
+            } else {
+              connection.send(new RequestFrame(++lastRequestId, 0, 0, new Request.GetStatus()));
+              scheduleProbe(loop, connection, intervalNanos, nodeIds);
+            }
+          });
     }
 
     @Override
     public void handleFrame(BinaryReader reader) {
       ReplyFrame frame = ReplyFrame.decode(reader);
-      if (frame.reply() instanceof Reply.ChecksumReply reply) {
-        checksums
-            .computeIfAbsent(
-                shardIds.get((int) frame.requestId() - 1), _ -> new ConcurrentHashMap<>())
-            .put(endpoint, reply);
+      if (!(frame.reply() instanceof Reply.StatusReply reply && isStalled(reply.status()))) {
+        failedProbeCount = 0;
       }
-      if (++replyCount == shardIds.size()) {
+      if (frame.requestId() > shardIds.size()) {
+        return;
+      }
+      int shardId = shardIds.get((int) frame.requestId() - 1);
+      if (frame.reply() instanceof Reply.ChecksumReply reply) {
+        checksums.computeIfAbsent(shardId, _ -> new ConcurrentHashMap<>()).put(endpoint, reply);
+      }
+      pendingShardIds.remove(shardId);
+      if (pendingShardIds.isEmpty()) {
         completion.complete(true);
       }
+    }
+
+    private boolean isStalled(NodeStatus status) {
+      return status.replicas().stream()
+          .filter(replica -> pendingShardIds.contains(replica.shardId()))
+          .allMatch(replica -> replica.role() == ReplicaStatus.Role.LAGGING);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -68,14 +69,15 @@ public final class ReplicaComparison {
         status.nodes().stream()
             .filter(report -> report.status() != null)
             .map(report -> report.node().nodeId())
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(ConcurrentHashMap::newKeySet));
     List<ShardInfo> shards = new ArrayList<>(status.map().getDataShards());
     shards.addFirst(status.map().getMetadataShard());
     return compareShards(
         shards,
         reachableNodeIds,
         pendingShards ->
-            ChecksumRound.fetchChecksums(status.map(), pendingShards, reachableNodeIds, tls),
+            ChecksumRound.fetchChecksums(
+                status.map(), pendingShards, reachableNodeIds, tls, ChecksumRound.STALL_TIMEOUT),
         timeout);
   }
 

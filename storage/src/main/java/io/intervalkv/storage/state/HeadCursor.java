@@ -1,7 +1,7 @@
 package io.intervalkv.storage.state;
 
-import java.util.Arrays;
 import io.intervalkv.storage.engine.EngineCursor;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the newest entry of each key in a range of rows, in either direction. */

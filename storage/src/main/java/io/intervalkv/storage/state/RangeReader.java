@@ -1,6 +1,5 @@
 package io.intervalkv.storage.state;
 
-import java.nio.ByteBuffer;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -9,6 +8,7 @@ import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts the work of scans over deleted rows. {@link RangeReadModelTest} checks their results. */
 class DeletedRangeTest {
@@ -254,8 +253,7 @@ class DeletedRangeTest {
     List<Key> keys =
         IntStream.range(0, 10_000)
             .mapToObj(
-                index ->
-                    Key.of("key" + index).withNamespace(namespaces.get(index < 5 ? 0 : 1)))
+                index -> Key.of("key" + index).withNamespace(namespaces.get(index < 5 ? 0 : 1)))
             .toList();
     writeRows(keys, new byte[1], 5000);
 

@@ -1,9 +1,9 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import org.rocksdb.CompactRangeOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

@@ -1,6 +1,5 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import org.rocksdb.MutableColumnFamilyOptions;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
@@ -35,6 +34,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -237,8 +237,7 @@ public final class RocksDbEngine implements StorageEngine {
     throttle.setDisabled(isUrgent);
     try {
       updateCompactionRate();
-      setOptions(
-          getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
+      setOptions(getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
     }

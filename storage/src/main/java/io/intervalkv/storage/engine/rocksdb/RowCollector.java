@@ -1,7 +1,7 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
