@@ -14,5 +14,4 @@ cannot be told from a stale address. Only `cluster-id` excludes that case, and a
 
 **Tests.** `ClusterIdTest.refusesToChooseBetweenTwoClustersWhileOneIsSilent`, and the two tests after it.
 
-**Open.** The map does not keep the addresses of removed nodes, so each removal excuses one silent seed of another cluster.
-`refusesASilentSeedOfAnotherClusterAfterTheRemovalOfANode` is expected to fail. A reviewer of the fix read this from the code.
+[A later fix](silent-seed-beside-a-missing-node.md) narrows which seeds count as members or removed nodes.

@@ -16,9 +16,13 @@ public final class ClusterMap implements Encodable {
   /** The Raft group that holds this map. Its hash range is empty. Data shard ids start at 1. */
   public static final int METADATA_SHARD_ID = 0;
 
+  /** Precedes the removed addresses and the epoch. Older maps have neither it nor that list. */
+  private static final long REMOVED_ADDRESSES_MARKER = 0;
+
   private final long clusterId;
   private final long epoch;
   private final int lastNodeId;
+  private final List<NodeAddress> removedAddresses;
   private final List<NodeInfo> nodes;
   private final ShardInfo metadataShard;
   private final List<ShardInfo> dataShards;
@@ -37,6 +41,7 @@ public final class ClusterMap implements Encodable {
         clusterId,
         epoch,
         nodes.stream().mapToInt(NodeInfo::nodeId).max().orElse(0),
+        List.of(),
         nodes,
         metadataShard,
         dataShards);
@@ -45,18 +50,21 @@ public final class ClusterMap implements Encodable {
   /**
    * @param clusterId random and not 0
    * @param lastNodeId the highest id that a present or removed node has had
+   * @param removedAddresses one for each removed node, except those that an earlier release removed
    * @param dataShards in range order, covering the hash space without gaps
    */
   public ClusterMap(
       long clusterId,
       long epoch,
       int lastNodeId,
+      List<NodeAddress> removedAddresses,
       List<NodeInfo> nodes,
       ShardInfo metadataShard,
       List<ShardInfo> dataShards) {
     this.clusterId = clusterId;
     this.epoch = epoch;
     this.lastNodeId = lastNodeId;
+    this.removedAddresses = List.copyOf(removedAddresses);
     this.nodes = List.copyOf(nodes);
     this.metadataShard = metadataShard;
     this.dataShards = List.copyOf(dataShards);
@@ -98,6 +106,10 @@ public final class ClusterMap implements Encodable {
 
   public int getLastNodeId() {
     return lastNodeId;
+  }
+
+  public List<NodeAddress> getRemovedAddresses() {
+    return removedAddresses;
   }
 
   /** Returns the members in the order of their ids, which has gaps after removals. */
@@ -176,6 +188,10 @@ public final class ClusterMap implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(clusterId);
+    if (!removedAddresses.isEmpty() || epoch == REMOVED_ADDRESSES_MARKER) {
+      writer.writeVarLong(REMOVED_ADDRESSES_MARKER);
+      writer.writeList(removedAddresses);
+    }
     writer.writeVarLong(epoch);
     writer.writeVarLong(lastNodeId);
     writer.writeList(nodes);
@@ -184,11 +200,19 @@ public final class ClusterMap implements Encodable {
   }
 
   public static ClusterMap decode(BinaryReader reader) {
+    long clusterId = reader.readLong();
+    long epoch = reader.readVarLong();
+    List<NodeAddress> removedAddresses = List.of();
+    if (epoch == REMOVED_ADDRESSES_MARKER) {
+      removedAddresses = reader.readList(NodeAddress::decode);
+      epoch = reader.readVarLong();
+    }
     try {
       return new ClusterMap(
-          reader.readLong(),
-          reader.readVarLong(),
+          clusterId,
+          epoch,
           reader.readVarInt(),
+          removedAddresses,
           reader.readList(NodeInfo::decode),
           ShardInfo.decode(reader),
           reader.readList(ShardInfo::decode));

@@ -57,6 +57,11 @@ public record NodeAddress(String host, int port) implements Encodable {
     return host.startsWith("/");
   }
 
+  /** Returns whether {@code host} is an IPv4 or IPv6 address instead of a name. */
+  public boolean hasIpAddress() {
+    return host.contains(":") || host.matches("[\\d.]+");
+  }
+
   /** Parses a comma-separated list of addresses. */
   public static List<NodeAddress> parseList(String text) {
     return Arrays.stream(text.split(",", -1)).map(NodeAddress::parse).toList();
@@ -88,7 +93,7 @@ public record NodeAddress(String host, int port) implements Encodable {
   }
 
   /** Returns the host in a form that is equal for all loopback addresses. It resolves no name. */
-  String getMachineName() {
+  public String getMachineName() {
     String name = host.toLowerCase(Locale.ROOT);
     return name.startsWith("127.") || name.equals("::1") ? "localhost" : name;
   }

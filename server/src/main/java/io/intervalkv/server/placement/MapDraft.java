@@ -1,5 +1,7 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.cluster.NodeAddress;
+import java.util.ArrayList;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -17,12 +19,14 @@ public final class MapDraft {
   private final ClusterMap base;
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final Map<Integer, ShardInfo> shards = new LinkedHashMap<>();
+  private final List<NodeAddress> removedAddresses;
   private int lastNodeId;
   private boolean isChanged;
 
   public MapDraft(ClusterMap base) {
     this.base = base;
     this.lastNodeId = base.getLastNodeId();
+    this.removedAddresses = new ArrayList<>(base.getRemovedAddresses());
     base.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     base.listAllShards().forEach(shard -> shards.put(shard.shardId(), shard));
   }
@@ -37,6 +41,7 @@ public final class MapDraft {
         base.getClusterId(),
         base.getEpoch() + 1,
         lastNodeId,
+        removedAddresses,
         listNodes(),
         allShards.getFirst(),
         allShards.subList(1, allShards.size()));
@@ -82,7 +87,11 @@ public final class MapDraft {
   }
 
   void removeNode(int nodeId) {
-    isChanged |= nodes.remove(nodeId) != null;
+    NodeInfo node = nodes.remove(nodeId);
+    if (node != null) {
+      removedAddresses.add(node.address());
+      isChanged = true;
+    }
   }
 
   void putShard(ShardInfo shard) {

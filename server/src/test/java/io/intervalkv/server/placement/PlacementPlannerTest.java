@@ -49,6 +49,8 @@ class PlacementPlannerTest {
         }
       }
       cluster.runUntilStable();
+      assertThat(cluster.map.getRemovedAddresses())
+          .hasSize(cluster.map.getLastNodeId() - cluster.map.getNodes().size());
       for (ShardInfo shard : cluster.map.listAllShards()) {
         assertThat(shard.replicas()).as("seed %d", seed).hasSize(replicationFactor);
         assertThat(hasUsefulMove(cluster, shard)).as("seed %d, %s", seed, shard).isFalse();

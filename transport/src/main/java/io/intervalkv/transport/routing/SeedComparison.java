@@ -1,5 +1,6 @@
 package io.intervalkv.transport.routing;
 
+import java.util.stream.Stream;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -45,7 +46,12 @@ final class SeedComparison implements RequestChannel.Listener {
   private final List<RequestChannel> memberChannels = new ArrayList<>();
 
   private final List<EventLoop.Timer> timers = new ArrayList<>();
+  private List<NodeAddress> listedSeeds = List.of();
   private int agreementCount = 1;
+
+  /** Whether a seed has answered under an address that the map does not list. */
+  private boolean hasAliasSeed;
+
   private boolean isMinorityTimedOut;
   private boolean isMajorityTimedOut;
   private boolean hasResult;
@@ -63,9 +69,11 @@ final class SeedComparison implements RequestChannel.Listener {
     this.onAgreement = onAgreement;
     this.failureHandler = failureHandler;
     this.members = map.getNodes().stream().map(NodeInfo::address).collect(Collectors.toSet());
+    this.hasAliasSeed = !members.contains(firstSeed);
   }
 
   void start(Connector connector, List<NodeAddress> seeds, long maxWaitNanos) {
+    listedSeeds = seeds;
     selectSeeds(seeds).forEach(seed -> silentChannels.add(requestMap(connector, seed)));
     timers.add(
         loop.schedule(
@@ -120,7 +128,7 @@ final class SeedComparison implements RequestChannel.Listener {
   private List<NodeAddress> listUnknownSeeds() {
     return silentChannels.stream()
         .map(RequestChannel::getAddress)
-        .filter(seed -> !members.contains(seed))
+        .filter(seed -> !members.contains(seed) && !map.getRemovedAddresses().contains(seed))
         .toList();
   }
 
@@ -153,6 +161,7 @@ final class SeedComparison implements RequestChannel.Listener {
           return;
         }
         agreementCount++;
+        hasAliasSeed |= !members.contains(channel.getAddress());
       }
       memberChannels.remove(channel);
     }
@@ -180,10 +189,30 @@ final class SeedComparison implements RequestChannel.Listener {
     }
   }
 
-  /** Returns how many silent seeds can be neither a member nor a removed node of this cluster. */
+  /** Returns how many silent seeds name neither a member nor a removed node of this cluster. */
   private int countForeignSeeds() {
-    int removedCount = map.getLastNodeId() - map.getNodes().size();
-    return listUnknownSeeds().size() - memberChannels.size() - removedCount;
+    List<NodeAddress> foreignSeeds = new ArrayList<>(listUnknownSeeds());
+    Stream.concat(
+            memberChannels.stream().map(RequestChannel::getAddress),
+            map.getRemovedAddresses().stream().filter(address -> !listedSeeds.contains(address)))
+        .forEach(
+            address ->
+                foreignSeeds.stream()
+                    .filter(seed -> mayBeAlias(seed, address))
+                    .findFirst()
+                    .ifPresent(foreignSeeds::remove));
+    int unrecordedRemovalCount =
+        map.getLastNodeId() - map.getNodes().size() - map.getRemovedAddresses().size();
+    return foreignSeeds.size() - unrecordedRemovalCount;
+  }
+
+  /**
+   * A silent address cannot prove that it is another name of a silent node. That is assumed only if
+   * the connect string has such a name that answers, or for a host name and an IP address.
+   */
+  private boolean mayBeAlias(NodeAddress seed, NodeAddress nodeAddress) {
+    return hasAliasSeed
+        || (seed.port() == nodeAddress.port() && seed.hasIpAddress() != nodeAddress.hasIpAddress());
   }
 
   private void reportAgreement() {

@@ -1,5 +1,7 @@
 package io.intervalkv.transport.routing;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -115,35 +117,81 @@ class ClusterIdTest {
     assertThat(cluster.loop.getTaskCount()).isZero();
   }
 
-  @Test
-  void connectsWhileASilentSeedCanBeAnotherNameOfAMember() {
+  @ParameterizedTest
+  @CsvSource({"alias:1,alias:2", "node:1,192.0.2.2:2"})
+  void connectsWhileASilentSeedCanBeAnotherNameOfAMember(String liveSeed, String silentSeed) {
     silentNodeIds.add(2);
 
-    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("alias", 2)), 0, 600);
+    connectClients(NodeAddress.parseList(liveSeed + "," + silentSeed), 0, 600);
+
+    assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node:1,node:2", "alias:1,alias:2", "node:1,192.0.2.2:2"})
+  void connectsWhileASilentSeedCanBeARemovedNode(String liveSeed, String silentSeed) {
+    removeSecondNode(/* isAddressRecorded= */ true);
+    silentNodeIds.add(2);
+
+    connectClients(NodeAddress.parseList(liveSeed + "," + silentSeed), 0, 600);
 
     assertThat(routers).hasSize(CONNECT_COUNT);
   }
 
   @Test
-  void connectsWhileASilentSeedCanBeARemovedNode() {
-    cluster.map = ScriptedCluster.createMap(1, List.of(1, 3), List.of(1, 3));
+  void connectsWhileASilentSeedCanBeANodeThatAnEarlierReleaseRemoved() {
+    removeSecondNode(/* isAddressRecorded= */ false);
     silentNodeIds.add(2);
 
-    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("node", 2)), 0, 600);
+    connectClients(NodeAddress.parseList("node:1,node:2"), 0, 600);
 
     assertThat(routers).hasSize(CONNECT_COUNT);
   }
 
   @Test
-  @ExpectedToFail("the map does not keep the addresses of removed nodes")
   void refusesASilentSeedOfAnotherClusterAfterTheRemovalOfANode() {
-    cluster.map = ScriptedCluster.createMap(1, List.of(1, 3), List.of(1, 3));
+    removeSecondNode(/* isAddressRecorded= */ true);
+
+    verifyRefusalOfSilentCluster("node:1,node:4");
+  }
+
+  @Test
+  void refusesASilentSeedOfAnotherClusterBesideAStoppedAndASilentMember() {
+    cluster.stopNode(2);
+    silentNodeIds.add(3);
+
+    verifyRefusalOfSilentCluster("node:1,node:4");
+  }
+
+  @Test
+  @ExpectedToFail("the client cannot tell that seed from another name of its silent member")
+  void refusesASilentSeedOfAnotherClusterAmongAliases() {
+    silentNodeIds.add(2);
+
+    verifyRefusalOfSilentCluster("alias:1,alias:4");
+  }
+
+  private void verifyRefusalOfSilentCluster(String seeds) {
     moveToOtherCluster(4);
     silentNodeIds.add(4);
 
-    connectClients(List.of(new NodeAddress("node", 1), new NodeAddress("node", 4)), 0, 10_100);
+    connectClients(NodeAddress.parseList(seeds), 0, 10_100);
 
     assertThat(routers).isEmpty();
+    assertThat(failures).hasSize(CONNECT_COUNT).allMatch(failure -> failure.contains(":4]"));
+  }
+
+  private void removeSecondNode(boolean isAddressRecorded) {
+    ClusterMap map = ScriptedCluster.createMap(1, List.of(1, 3), List.of(1, 3));
+    cluster.map =
+        new ClusterMap(
+            map.getClusterId(),
+            2,
+            3,
+            isAddressRecorded ? List.of(new NodeAddress("node", 2)) : List.of(),
+            map.getNodes(),
+            map.getMetadataShard(),
+            map.getDataShards());
   }
 
   private void moveToOtherCluster(int nodeId) {
