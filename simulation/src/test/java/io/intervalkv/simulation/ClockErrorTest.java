@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.CommitResult;
@@ -49,6 +50,28 @@ class ClockErrorTest extends ScriptedClusterFixture {
     cluster.findLeader(1).orElseThrow().getMachine().advanceClocks(25 * HOUR_MICROS);
     cluster.getScheduler().advanceTime(Duration.ofSeconds(8));
 
+    keys.forEach(this::assertCurrentCommitVersion);
+  }
+
+  @Test
+  void commitsInOrderUntilTheClocksHaveMadeUpAJumpOfMostOfThem() {
+    List<Machine> machines =
+        cluster.getNodes().stream().skip(1).map(SimulatedNode::getMachine).toList();
+    machines.forEach(machine -> machine.setClockOffsetMicros(45_000_000));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(8));
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+
+    List<Long> versions = new ArrayList<>();
+    for (int index = 0; index < 37; index++) {
+      Database session =
+          cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+      CommitResult result = commitPut(session.beginTransaction(), keys.get(index % 2));
+      versions.add(((CommitResult.Committed) result).version());
+      session.close();
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    }
+
+    assertThat(versions).isSorted();
     keys.forEach(this::assertCurrentCommitVersion);
   }
 

@@ -1,5 +1,7 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.simulation.runtime.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.DatabaseOptions;
@@ -81,6 +83,27 @@ class MemoryRestoreTest {
     assertThat(cluster.getScheduler().getTrace().getCount(RESTART_EVENT)).isZero();
     holder.cutPower();
     verifyAndChangeValue();
+  }
+
+  @Test
+  void acceptsNoWitnessThatWasRestoredWithTheNode() {
+    Scheduler scheduler = new Scheduler(1, new Trace(null));
+    SimulatedCluster twoZones =
+        new SimulatedCluster(scheduler, ClusterConfiguration.DEFAULT.withSize(3, 1));
+    List<SimulatedNode> restoredNodes = twoZones.getNodes().subList(0, 2);
+    restoredNodes.forEach(node -> twoZones.setZone(node, "restored"));
+    twoZones.getNodes().forEach(SimulatedNode::start);
+    twoZones.waitForResult(twoZones.initializeCluster());
+    twoZones.waitUntilHealthy();
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+
+    var loops = restoredNodes.stream().flatMap(node -> node.getLoops().stream()).toList();
+    loops.forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    scheduler.advanceTime(SNAPSHOT_AGE.minusMillis(1));
+    loops.forEach(loop -> loop.rewindMonotonicClock(SNAPSHOT_AGE.minusMillis(1)));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+
+    assertThat(scheduler.getTrace().getCount(RESTART_EVENT)).isEqualTo(2);
   }
 
   private void restoreAfterCommit(boolean isWitnessed, boolean isClockRestored) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The local monotonic clock, without the intervals that no peer's clock has confirmed. A jump of
  * the monotonic clock cannot be told from a pause of the process. After either, and 2 s after the
- * last reading of a peer, this clock stops at its last value until the next reading arrives.
+ * start or the last reading of a peer, this clock stops at its last value until the next reading arrives.
  */
 final class PeerBoundedClock {
   /** Linux slews its clocks by at most 1/10. */
@@ -24,13 +24,15 @@ final class PeerBoundedClock {
   private final EventLoop loop;
   private final Map<Integer, Reading> readingsByNodeId = new HashMap<>();
   private boolean isPeerRequired = true;
-  private long limitMicros = Long.MAX_VALUE;
+  private long limitMicros;
   private long excludedMicros;
   private long lastMicros;
   private boolean isStopped;
 
   PeerBoundedClock(EventLoop loop) {
     this.loop = loop;
+    this.lastMicros = loop.getMonotonicNanos() / 1000;
+    this.limitMicros = lastMicros + MAX_UNCONFIRMED_MICROS;
   }
 
   long getMicros() {
@@ -66,9 +68,7 @@ final class PeerBoundedClock {
               confirmedMicros,
               previous.confirmedMicros() + progressMicros + progressMicros / MAX_DRIFT_DIVISOR);
     }
-    long newLimitMicros = confirmedMicros + MAX_UNCONFIRMED_MICROS;
-    limitMicros =
-        readingsByNodeId.isEmpty() ? newLimitMicros : Math.max(limitMicros, newLimitMicros);
+    limitMicros = Math.max(limitMicros, confirmedMicros + MAX_UNCONFIRMED_MICROS);
     readingsByNodeId.put(nodeId, new Reading(peerMicros, confirmedMicros));
     isStopped = false;
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.peer;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.transport.testing.ManualEventLoop;
@@ -45,6 +46,7 @@ class ClusterClockTest {
 
   @Test
   void continuesFromLoggedTimeUntilWallClocksCatchUp() {
+    clock.retainNodes(List.of(), /* isPeerRequired= */ false);
     setLocalClock(NOW_MICROS);
     clock.observeLoggedTime(NOW_MICROS + 1_000_000);
     clock.observeLoggedTime(NOW_MICROS + 500_000);
@@ -70,6 +72,17 @@ class ClusterClockTest {
 
     recordExactSample(2, NOW_MICROS + 1000);
     assertThat(clock.hasPeerSample()).isTrue();
+    assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1000);
+  }
+
+  @Test
+  void extendsNoLoggedTimeByJumpBeforeFirstSample() {
+    setLocalClock(NOW_MICROS);
+    clock.observeLoggedTime(NOW_MICROS);
+
+    loop.advanceTime(Duration.ofHours(25));
+    recordExactSample(2, NOW_MICROS + 1000);
+
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1000);
   }
 
