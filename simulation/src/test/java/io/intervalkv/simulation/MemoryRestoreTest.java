@@ -91,7 +91,10 @@ class MemoryRestoreTest {
     SimulatedCluster twoZones =
         new SimulatedCluster(scheduler, ClusterConfiguration.DEFAULT.withSize(3, 1));
     List<SimulatedNode> restoredNodes = twoZones.getNodes().subList(0, 2);
-    restoredNodes.forEach(node -> twoZones.setZone(node, "restored"));
+    for (SimulatedNode node : restoredNodes) {
+      twoZones.setZone(node, "restored");
+      node.setNextProcessSeed(PROCESS_SEED + restoredNodes.indexOf(node));
+    }
     twoZones.getNodes().forEach(SimulatedNode::start);
     twoZones.waitForResult(twoZones.initializeCluster());
     twoZones.waitUntilHealthy();

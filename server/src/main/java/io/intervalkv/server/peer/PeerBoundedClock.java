@@ -18,7 +18,10 @@ final class PeerBoundedClock {
   /** Four tick intervals of an idle loop. */
   static final long MAX_UNCONFIRMED_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-  /** A peer's wall clock, and the time of this clock that the progress of that peer confirms. */
+  /** Two loops of one node may deliver its readings out of order by this much. */
+  private static final long MAX_REORDERING_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+  /** A peer's wall clock, and the time of this clock that was confirmed with it. */
   private record Reading(long peerMicros, long confirmedMicros) {}
 
   private final EventLoop loop;
@@ -60,16 +63,17 @@ final class PeerBoundedClock {
   void recordReading(int nodeId, long peerMicros) {
     long confirmedMicros = getMicros();
     Reading previous = readingsByNodeId.get(nodeId);
-    if (previous != null) {
-      // Two loops of one node may deliver its readings out of order, and a wall clock may step.
+    // After a step back, the peer's clock measures nothing, and the reading counts as its first.
+    if (previous != null && previous.peerMicros() - peerMicros < MAX_REORDERING_MICROS) {
       long progressMicros = Math.max(0, peerMicros - previous.peerMicros());
       confirmedMicros =
           Math.min(
               confirmedMicros,
               previous.confirmedMicros() + progressMicros + progressMicros / MAX_DRIFT_DIVISOR);
     }
+    // What any peer has confirmed stays confirmed, so no earlier error of this peer leaves a lag.
     limitMicros = Math.max(limitMicros, confirmedMicros + MAX_UNCONFIRMED_MICROS);
-    readingsByNodeId.put(nodeId, new Reading(peerMicros, confirmedMicros));
+    readingsByNodeId.put(nodeId, new Reading(peerMicros, limitMicros - MAX_UNCONFIRMED_MICROS));
     isStopped = false;
   }
 

@@ -103,6 +103,7 @@ public final class PeerMonitor {
    */
   List<Peer> listWitnesses(int peerEndpoint) {
     return activePeers.stream()
+        .filter(witness -> witness.getEndpoint() != peerEndpoint)
         .filter(
             witness ->
                 FAILURE_DOMAINS.stream()

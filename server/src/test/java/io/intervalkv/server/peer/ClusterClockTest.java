@@ -1,5 +1,7 @@
 package io.intervalkv.server.peer;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +86,26 @@ class ClusterClockTest {
     recordExactSample(2, NOW_MICROS + 1000);
 
     assertThat(clock.getClusterMicros()).isEqualTo(NOW_MICROS + 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600,true", "40,true", "3600,false"})
+  void runsWithOnePeerWhoseClockWasCorrectedWhileItWasDown(long errorSeconds, boolean hasOtherPeer) {
+    setLocalClock(NOW_MICROS);
+    recordExactSample(3, NOW_MICROS + errorSeconds * 1_000_000);
+    for (int step = 0; step < 100; step++) {
+      loop.advanceMillis(500);
+      clock.updateOffset();
+      if (hasOtherPeer) {
+        recordExactSample(2, loop.getWallClockMicros());
+      }
+    }
+
+    for (int step = 0; step < 20; step++) {
+      recordExactSample(3, loop.getWallClockMicros());
+      loop.advanceMillis(500);
+      assertThat(clock.hasPeerSample()).as("step %d", step).isTrue();
+    }
   }
 
   @Test
