@@ -16,4 +16,4 @@ repetition could not commit for 24 hours.
 `GatewayRepetitionTest.commitsNoAbandonedRequestWhoseTokenIsAboveTheFence` asserts the opposite of what its predecessor showed for the removed rule.
 
 **Cost.** The map reply has one more field. While any shard is unavailable, the time stands still: after a definite failure in that period, only a second repetition in
-one session runs. Through a gateway, a repetition after a settled failure always has to answer one `retry`.
+one session runs. Through a gateway, a repetition after a settled failure always gets one `retry`.

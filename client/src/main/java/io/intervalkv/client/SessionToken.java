@@ -10,9 +10,9 @@ public record SessionToken(long clusterId, long version) {
     }
   }
 
-  /** Parses the result of {@link #toString}. */
+  /** Parses the result of {@link #toString}, or a token of a gateway, which may have a suffix. */
   public static SessionToken parse(String text) {
-    if (!text.matches("\\p{XDigit}{16}-\\p{XDigit}{16}")) {
+    if (!text.matches("\\p{XDigit}{16}-\\p{XDigit}{16}(-f\\p{XDigit}{16})?")) {
       throw new IllegalArgumentException(
           "session token \""
               + text

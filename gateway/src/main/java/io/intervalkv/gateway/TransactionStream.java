@@ -80,6 +80,8 @@ final class TransactionStream implements GatewayCall {
   private boolean hasIdempotencyKey;
   private boolean hasExecutedRequest;
   private boolean mayPrecedeFence;
+  private String fenceReceipt = "";
+  private boolean isRetryUnanswered;
   private @Nullable SessionToken callerToken;
   private int retryCount;
   private TransactResponse.@Nullable Builder responseAfterFence;
@@ -132,8 +134,7 @@ final class TransactionStream implements GatewayCall {
     }
     var error = Responses.encodeError(failure);
     reportFailure(
-        new OutcomeUnknownException(
-            TransactionId.createPlaceholder(database.getSessionToken().clusterId()),
+        createUnknownOutcome(
             "this stream wrote nothing, because it failed with %s: %s"
                 .formatted(error.getCode().name(), error.getMessage())));
   }
@@ -194,7 +195,11 @@ final class TransactionStream implements GatewayCall {
         executeRequest(requests.remove());
       }
       if (state == State.IDLE && requests.isEmpty() && isInputClosed) {
-        rollBackStream(null);
+        if (isRetryUnanswered) {
+          closeStream(null);
+        } else {
+          rollBackStream(null);
+        }
       }
     } catch (RuntimeException exception) {
       failCall(exception);
@@ -225,6 +230,7 @@ final class TransactionStream implements GatewayCall {
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
     IdempotencyKey idempotencyKey = options.idempotencyKey();
+    String tokenText = message.getSessionToken();
     CompletableFuture<TransactionResult<byte[]>> result =
         database.runTransactionForResultAsync(
             options,
@@ -232,7 +238,7 @@ final class TransactionStream implements GatewayCall {
             transaction ->
                 idempotencyKey == null || view != null
                     ? beginAttempt(transaction)
-                    : checkFence(transaction, idempotencyKey).thenCompose(this::beginAttempt));
+                    : checkFence(transaction, idempotencyKey, tokenText).thenCompose(this::beginAttempt));
     hasIdempotencyKey = message.hasIdempotencyKey(); // Only a call that has started ends a fence.
     account.addReference();
     result.whenComplete(this::finishTransaction).whenComplete((_, _) -> account.releaseReference());
@@ -241,23 +247,25 @@ final class TransactionStream implements GatewayCall {
   /**
    * The first request may have waited for any time, in the network or in a paused gateway. Its
    * caller may meanwhile have repeated it, and have been told that it cannot commit. So after a
-   * fence, only the answer to a {@code retry} shows that the caller still waits. A token above the
-   * fence does not: a shard with a faster clock may have issued it before.
+   * fence, the caller gets a {@code retry}, and must answer it or repeat the request with its token.
    */
-  private CompletableFuture<Transaction> checkFence(Transaction transaction, IdempotencyKey key) {
+  private CompletableFuture<Transaction> checkFence(Transaction transaction, IdempotencyKey key, String tokenText) {
     // The client has read the row, and runs the body only if that is absent or a fence.
     return transaction
         .getAllVersionedAsync(List.of(key.getRowKey()))
         .thenApply(
             rows -> {
-              mayPrecedeFence = rows.getFirst().typedValue() != null;
+              if (rows.getFirst().typedValue() != null) {
+                fenceReceipt = FenceReceipts.createReceipt(rows.getFirst());
+                mayPrecedeFence = !tokenText.endsWith(fenceReceipt);
+              }
               return transaction;
             });
   }
 
   private CompletionStage<byte[]> beginAttempt(Transaction transaction) {
     if (isEnding()) {
-      return CompletableFuture.failedFuture(RequestException.createEndedException());
+      return CompletableFuture.failedFuture(createEndException());
     }
     boolean isRetry = view != null;
     view = transaction;
@@ -280,6 +288,7 @@ final class TransactionStream implements GatewayCall {
 
   private void sendRetry(CommitResult.Aborted cause) {
     retryCount++;
+    isRetryUnanswered = true;
     memory.releaseBytes();
     sendResponse(TransactResponse.newBuilder().setRetry(Responses.encodeAbort(cause)));
   }
@@ -292,6 +301,7 @@ final class TransactionStream implements GatewayCall {
       throw new IllegalArgumentException("only the first request may have options");
     }
     hasExecutedRequest = true;
+    isRetryUnanswered = false;
     if (request.getRetryCount() != retryCount) {
       throw new IllegalArgumentException(
           "retry_count is %s, but the stream has had %d retry responses"
@@ -439,7 +449,7 @@ final class TransactionStream implements GatewayCall {
     observer.onNext(
         response
             .setTransactionId(transactionId)
-            .setSessionToken(selectSessionToken().toString())
+            .setSessionToken(selectSessionToken() + (response.hasRetry() ? fenceReceipt : ""))
             .build());
   }
 
@@ -465,8 +475,29 @@ final class TransactionStream implements GatewayCall {
       state = State.FENCING;
       responseAfterFence = lastResponse;
       requests.clear();
-      bodyResult.completeExceptionally(RequestException.createEndedException());
+      failBody();
     }
+  }
+
+  private void failBody() {
+    if (!bodyResult.isDone()) {
+      bodyResult.completeExceptionally(createEndException());
+    }
+  }
+
+  /**
+   * A closed stream has claimed nothing, so its call must write no fence. That would stop the
+   * repetition of a caller that has ended its input, and so cannot answer a {@code retry}.
+   */
+  private RuntimeException createEndException() {
+    return hasIdempotencyKey && state == State.CLOSED
+        ? createUnknownOutcome("the stream has ended")
+        : RequestException.createEndedException();
+  }
+
+  private OutcomeUnknownException createUnknownOutcome(String detail) {
+    return new OutcomeUnknownException(
+        TransactionId.createPlaceholder(database.getSessionToken().clusterId()), detail);
   }
 
   private void closeStream(TransactResponse.@Nullable Builder lastResponse) {
@@ -487,7 +518,7 @@ final class TransactionStream implements GatewayCall {
     state = State.CLOSED;
     timer.cancelTimeout();
     requests.clear();
-    bodyResult.completeExceptionally(RequestException.createEndedException());
+    failBody();
     // After a malformed frame, gRPC has sent trailers. Others would fail the whole connection.
     if (!observer.isCancelled()) {
       trailerSender.run();

@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.intervalkv.gateway.v1.Rollback;
 import static io.intervalkv.gateway.TestGateway.createCommit;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createRead;
@@ -80,6 +81,45 @@ class GatewayRepetitionTest {
     gateway.waitUntilIdle();
     assertThat(gateway.sendRequest(createRead("discarded")).getRows().getRows(0).hasData())
         .isFalse();
+  }
+
+  @Test
+  void commitsAOneMessageRepetitionAfterACancelledStream() throws Exception {
+    TestGateway.Stream stream = gateway.openStream();
+    stream.sendRequest(createRead("key").setOptions(createOptions("cancelled")));
+    stream.call().cancel("abandoned", null);
+    gateway.waitUntilIdle();
+
+    assertThat(sendAndHalfClose(createOptions("cancelled")).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void commitsAOneMessageRepetitionOnlyWithTheTokenOfARetryAfterTheLastFence() throws Exception {
+    String failureToken = failRequest("receipt").getSessionToken();
+    String oldToken = sendAndHalfClose(createOptions("receipt")).getSessionToken();
+    assertThat(oldToken).isGreaterThan(failureToken);
+    TransactRequest.Builder rollback =
+        TransactRequest.newBuilder().setRollback(Rollback.getDefaultInstance());
+    assertThat(gateway.sendRequest(rollback.setOptions(createOptions("receipt"))).hasRolledBack())
+        .isTrue();
+
+    TransactResponse retry = sendAndHalfClose(createOptions("receipt").setSessionToken(oldToken));
+    assertThat(retry.hasRetry()).isTrue();
+    assertThat(
+            sendAndHalfClose(createOptions("receipt").setSessionToken(retry.getSessionToken()))
+                .hasCommitted())
+        .isTrue();
+  }
+
+  private TransactResponse sendAndHalfClose(TransactionOptions.Builder options) throws Exception {
+    gateway.waitUntilIdle();
+    TestGateway.Stream stream = gateway.openStream();
+    stream.call().write(createCommit(createPut("key", "booked")).setOptions(options).build());
+    stream.call().halfClose();
+    TransactResponse response = stream.readResponse();
+    assertThat(stream.readResponse()).isNull();
+    gateway.waitUntilIdle();
+    return response;
   }
 
   private TransactResponse failRequest(String name) throws Exception {

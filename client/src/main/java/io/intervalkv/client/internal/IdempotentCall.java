@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyKey;
@@ -184,7 +185,8 @@ final class IdempotentCall<T extends @Nullable Object> {
   private CompletableFuture<TransactionResult<ResultBuilder<T>>> fenceEarlierAttempts(
       Throwable error) {
     Throwable failure = Futures.unwrapError(error);
-    if (runner.isOutcomeUnknown()) {
+    // The body's own OutcomeUnknownException claims nothing either, and so needs no fence.
+    if (runner.isOutcomeUnknown() || failure instanceof OutcomeUnknownException) {
       return CompletableFuture.failedFuture(failure);
     }
     long remainingNanos = runner.getRemainingNanos();
