@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a key that an unavailable shard keeps held must not affect the reads of other keys. */
 class BlockedReadTest extends ScriptedClusterFixture {
@@ -70,20 +69,28 @@ class BlockedReadTest extends ScriptedClusterFixture {
     assertThat(blockedRead).isNotDone();
   }
 
-  @Test
-  @ExpectedToFail("a scan waits for the undecided writers of its whole range, not of its page")
-  void scansPageThatEndsBeforeHeldKey() {
+  @ParameterizedTest
+  @CsvSource({"false,1", "false,2", "true,1", "true,2"})
+  void scansPageThatEndsBeforeHeldKey(boolean isReverse, int limit) {
     Key partition = keys.getFirst();
     Transaction writer = database.beginTransaction();
-    writer.put(partition.withSort(new byte[] {1}), VALUE);
-    writer.put(partition.withSort(new byte[] {2}), VALUE);
+    for (byte sort : new byte[] {1, 2, 8, 9}) {
+      writer.put(partition.withSort(new byte[] {sort}), VALUE);
+    }
     cluster.waitForResult(writer.commitAsync());
-    holdKey(partition.withSort(new byte[] {9}));
+    holdKey(partition.withSort(new byte[] {5}));
+    ScanQuery query = ScanQuery.of(partition).withReverse(isReverse);
 
-    var page = connect().beginTransaction().scanAsync(ScanQuery.of(partition).withLimit(1));
+    var page = connect().beginTransaction().scanAsync(query.withLimit(limit));
+    var blockedPage = connect().beginTransaction().scanAsync(query.withLimit(3));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
 
     assertThat(page).isCompleted();
+    assertThat(page.join().rows())
+        .map(row -> (int) row.key().getSort()[0])
+        .isEqualTo((isReverse ? List.of(9, 8) : List.of(1, 2)).subList(0, limit));
+    assertThat(page.join().continuation()).isPresent();
+    assertThat(blockedPage).isNotDone();
   }
 
   private void holdKey(Key key) {

@@ -59,6 +59,14 @@ abstract class ReadOperation implements Runnable {
   /** Reports that the read depends on a writer that may stay undecided for a whole outage. */
   void handleStalledWriter() {}
 
+  /**
+   * Returns whether the read continues without the keys of {@code writer}, whose wait has expired.
+   * It then sends {@code failure} itself if its result needs them.
+   */
+  boolean tryExcludeWriter(KeyHolder writer, Reply.Failure failure) {
+    return false;
+  }
+
   final long getVersion() {
     return version;
   }
@@ -131,11 +139,18 @@ abstract class ReadOperation implements Runnable {
 
   private void recordBlockedFailure(ErrorCode code, KeyHolder writer) {
     if (blockedFailure == null) {
-      blockedFailure =
-          new Reply.Failure(
-              code,
-              describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId());
+      blockedFailure = createBlockedFailure(code, writer);
     }
+  }
+
+  private Reply.Failure createBlockedFailure(ErrorCode code, KeyHolder writer) {
+    return new Reply.Failure(
+        code, describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId());
+  }
+
+  final void sendBlockedFailure(Reply.Failure failure) {
+    coordinator.countEvent("reads_blocked_too_long");
+    responder.sendReply(failure);
   }
 
   private final class WriterWait implements KeyHolder.DecisionWaiter {
@@ -157,7 +172,9 @@ abstract class ReadOperation implements Runnable {
     @Override
     public void handleTimeout(KeyHolder writer) {
       responder.endPhase(Phase.KEY_WAIT, blocker);
-      recordBlockedFailure(ErrorCode.WAIT_EXPIRED, writer);
+      if (!tryExcludeWriter(writer, createBlockedFailure(ErrorCode.WAIT_EXPIRED, writer))) {
+        recordBlockedFailure(ErrorCode.WAIT_EXPIRED, writer);
+      }
       finishStep();
     }
   }
@@ -167,8 +184,7 @@ abstract class ReadOperation implements Runnable {
       return;
     }
     if (blockedFailure != null) {
-      coordinator.countEvent("reads_blocked_too_long");
-      responder.sendReply(blockedFailure);
+      sendBlockedFailure(blockedFailure);
     } else if (isLatest
         && isFirstRound
         && maxAwaitedCommitVersion > version
