@@ -238,7 +238,8 @@ final class TransactionStream implements GatewayCall {
             transaction ->
                 idempotencyKey == null || view != null
                     ? beginAttempt(transaction)
-                    : checkFence(transaction, idempotencyKey, tokenText).thenCompose(this::beginAttempt));
+                    : checkFence(transaction, idempotencyKey, tokenText)
+                        .thenCompose(this::beginAttempt));
     hasIdempotencyKey = message.hasIdempotencyKey(); // Only a call that has started ends a fence.
     account.addReference();
     result.whenComplete(this::finishTransaction).whenComplete((_, _) -> account.releaseReference());
@@ -247,9 +248,11 @@ final class TransactionStream implements GatewayCall {
   /**
    * The first request may have waited for any time, in the network or in a paused gateway. Its
    * caller may meanwhile have repeated it, and have been told that it cannot commit. So after a
-   * fence, the caller gets a {@code retry}, and must answer it or repeat the request with its token.
+   * fence, the caller gets a {@code retry}, and must answer it or repeat the request with its
+   * token.
    */
-  private CompletableFuture<Transaction> checkFence(Transaction transaction, IdempotencyKey key, String tokenText) {
+  private CompletableFuture<Transaction> checkFence(
+      Transaction transaction, IdempotencyKey key, String tokenText) {
     // The client has read the row, and runs the body only if that is absent or a fence.
     return transaction
         .getAllVersionedAsync(List.of(key.getRowKey()))

@@ -1,6 +1,5 @@
 package io.intervalkv.gateway;
 
-import io.intervalkv.gateway.v1.Rollback;
 import static io.intervalkv.gateway.TestGateway.createCommit;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createRead;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.StatusException;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.IdempotencyKey;
+import io.intervalkv.gateway.v1.Rollback;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;

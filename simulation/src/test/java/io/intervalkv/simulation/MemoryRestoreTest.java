@@ -1,7 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.simulation.runtime.Trace;
-import io.intervalkv.simulation.runtime.Scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.DatabaseOptions;
@@ -14,6 +12,8 @@ import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;

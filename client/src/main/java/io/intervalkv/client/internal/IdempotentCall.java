@@ -1,9 +1,9 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyKey;
+import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;

@@ -67,8 +67,12 @@ public final class ParticipantMonitor {
     return !isAnySilent;
   }
 
-  public boolean hasRequestSlot(int shardId) {
-    return getParticipant(shardId).pendingCount < MAX_PENDING_COUNT;
+  /**
+   * @param isPartialRound whether the round skips another participant. Such rounds repeat for a
+   *     whole outage, so they get only half of the slots.
+   */
+  public boolean hasRequestSlot(int shardId, boolean isPartialRound) {
+    return getParticipant(shardId).pendingCount < MAX_PENDING_COUNT / (isPartialRound ? 2 : 1);
   }
 
   public void recordRequest(int shardId) {

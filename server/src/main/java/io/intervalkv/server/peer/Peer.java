@@ -84,7 +84,9 @@ public final class Peer {
           public boolean verifyPing(PeerFrame.Ping ping) {
             return rollbackDetector.verifyPing(
                 ping,
-                monitor.listWitnesses(endpoint).stream().map(peer -> peer.rollbackDetector).toList(),
+                monitor.listWitnesses(endpoint).stream()
+                    .map(peer -> peer.rollbackDetector)
+                    .toList(),
                 loop.getMonotonicNanos());
           }
 

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The local monotonic clock, without the intervals that no peer's clock has confirmed. A jump of
  * the monotonic clock cannot be told from a pause of the process. After either, and 2 s after the
- * start or the last reading of a peer, this clock stops at its last value until the next reading arrives.
+ * start or the last reading of a peer, this clock stops at its last value until the next reading
+ * arrives.
  */
 final class PeerBoundedClock {
   /** Linux slews its clocks by at most 1/10. */

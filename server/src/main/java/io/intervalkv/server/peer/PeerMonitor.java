@@ -1,8 +1,8 @@
 package io.intervalkv.server.peer;
 
-import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
@@ -98,8 +98,8 @@ public final class PeerMonitor {
 
   /**
    * Returns the peers whose clocks can show that the clock of {@code peerEndpoint} has jumped. One
-   * that shares a node, a machine or a zone with this loop, but not with that peer, may instead have
-   * been restored together with this loop.
+   * that shares a node, a machine or a zone with this loop, but not with that peer, may instead
+   * have been restored together with this loop.
    */
   List<Peer> listWitnesses(int peerEndpoint) {
     return activePeers.stream()

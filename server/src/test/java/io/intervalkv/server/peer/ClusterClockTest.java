@@ -1,17 +1,17 @@
 package io.intervalkv.server.peer;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterClockTest {
   private static final long NOW_MICROS = 1_800_000_000_000_000L;
@@ -90,7 +90,8 @@ class ClusterClockTest {
 
   @ParameterizedTest
   @CsvSource({"3600,true", "40,true", "3600,false"})
-  void runsWithOnePeerWhoseClockWasCorrectedWhileItWasDown(long errorSeconds, boolean hasOtherPeer) {
+  void runsWithOnePeerWhoseClockWasCorrectedWhileItWasDown(
+      long errorSeconds, boolean hasOtherPeer) {
     setLocalClock(NOW_MICROS);
     recordExactSample(3, NOW_MICROS + errorSeconds * 1_000_000);
     for (int step = 0; step < 100; step++) {

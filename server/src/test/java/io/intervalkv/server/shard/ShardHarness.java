@@ -175,7 +175,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
           new ShardInfo(0, HashRange.EMPTY, List.of(ENDPOINT)),
           List.of(
               new ShardInfo(1, new HashRange(0, MIDDLE), List.of(ENDPOINT)),
-              new ShardInfo(2, new HashRange(MIDDLE, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
+              new ShardInfo(3, new HashRange(MIDDLE, MIDDLE + 1), List.of(ENDPOINT)),
+              new ShardInfo(
+                  2, new HashRange(MIDDLE + 1, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
   private final ProposalScheduler proposalScheduler =
       new ProposalScheduler(loop, new RoundClock(), _ -> 0, 0);
   private final MemoryEngine engine = new MemoryEngine();

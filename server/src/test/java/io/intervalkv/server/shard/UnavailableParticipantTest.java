@@ -113,6 +113,30 @@ class UnavailableParticipantTest {
   }
 
   @Test
+  void keepsSlotsOfASlowParticipantForVotesThatDoNotWaitForTheOutage() {
+    shard.participantMonitor = new ParticipantMonitor(shard.loop, Long.MAX_VALUE);
+    shard.changeLeader();
+    for (int index = 0; index < 1000; index++) {
+      sendPrepare(
+          shard.createHomeId(), createWrite(shard.createKey(), VALUE), 1, OTHER_SHARD_ID, 3);
+    }
+    shard.advanceMillis(1000);
+    shard.sentRequests.stream()
+        .filter(sent -> sent.shardId() == OTHER_SHARD_ID)
+        .forEach(
+            sent ->
+                sent.handler().handleReply(new Reply.StateReply(new Vote(1, Vote.UNBOUNDED, 1))));
+    shard.advanceMillis(2000);
+
+    AttemptId id = shard.createHomeId();
+    Call prepare = shard.sendPrepare(id, createWrite(shard.createKey(), VALUE));
+    assertThat(prepare.getState()).isInstanceOf(Vote.class);
+    shard.advanceMillis(600);
+
+    assertThat(shard.sentRequests).anyMatch(sent -> sent.request().equals(new Request.Resolve(id)));
+  }
+
+  @Test
   void collectsGarbageAboveAnUndecidedVoteAndCommitsItLater() {
     Key heldKey = shard.createKey();
     shard.commitWrite(heldKey, VALUE);
@@ -142,11 +166,15 @@ class UnavailableParticipantTest {
   }
 
   private Call prepareLocally(AttemptId id, KeyAccess access) {
+    return sendPrepare(id, access, 1);
+  }
+
+  private Call sendPrepare(AttemptId id, KeyAccess access, int... participants) {
     return shard.sendRequest(
         new Request.Prepare(
             id,
             DecisionFunction.VERSION,
-            new int[] {1},
+            participants,
             0,
             id.creationMicros(),
             1,

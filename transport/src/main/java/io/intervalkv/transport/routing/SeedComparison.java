@@ -1,6 +1,5 @@
 package io.intervalkv.transport.routing;
 
-import java.util.stream.Stream;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks that the other seeds belong to the cluster of the first one that has answered. A silent

@@ -30,8 +30,18 @@ final class ParticipantRequester {
     return monitor.canWaitFor(shardIds, localShardId, probeSender);
   }
 
-  boolean hasRequestSlot(int shardId) {
-    return monitor.hasRequestSlot(shardId);
+  boolean hasRequestSlot(int shardId, boolean isPartialRound) {
+    return monitor.hasRequestSlot(shardId, isPartialRound);
+  }
+
+  /** Returns whether a round can ask each of {@code shardIds}. */
+  boolean hasRequestSlots(int[] shardIds) {
+    for (int shardId : shardIds) {
+      if (shardId != localShardId && !hasRequestSlot(shardId, /* isPartialRound= */ false)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void sendProbe(int shardId) {

@@ -58,11 +58,12 @@ final class Resolution {
 
   private void collectStates() {
     int[] participants = accept.participants();
+    boolean isPartialRound = !participantRequester.hasRequestSlots(participants);
     for (int index = 0; index < participants.length; index++) {
       int participantIndex = index;
       if (participants[index] == shardId) {
         finishParticipant(index, accept.vote());
-      } else if (participantRequester.hasRequestSlot(participants[index])) {
+      } else if (participantRequester.hasRequestSlot(participants[index], isPartialRound)) {
         participantRequester.sendRequest(
             participants[index],
             new Request.Resolve(accept.id()),
