@@ -10,7 +10,3 @@ error, because it may be temporary and the alternative discards the node. In a s
 then treat like other damage. More than 16 of them in one file remain a disk error.
 
 **Tests.** `AtomicFileTest.replacesOneUnreadableCopyButTakesTwoForADiskError`, `LogDamageTest.eachGroupIsCompleteOrReportedAfterAnyUnreadableFile`.
-
-**Open.** Damage of several bits outside an entry marks each group as lost that has no later record. On a majority of nodes that stops shards whose
-entries were not hit. The destroyed bytes may have been a vote or an entry of any group, so a fix needs a second copy of each batch's list of groups,
-in another sector. It was not attempted. `LogDamageTest.losesOnlyTheGroupsOfABatchWithADestroyedHeader` is expected to fail.

@@ -141,6 +141,28 @@ class DamagedReplicaTest {
   }
 
   @Test
+  void servesOtherShardsAfterAMajorityHasLostABatchOfOneShard() {
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+    Transaction transaction = database.beginTransaction();
+    String value = "value of the erased batch";
+    transaction.put(
+        ScriptedClusterFixture.findKey(database, 1), value.getBytes(StandardCharsets.UTF_8));
+    cluster.waitForResult(transaction.commitAsync());
+    cluster.getScheduler().advanceTime(Duration.ofMillis(20));
+    nodes.forEach(SimulatedNode::kill);
+    nodes.subList(0, 2).forEach(node -> eraseBatchThroughValue(node, value));
+    nodes.forEach(SimulatedNode::start);
+
+    cluster.waitUntil(
+        "the leaders of the other shards",
+        () -> cluster.findLeader(2).isPresent() && cluster.findLeader(3).isPresent());
+    assertThat(
+            cluster.waitForResult(
+                database.beginTransaction().getAsync(ScriptedClusterFixture.findKey(database, 2))))
+        .contains(formatValue(2).getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
   void keepsDamagedLogUntilItsReplicaHasCaughtUp() {
     // The states may already hold the earlier values, and then need none of their entries.
     commitValues();
@@ -265,9 +287,7 @@ class DamagedReplicaTest {
     int damagedCount = 0;
     for (String name : log.listFiles()) {
       try (StorageFile file = log.openFile(name)) {
-        byte[] content = new byte[(int) file.getSizeBytes()];
-        file.readBytes(0, content, 0, content.length);
-        int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(formatValue(shardId));
+        int offset = readContent(file).indexOf(formatValue(shardId));
         if (offset >= 0) {
           log.corruptByte(name, offset);
           damagedCount++;
@@ -275,6 +295,33 @@ class DamagedReplicaTest {
       }
     }
     assertThat(damagedCount).isPositive();
+  }
+
+  /** Overwrites a batch with zeros, from the salt in its header up to {@code value}. */
+  private static void eraseBatchThroughValue(SimulatedNode node, String value) {
+    int saltOffset = 2 * Integer.BYTES + Long.BYTES;
+    InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+    int erasedCount = 0;
+    for (String name : log.listFiles()) {
+      try (StorageFile file = log.openFile(name)) {
+        String content = readContent(file);
+        int endOffset = content.indexOf(value);
+        if (endOffset >= 0) {
+          int startOffset =
+              content.lastIndexOf(
+                  content.substring(saltOffset, saltOffset + Long.BYTES), endOffset);
+          file.writeBytes(startOffset, new byte[endOffset], 0, endOffset - startOffset);
+          erasedCount++;
+        }
+      }
+    }
+    assertThat(erasedCount).isOne();
+  }
+
+  private static String readContent(StorageFile file) {
+    byte[] content = new byte[(int) file.getSizeBytes()];
+    file.readBytes(0, content, 0, content.length);
+    return new String(content, StandardCharsets.ISO_8859_1);
   }
 
   /** Does what {@code status --verify-replicas} does. */

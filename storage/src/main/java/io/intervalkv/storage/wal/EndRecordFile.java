@@ -19,30 +19,52 @@ import org.jspecify.annotations.Nullable;
 final class EndRecordFile {
   static final String NAME = "end";
 
-  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1); // "IKVE"
+  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1, 2); // "IKVE"
+  private static final byte[] PADDING = new byte[BatchSummary.MAX_ENCODED_BYTES];
 
   /**
    * @param syncedSequence the log was durable through this batch
    * @param isFinal whether no later batch was ever reported as durable
+   * @param salt that of the batch's segment
+   * @param summary that of the batch
    */
-  record EndRecord(long syncedSequence, boolean isFinal) implements Encodable {
-    static final EndRecord UNKNOWN = new EndRecord(0, false);
+  record EndRecord(long syncedSequence, boolean isFinal, long salt, BatchSummary summary)
+      implements Encodable {
+    static final EndRecord UNKNOWN = new EndRecord(0, false, 0, BatchSummary.UNKNOWN);
 
     static EndRecord decode(BinaryReader reader) {
-      return new EndRecord(reader.readNonNegativeLong(), reader.readBoolean());
+      long syncedSequence = reader.readNonNegativeLong();
+      boolean isFinal = reader.readBoolean();
+      // Version 1 ends here.
+      if (!reader.hasRemaining()) {
+        return new EndRecord(syncedSequence, isFinal, 0, BatchSummary.UNKNOWN);
+      }
+      EndRecord record =
+          new EndRecord(syncedSequence, isFinal, reader.readLong(), BatchSummary.decode(reader));
+      reader.skipBytes(reader.getRemainingBytes());
+      return record;
     }
 
+    /** The size is constant, because the file is overwritten in place. */
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeLong(syncedSequence);
       writer.writeBoolean(isFinal);
+      writer.writeLong(salt);
+      int endOffset = writer.getSize() + PADDING.length;
+      summary.encode(writer);
+      writer.writeRawBytes(PADDING, 0, endOffset - writer.getSize());
+    }
+
+    EndRecord withFinality(boolean newIsFinal) {
+      return new EndRecord(syncedSequence, newIsFinal, salt, summary);
     }
   }
 
   private final StorageDirectory directory;
   private final AtomicFile atomicFile;
   private @Nullable StorageFile file;
-  private long syncedSequence;
+  private EndRecord lastRecord = EndRecord.UNKNOWN;
 
   EndRecordFile(StorageDirectory directory) {
     this.directory = directory;
@@ -58,16 +80,23 @@ final class EndRecordFile {
     }
   }
 
-  /** Replaces the file. The log must be durable through {@code lastSequence}. */
-  void openFile(long lastSequence) {
-    atomicFile.writeContent(new EndRecord(lastSequence, false));
+  /**
+   * Replaces the file. The log must be durable through {@code lastSequence}.
+   *
+   * @param stored the result of {@link #readRecord}, whose summary the next recovery may need again
+   */
+  void openFile(long lastSequence, EndRecord stored) {
+    lastRecord =
+        stored.syncedSequence == lastSequence
+            ? stored.withFinality(false)
+            : new EndRecord(lastSequence, false, 0, BatchSummary.UNKNOWN);
+    atomicFile.writeContent(lastRecord);
     file = directory.openFile(NAME);
-    syncedSequence = lastSequence;
   }
 
   /** Follows the sync of the batch {@code sequence}, and precedes its callbacks. */
-  void recordSync(long sequence) {
-    syncedSequence = sequence;
+  void recordSync(long sequence, long salt, BatchSummary summary) {
+    lastRecord = new EndRecord(sequence, false, salt, summary);
     writeRecord(Objects.requireNonNull(file), false);
   }
 
@@ -83,7 +112,7 @@ final class EndRecordFile {
   }
 
   private void writeRecord(StorageFile openFile, boolean isFinal) {
-    byte[] bytes = FORMAT.encodeEnvelope(new EndRecord(syncedSequence, isFinal));
+    byte[] bytes = FORMAT.encodeEnvelope(lastRecord.withFinality(isFinal));
     openFile.writeBytes(0, bytes, 0, bytes.length);
   }
 }

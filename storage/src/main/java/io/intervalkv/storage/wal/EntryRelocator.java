@@ -127,7 +127,7 @@ final class EntryRelocator {
         isRunning = false;
         return;
       }
-      BinaryWriter writer = committer.startRecord();
+      BinaryWriter writer = committer.startGroupRecord(groupId);
       for (LogEntry entry : entries) {
         long address = committer.getNextRecordAddress();
         int start = writer.getSize();

@@ -123,6 +123,6 @@ final class GroupLogStore implements RaftLogStore {
     if (isRemoved) {
       throw new InvariantViolationError("group " + groupId + " was removed from the log");
     }
-    return committer.startRecord();
+    return committer.startGroupRecord(groupId);
   }
 }

@@ -27,7 +27,9 @@ final class LogRecords {
     /** An entry of a group's copy, which has no effect before {@link #ADOPT_COPY}. */
     COPIED_ENTRY,
     /** Follows the group's last position. */
-    ADOPT_COPY
+    ADOPT_COPY,
+    /** The {@link BatchSummary} of the preceding batch of the same segment. */
+    PREVIOUS_SUMMARY
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -129,6 +131,11 @@ final class LogRecords {
     writer.writeBytes(checkState);
   }
 
+  static void writePreviousSummary(BinaryWriter writer, BatchSummary summary) {
+    writer.writeEnum(RecordType.PREVIOUS_SUMMARY);
+    summary.encode(writer);
+  }
+
   /** Writes the positions that have advanced since they were last written. */
   static void writeNewWitnessedPositions(BinaryWriter writer, LogState state) {
     for (int index = 0; index < state.witnessedPositions.size(); index++) {
@@ -204,6 +211,7 @@ final class LogRecords {
                 .getOrCreateWitnessedPosition(reader.readVarInt())
                 .advanceTo(DurablePosition.decode(reader));
         case CHECK_STATE -> state.checkState = reader.readBytes();
+        case PREVIOUS_SUMMARY -> state.previousSummary = BatchSummary.decode(reader);
       }
     }
   }

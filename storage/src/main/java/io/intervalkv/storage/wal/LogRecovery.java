@@ -132,7 +132,9 @@ final class LogRecovery {
     CorruptStorageException error = pendingError;
     pendingError = null;
     Segment damagedSegment = segment;
+    BatchSummary summary = BatchSummary.UNKNOWN;
     if (fileOffset > segment.getEndOffset()) {
+      summary = readPreviousSummary(segment, fileOffset);
       error =
           new CorruptStorageException(
               segment.path,
@@ -151,7 +153,23 @@ final class LogRecovery {
                 segment.path, "batch " + sequence + " follows batch " + lastSequence);
       }
     }
-    salvageBatch(damagedSegment, sequence - 1, error);
+    salvageBatch(damagedSegment, sequence - 1, summary, error);
+  }
+
+  /** Returns the summary in the valid batch at {@code fileOffset}. */
+  private static BatchSummary readPreviousSummary(Segment segment, long fileOffset) {
+    SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
+    Batch batch = BatchFormat.readBatch(reader, segment.salt, fileOffset);
+    if (batch == null) {
+      return BatchSummary.UNKNOWN;
+    }
+    LogState batchState = new LogState();
+    try {
+      LogRecords.replayRecords(batch.records(), 0, batchState, (_, _) -> false);
+    } catch (MalformedDataException _) {
+      return BatchSummary.UNKNOWN;
+    }
+    return batchState.previousSummary;
   }
 
   private void recordLostTail(SegmentFiles files) {
@@ -166,15 +184,23 @@ final class LogRecovery {
     if (usedSegments.isEmpty() || pendingError != null) {
       recordGap(error);
     } else {
-      salvageBatch(usedSegments.getLast(), end.syncedSequence(), error);
+      Segment segment = usedSegments.getLast();
+      // With another salt, the batch was in another segment, or belongs to another copy of the log.
+      salvageBatch(
+          segment,
+          end.syncedSequence(),
+          end.salt() == segment.salt ? end.summary() : BatchSummary.UNKNOWN,
+          error);
     }
   }
 
   /**
    * Records the gap at the end of {@code damagedSegment}, which lasts through the batch {@code
    * sequence}. If only entries of that one batch are damaged, its other records are replayed.
+   * Otherwise the loss of that one batch is confined to the groups in its {@code summary}.
    */
-  private void salvageBatch(Segment damagedSegment, long sequence, CorruptStorageException error) {
+  private void salvageBatch(
+      Segment damagedSegment, long sequence, BatchSummary summary, CorruptStorageException error) {
     damagedSegment.isDamaged = true;
     DamagedBatch damaged = DamagedBatch.readBatch(damagedSegment, damagedSegment.getEndOffset());
     if (damaged != null
@@ -183,6 +209,11 @@ final class LogRecovery {
       gapError = error;
       replayBatch(
           damagedSegment, damagedSegment.getEndOffset(), damaged.batch(), damaged.damagedOffsets());
+    } else if (summary.isKnown() && damagedSegment.batchBytes > 0 && lastSequence == sequence - 1) {
+      gapError = error;
+      state.groups.forEach((groupId, group) -> group.isEndKnown &= !summary.containsGroup(groupId));
+      // A lower sequence number would make the restart check distrust all groups.
+      lastSequence = sequence;
     } else {
       recordGap(error);
     }

@@ -9,6 +9,10 @@ final class LogState {
   final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
   final List<WitnessedPosition> witnessedPositions = new ArrayList<>();
   long incarnation;
+
+  /** During recovery: the last replayed summary, which describes the batch before its own. */
+  BatchSummary previousSummary = BatchSummary.UNKNOWN;
+
   byte[] checkState = new byte[0];
 
   WitnessedPosition getOrCreateWitnessedPosition(int peerId) {

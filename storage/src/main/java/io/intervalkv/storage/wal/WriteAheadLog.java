@@ -98,7 +98,8 @@ public final class WriteAheadLog implements AutoCloseable {
     this.files = files;
     this.backgroundExecutor = guard.guardExecutor(backgroundExecutor);
     this.endRecord = endRecord;
-    LogRecovery recovery = new LogRecovery(state, endRecord.readRecord());
+    EndRecordFile.EndRecord storedEnd = endRecord.readRecord();
+    LogRecovery recovery = new LogRecovery(state, storedEnd);
     recovery.replaySegments(files);
     List<Segment> usedSegments = recovery.getUsedSegments();
     Map<Integer, LogPosition> appliedPositions =
@@ -132,7 +133,7 @@ public final class WriteAheadLog implements AutoCloseable {
       remainingLoadedBytes -=
           recoverGroup(applied.getKey(), applied.getValue(), remainingLoadedBytes);
     }
-    endRecord.openFile(recovery.getLastSequence());
+    endRecord.openFile(recovery.getLastSequence(), storedEnd);
   }
 
   /** Returns the applied position of each group, and reports those whose entries are incomplete. */

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.AtomicFile;
 import io.intervalkv.storage.file.FileFormat;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages a log whose batches each hold the entries of several groups. */
 class LogDamageTest {
@@ -167,7 +168,7 @@ class LogDamageTest {
     overwriteRecord(skippedEntry, 0, unknownRecordType);
 
     reopenLog(directory, ENTRY_COUNT);
-    assertThat(lostGroupIds).containsExactly(1, 3);
+    assertThat(lostGroupIds).containsExactly(1);
     assertThat(log.takeRecoveredLog(2).hardState()).isEqualTo(hardState);
   }
 
@@ -187,7 +188,9 @@ class LogDamageTest {
 
     overwriteRecord(entry, -BatchFormat.HEADER_BYTES, new byte[2 * PAYLOAD_BYTES]);
     reopenLog(directory, 0);
-    assertThat(lostGroupIds).containsExactlyElementsOf(GROUP_IDS);
+    assertThat(lostGroupIds).containsExactly(2);
+    assertComplete(1);
+    assertComplete(3);
   }
 
   @Test
@@ -263,13 +266,91 @@ class LogDamageTest {
   }
 
   @Test
-  @ExpectedToFail("damage outside an entry may have hit a record of any group")
   void losesOnlyTheGroupsOfABatchWithADestroyedHeader() {
     LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
     appendBatch(2, entry);
     overwriteRecord(entry, -BatchFormat.HEADER_BYTES, new byte[BatchFormat.HEADER_BYTES]);
     reopenLog(directory, 0);
     assertThat(lostGroupIds).containsExactly(2);
+  }
+
+  /** Each step writes one batch, with a record of one kind. One or two batches are then erased. */
+  @ParameterizedTest
+  @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+  void losesExactlyTheGroupsThatErasedBatchesMayConcern(int erasedCount, boolean isLast) {
+    record Step(List<Integer> groupIds, Consumer<WriteAheadLog> action) {}
+    List<Step> steps =
+        List.of(
+            new Step(List.of(1), each -> each.getLogStore(1).saveHardState(new HardState(5, 3))),
+            new Step(List.of(2), each -> each.getLogStore(2).resetLog(LogPosition.START)),
+            new Step(
+                List.of(1, 3),
+                each ->
+                    List.of(1, 3)
+                        .forEach(id -> each.getLogStore(id).appendEntry(createEntry(1, 2, 8)))),
+            new Step(GROUP_IDS, each -> each.saveCheckState(new byte[1])),
+            new Step(GROUP_IDS, each -> each.setIncarnation(7)),
+            new Step(
+                GROUP_IDS,
+                each ->
+                    IntStream.rangeClosed(0, BatchSummary.MAX_GROUP_COUNT)
+                        .forEach(
+                            index -> each.getLogStore(100 + index).saveHardState(HARD_STATE))));
+    for (Step step : steps) {
+      InMemoryDirectory target = new InMemoryDirectory(1);
+      LogSettings settings = new LogSettings(1 << 20, 1 << 20);
+      log = scheduler.openLog(target, settings, Map.of());
+      GROUP_IDS.forEach(id -> log.getLogStore(id).appendEntry(createEntry(1, 1, 8)));
+      scheduler.runUntilIdle();
+      step.action.accept(log);
+      scheduler.runUntilIdle();
+      for (int count = 0; count < erasedCount - (isLast ? 1 : 0); count++) {
+        appendUnrelatedBatch();
+      }
+      long sequence = log.getDurablePosition().batchSequence();
+      byte[] zeros = new byte[erasedCount * settings.sectorBytes()];
+      try (StorageFile file = target.openFile(listSegmentNames().getFirst())) {
+        file.writeBytes(2L * settings.sectorBytes(), zeros, 0, zeros.length);
+      }
+
+      boolean isConfined = erasedCount == 1 && step.groupIds.size() < GROUP_IDS.size();
+      // The second start precedes any write.
+      for (int startCount = 0; startCount < (isConfined ? 2 : 1); startCount++) {
+        reopenLog(target, 0);
+        assertThat(lostGroupIds).containsExactlyElementsOf(isConfined ? step.groupIds : GROUP_IDS);
+        if (isConfined) {
+          assertThat(log.getDurablePosition().batchSequence()).isEqualTo(sequence);
+        }
+      }
+    }
+  }
+
+  @Test
+  void ignoresASummaryOfAnotherSegment() {
+    LogEntry entry = createEntry(ENTRY_COUNT + 1, 2, PAYLOAD_BYTES);
+    appendBatch(2, entry);
+    overwriteRecord(entry, -BatchFormat.HEADER_BYTES, new byte[BatchFormat.HEADER_BYTES]);
+    EndRecordFile endFile = new EndRecordFile(directory);
+    EndRecordFile.EndRecord end = endFile.readRecord();
+    endFile.openFile(end.syncedSequence(), end);
+    endFile.recordSync(end.syncedSequence(), end.salt() + 1, end.summary());
+
+    reopenLog(directory, 0);
+    assertThat(lostGroupIds).containsExactlyElementsOf(GROUP_IDS);
+  }
+
+  @Test
+  void readsEndRecordOfVersion1() {
+    new AtomicFile(directory, EndRecordFile.NAME, new FileFormat(0x494B5645, 1))
+        .writeContent(
+            writer -> {
+              writer.writeLong(log.getDurablePosition().batchSequence());
+              writer.writeBoolean(true);
+            });
+
+    reopenLog(directory, 0);
+    assertThat(log.hasUnverifiedTail()).isFalse();
+    GROUP_IDS.forEach(this::assertComplete);
   }
 
   /** Version 1 has no end record, and aligns batches to 8 bytes. */
