@@ -57,7 +57,7 @@ final class BatchWriter {
     throttle.waitForBatch(batch.rows().size(), writtenBytes);
     ReadMeter meter = new ReadMeter(batch);
     try {
-      commitBatch(batch, prefetchedKeys, rowWriter, meter.createOptions());
+      commitBatch(batch, prefetchedKeys, rowWriter, meter);
     } finally {
       // The next batch waits for the bytes by which the existing values were larger.
       throttle.reserveBatch(0, Math.max(0, meter.getByteCount() - writtenBytes), System.nanoTime());
@@ -68,13 +68,12 @@ final class BatchWriter {
       Batch batch,
       List<Key> prefetchedKeys,
       Consumer<Transaction> rowWriter,
-      TransactionOptions options)
+      ReadMeter meter)
       throws InterruptedException {
     Key positionKey = createPositionKey(batch.sequenceIndex());
-    Retries.runTransaction(
+    meter.runTransaction(
         database,
         settings,
-        options,
         transaction -> {
           var _ =
               transaction.getAllVersioned(
@@ -87,7 +86,6 @@ final class BatchWriter {
             // At end, an earlier attempt with an unknown outcome has committed.
             throw TransferException.createTakeover();
           }
-          return true;
         });
   }
 

@@ -116,14 +116,7 @@ public final class Import {
               batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
           ReadMeter meter = new ReadMeter(batch);
           try {
-            Retries.runTransaction(
-                database,
-                settings,
-                meter.createOptions(),
-                view -> {
-                  ImportWriter.checkBatch(view, batch);
-                  return true;
-                });
+            meter.runTransaction(database, settings, view -> ImportWriter.checkBatch(view, batch));
           } finally {
             throttle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
           }

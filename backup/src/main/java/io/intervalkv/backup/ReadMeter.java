@@ -1,5 +1,8 @@
 package io.intervalkv.backup;
 
+import java.util.function.Consumer;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.Database;
 import io.intervalkv.client.TransactionOptions;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,20 +21,33 @@ final class ReadMeter {
   }
 
   private final AtomicLong byteCount = new AtomicLong();
+  private final AtomicLong attemptByteCount = new AtomicLong();
   private final boolean isSplittable;
 
   ReadMeter(Batch batch) {
     this.isSplittable = batch.rows().size() > 1;
   }
 
-  /** Returns options whose reads are counted, and can throw {@link ReadLimitException}. */
-  TransactionOptions createOptions() {
-    return TransactionOptions.DEFAULT.withReadSizeListener(
-        replyBytes -> {
-          if (byteCount.addAndGet(replyBytes) > MAX_READ_BYTES && isSplittable) {
-            throw new ReadLimitException();
-          }
+  /** Like {@link Retries#runTransaction}, but a read can throw {@link ReadLimitException}. */
+  void runTransaction(Database database, TransferSettings settings, Consumer<Transaction> body)
+      throws InterruptedException {
+    Retries.runTransaction(
+        database,
+        settings,
+        TransactionOptions.DEFAULT.withReadSizeListener(this::countReply),
+        transaction -> {
+          // A retry must not split a batch that an attempt with an unknown outcome has committed.
+          attemptByteCount.set(0);
+          body.accept(transaction);
+          return true;
         });
+  }
+
+  private void countReply(long replyBytes) {
+    byteCount.addAndGet(replyBytes);
+    if (attemptByteCount.addAndGet(replyBytes) > MAX_READ_BYTES && isSplittable) {
+      throw new ReadLimitException();
+    }
   }
 
   long getByteCount() {
