@@ -5,7 +5,6 @@ import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
-import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import java.util.List;
@@ -65,10 +64,7 @@ final class BatchWriter {
   }
 
   private void commitBatch(
-      Batch batch,
-      List<Key> prefetchedKeys,
-      Consumer<Transaction> rowWriter,
-      ReadMeter meter)
+      Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter, ReadMeter meter)
       throws InterruptedException {
     Key positionKey = createPositionKey(batch.sequenceIndex());
     meter.runTransaction(

@@ -1,10 +1,10 @@
 package io.intervalkv.backup;
 
-import java.util.function.Consumer;
-import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Counts and limits the bytes that the transactions of one batch of an import read. The file does

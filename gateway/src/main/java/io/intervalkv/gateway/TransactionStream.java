@@ -259,8 +259,9 @@ final class TransactionStream implements GatewayCall {
         .thenApply(
             rows -> {
               if (rows.getFirst().typedValue() != null) {
-                fenceReceipt = FenceReceipts.createReceipt(rows.getFirst());
-                mayPrecedeFence = !tokenText.endsWith(fenceReceipt);
+                String receipt = FenceReceipts.createReceipt(rows.getFirst());
+                mayPrecedeFence = !tokenText.endsWith(receipt);
+                fenceReceipt = mayPrecedeFence ? receipt : "";
               }
               return transaction;
             });
@@ -304,12 +305,19 @@ final class TransactionStream implements GatewayCall {
       throw new IllegalArgumentException("only the first request may have options");
     }
     hasExecutedRequest = true;
-    isRetryUnanswered = false;
     if (request.getRetryCount() != retryCount) {
-      throw new IllegalArgumentException(
-          "retry_count is %s, but the stream has had %d retry responses"
-              .formatted(Integer.toUnsignedString(request.getRetryCount()), retryCount));
+      RuntimeException failure =
+          new IllegalArgumentException(
+              "retry_count is %s, but the stream has had %d retry responses"
+                  .formatted(Integer.toUnsignedString(request.getRetryCount()), retryCount));
+      if (!isRetryUnanswered) {
+        throw failure;
+      }
+      // The caller may have sent it before the retry. A fence would stop its repetition again.
+      sendError(failure);
+      return;
     }
+    isRetryUnanswered = false;
     if (!(view instanceof Transaction)) {
       memory.releaseBytes();
     }
@@ -452,7 +460,7 @@ final class TransactionStream implements GatewayCall {
     observer.onNext(
         response
             .setTransactionId(transactionId)
-            .setSessionToken(selectSessionToken() + (response.hasRetry() ? fenceReceipt : ""))
+            .setSessionToken(selectSessionToken() + fenceReceipt)
             .build());
   }
 

@@ -111,6 +111,29 @@ class GatewayRepetitionTest {
         .isTrue();
   }
 
+  @Test
+  void commitsAPipelinedRepetitionWithTheTokenOfItsLastResponse() throws Exception {
+    failRequest("pipelined");
+    TestGateway.Stream refused = sendReadAndCommit(createOptions("pipelined"));
+    assertThat(refused.readResponse().hasRetry()).isTrue();
+    String token = refused.readResponse().getSessionToken();
+
+    TestGateway.Stream stream =
+        sendReadAndCommit(createOptions("pipelined").setSessionToken(token));
+
+    assertThat(stream.readResponse().hasRows()).isTrue();
+    assertThat(stream.readResponse().hasCommitted()).isTrue();
+  }
+
+  private TestGateway.Stream sendReadAndCommit(TransactionOptions.Builder options)
+      throws Exception {
+    gateway.waitUntilIdle();
+    TestGateway.Stream stream = gateway.openStream();
+    stream.call().write(createRead("key").setOptions(options).build());
+    stream.call().write(createCommit(createPut("key", "booked")).build());
+    return stream;
+  }
+
   private TransactResponse sendAndHalfClose(TransactionOptions.Builder options) throws Exception {
     gateway.waitUntilIdle();
     TestGateway.Stream stream = gateway.openStream();
