@@ -4,23 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
@@ -180,7 +184,6 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail("snapshot reads bypass the session's admission")
   void sendsNoSnapshotReadToOverloadedLeader() {
     CompletableFuture<?> read =
         database
@@ -190,6 +193,133 @@ class AdmissionTest extends ScriptedSessionFixture {
 
     assertThat(read).isNotDone();
     assertThat(cluster.getCalls(Request.Read.class)).isEmpty();
+  }
+
+  @Test
+  void refusesSnapshotScanWithoutSendingIt() {
+    CompletableFuture<?> scan =
+        database
+            .beginSnapshotTransaction(SHORT_TIMEOUT, SnapshotFreshness.FIRST_READ)
+            .scanAsync(ScanQuery.of(KEY_1));
+    loop.advanceMillis(30);
+
+    assertThatThrownBy(() -> getResult(scan)).hasCauseInstanceOf(DatabaseOverloadedException.class);
+    assertThat(cluster.getCalls(Request.Scan.class)).isEmpty();
+  }
+
+  @Test
+  void repeatsSnapshotReadAfterRefusalByNode() {
+    CompletableFuture<?> read =
+        database
+            .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
+            .getAsync(KEY_2);
+    ScriptedCluster.Call call = takeCall(Request.Read.class, 2);
+    assertThat(call.frame().priority()).isNotEqualTo(RequestFrame.ADMITTED);
+    call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    loop.advanceMillis(17);
+
+    answerRead(2, createRead(1, 1));
+    loop.advanceMillis(2);
+    assertThat(read).isCompleted();
+  }
+
+  @Test
+  void delaysEnumerationPageUntilTheThresholdHasDecayed() {
+    PinnedSnapshot snapshot =
+        database.openSnapshot(new SnapshotToken(cluster.map.getClusterId(), 1, 1));
+    CompletableFuture<?> page =
+        snapshot.readPageAsync(snapshot.createCursors(Key.DEFAULT_NAMESPACE).get(0), 1);
+    loop.advanceMillis(1000);
+    assertThat(cluster.getCalls(Request.Enumerate.class)).isEmpty();
+
+    loop.advanceMillis(6000);
+    assertThat(cluster.getCalls(Request.Enumerate.class)).isNotEmpty();
+    assertThat(page).isNotDone();
+  }
+
+  @Test
+  void doublesBurstOfBlindWritesWithEachRoundOfResults() {
+    createKeysOfShard2(200).forEach(key -> startWrite(List.of(key)));
+    loop.advanceMillis(2);
+
+    for (int expectedCount : new int[] {16, 32, 64}) {
+      List<ScriptedCluster.Call> prepares = List.copyOf(cluster.getCalls(Request.Prepare.class));
+      assertThat(prepares).hasSizeBetween(expectedCount - 2, expectedCount + 2);
+      cluster.calls.clear();
+      prepares.forEach(call -> call.sendReply(new Reply.StateReply(createVote(2))));
+      loop.advanceMillis(2);
+    }
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void reservesCommitOfManySmallKeys() {
+    startWrite(createKeysOfShard2(1000));
+
+    Request.Reserve reserve = (Request.Reserve) takeCall(Request.Reserve.class, 2).getRequest();
+    assertThat(reserve.sizeBytes()).isGreaterThan(256 << 10);
+    assertThat(cluster.getCalls(Request.Prepare.class)).isEmpty();
+  }
+
+  @Test
+  void refusesNothingWhileTheWritersOfABulkLoadStartGradually() {
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    for (int index = 0; index < 30; index++) {
+      startLargeWrite();
+      loop.advanceMillis(100);
+    }
+
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void refusesRetryOfLargeCommitThatWaitedForMostOfItsTimeout() {
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    startLargeWrite();
+    loop.advanceMillis(7000);
+    cluster.script =
+        call -> {
+          if (call.getRequest() instanceof Request.Reserve) {
+            call.sendReply(new Reply.ReadReply(List.of()));
+          }
+        };
+    loop.advanceMillis(1000);
+
+    answerState(
+        Request.Prepare.class, 2, new ParticipantState.Aborted(AbortReason.UNSPECIFIED, null));
+    loop.advanceMillis(2100);
+
+    assertThat(errors).singleElement().isInstanceOf(DatabaseOverloadedException.class);
+  }
+
+  private List<Key> createKeysOfShard2(int keyCount) {
+    return IntStream.range(0, keyCount)
+        .mapToObj(index -> KEY_2.withSort(new byte[] {(byte) (index >> 8), (byte) index}))
+        .toList();
+  }
+
+  private void startLargeWrite() {
+    startWrite(List.of(KEY_2), new byte[300 << 10]);
+  }
+
+  private void startWrite(List<Key> keys) {
+    startWrite(keys, VALUE);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback records each error.
+  private void startWrite(List<Key> keys, byte[] value) {
+    database
+        .runTransactionAsync(
+            transaction -> {
+              keys.forEach(key -> transaction.put(key, value));
+              return CompletableFuture.completedFuture(true);
+            })
+        .whenComplete(
+            (result, error) -> {
+              if (error != null) {
+                errors.add(error instanceof CompletionException ? error.getCause() : error);
+              }
+            });
   }
 
   /** A starved transaction would be refused before its timeout of 10 s. */

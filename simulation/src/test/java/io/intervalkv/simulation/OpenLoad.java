@@ -3,6 +3,7 @@ package io.intervalkv.simulation;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -25,6 +26,8 @@ final class OpenLoad {
     int startedCount;
     int committedCount;
     int refusedCount;
+
+    int unknownCount;
     long maxLatencyMillis;
 
     /** The commits during the phase, whenever their transactions started. */
@@ -168,6 +171,9 @@ final class OpenLoad {
                     Math.max(phase.maxLatencyMillis, TimeUnit.NANOSECONDS.toMillis(latencyNanos));
               } else if (isRefusal(error)) {
                 phase.refusedCount++;
+              } else if (error instanceof OutcomeUnknownException
+                  || error.getCause() instanceof OutcomeUnknownException) {
+                phase.unknownCount++;
               }
             });
   }

@@ -13,9 +13,15 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Admission control on nodes of limited capacity. All times are simulated. */
+/**
+ * Admission control on nodes of limited capacity. All times are simulated. With an odd seed the
+ * load starts with the cluster, and with an even one after its election timeouts have settled.
+ */
+@ParameterizedClass
+@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
 class OverloadTest {
   /** With this cost, the cluster commits about {@link #PEAK_RATE} transactions per second. */
   private static final Duration FRAME_COST = Duration.ofNanos(200_000);
@@ -24,7 +30,13 @@ class OverloadTest {
   private static final int BASE_RATE = PEAK_RATE / 2;
   private static final Duration DEFAULT_TIMEOUT = DatabaseOptions.DEFAULT.timeout();
 
-  private SimulatedCluster cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT);
+  private final int seed;
+  private SimulatedCluster cluster;
+
+  OverloadTest(int seed) {
+    this.seed = seed;
+    cluster = startCluster(seed, ClusterConfiguration.DEFAULT);
+  }
 
   @Test
   void keepsGoodputDuringBurstAndRecoversWithinOneSecond() {
@@ -43,27 +55,20 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("admission ignores deadlines, so short timeouts expire in the queues")
   void keepsGoodputWhileClientsWithShortTimeoutsOverloadIt() {
-    Seeds.checkEverySeed(this::checkShortTimeouts);
-  }
-
-  private void checkShortTimeouts(int seed) {
-    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     OpenLoad load = startLimitedCluster(Duration.ofMillis(150));
 
-    load.runPhase(3 * PEAK_RATE, 1);
+    Phase onset = load.runPhase(3 * PEAK_RATE, 1);
+    Phase burst = load.runPhase(3 * PEAK_RATE, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
 
-    assertThat(load.runPhase(3 * PEAK_RATE, 1).goodputCount).isGreaterThan(PEAK_RATE * 8 / 10);
+    assertThat(burst.goodputCount).isGreaterThan(PEAK_RATE * 8 / 10);
+    // A commit that waits for a key can still outlast such a timeout.
+    assertThat(onset.unknownCount + burst.unknownCount).isLessThan(2 * PEAK_RATE / 200);
   }
 
   @Test
   void keepsGoodputDuringBurstFromManySessions() {
-    Seeds.checkMostSeeds(this::checkBurstFromManySessions);
-  }
-
-  private void checkBurstFromManySessions(int seed) {
-    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
     OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT, 100);
     long electionCount = cluster.getServerEventCount("elections_won");
 
@@ -81,18 +86,7 @@ class OverloadTest {
 
   @Test
   void slowsClosedLoopsEquallyWithoutRefusal() {
-    Seeds.checkMostSeeds(this::checkClosedLoops);
-  }
-
-  @Test
-  @ExpectedToFail(
-      "a burst that precedes the first threshold causes elections, which lower the goodput")
-  void slowsClosedLoopsOnEverySeed() {
-    Seeds.checkEverySeed(this::checkClosedLoops);
-  }
-
-  private void checkClosedLoops(int seed) {
-    cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
+    long electionCount = cluster.getServerEventCount("elections_won");
     List<Throwable> errors = new ArrayList<>();
     int[] commitCounts =
         startLimitedCluster(DEFAULT_TIMEOUT, 20).startClosedLoop(1000, 3, 1, errors);
@@ -102,6 +96,7 @@ class OverloadTest {
     assertThat(errors).isEmpty();
     assertThat(statistics.getSum()).isGreaterThan(5 * PEAK_RATE);
     assertThat(statistics.getMin()).isGreaterThan(statistics.getMax() / 2);
+    assertThat(cluster.getServerEventCount("elections_won")).isEqualTo(electionCount);
   }
 
   @Test
@@ -144,13 +139,11 @@ class OverloadTest {
 
   @Test
   void servesOtherShardsWhileOneShardIsFlooded() {
-    Seeds.checkMostSeeds(this::checkFloodedShard);
-  }
-
-  private void checkFloodedShard(int seed) {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
-    cluster = startSettledCluster(seed, defaults.withSize(9, defaults.shardCount()));
+    cluster = startCluster(seed, defaults.withSize(9, defaults.shardCount()));
     OpenLoad load = startLimitedCluster(DEFAULT_TIMEOUT);
+    // An unfinished transaction with shard 1 would hold its keys on the other shards.
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
 
     Phase flooded = load.startPhase(5 * PEAK_RATE, 3, shardId -> shardId == 1);
     Phase others = load.startPhase(300, 3, shardId -> shardId != 1);
@@ -163,7 +156,7 @@ class OverloadTest {
 
   @Test
   void doesNotThrottleForDelayThatLoadDoesNotCause() {
-    cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    cluster = startCluster(seed, ClusterConfiguration.DEFAULT.withSize(12, 12));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(BASE_RATE, 1);
 
@@ -178,7 +171,7 @@ class OverloadTest {
 
   @Test
   void refusesOnlyExcessOfOneSaturatedEndpoint() {
-    cluster = startSettledCluster(1, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    cluster = SimulatedCluster.startCluster(seed, ClusterConfiguration.DEFAULT.withSize(12, 12));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(PEAK_RATE, 1);
 
@@ -200,10 +193,7 @@ class OverloadTest {
   /** No loop is saturated, so only the length of the delay shows this overload. */
   @Test
   void shedsAndRecoversIfReplicationLinksAreTheBottleneck() {
-    checkBurstOverSlowLinks();
-  }
-
-  private void checkBurstOverSlowLinks() {
+    long electionCount = cluster.getServerEventCount("elections_won");
     cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(12_000));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(300, 1);
@@ -217,6 +207,13 @@ class OverloadTest {
     assertThat(burst.goodputCount).isGreaterThan(5 * 900 / 2);
     assertThat(recovered.committedCount).isEqualTo(recovered.startedCount);
     assertThat(recovered.maxLatencyMillis).isLessThan(100);
+    assertThat(cluster.getServerEventCount("elections_won")).isEqualTo(electionCount);
+  }
+
+  private static SimulatedCluster startCluster(int seed, ClusterConfiguration configuration) {
+    return seed % 2 == 0
+        ? startSettledCluster(seed, configuration)
+        : SimulatedCluster.startCluster(seed, configuration);
   }
 
   /** The idle time lets the leaderships and the election timeouts reach their steady state. */
@@ -224,17 +221,6 @@ class OverloadTest {
     SimulatedCluster cluster = SimulatedCluster.startCluster(seed, configuration);
     cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
     return cluster;
-  }
-
-  @Test
-  void keepsLeadersIfAllReplicationLinksAreSaturated() {
-    Seeds.checkMostSeeds(
-        seed -> {
-          cluster = startSettledCluster(seed, ClusterConfiguration.DEFAULT);
-          long electionCount = cluster.getServerEventCount("elections_won");
-          checkBurstOverSlowLinks();
-          assertThat(cluster.getServerEventCount("elections_won")).isEqualTo(electionCount);
-        });
   }
 
   /** Every 200 ms, adds up to 12 ms each way to the links of each node. */

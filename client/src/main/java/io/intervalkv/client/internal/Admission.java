@@ -10,15 +10,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits one attempt as a whole, at its first read or else at its commit. It draws a priority, and
- * repeats that with backoff until one reaches the thresholds of all its endpoints. Confined to the
- * session's loop. See docs/flow-control.md.
+ * Admits one attempt as a whole, at its first read or else at its commit, or one read outside an
+ * attempt. It draws a priority, and repeats that with backoff until one reaches the thresholds of
+ * all its endpoints. Confined to the session's loop. See docs/flow-control.md.
  */
 final class Admission extends SessionLoad.BacklogEntry {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
+
+  /** The part of a short timeout that is left for the transaction itself. */
+  private static final long MIN_RUN_NANOS = SETTINGS.maxBackoffNanos() / 2;
+
+  /** The slowest prepare of a commit takes up to about this many times the mean of all requests. */
+  private static final int COMMIT_LATENCY_FACTOR = 3;
 
   private final Session session;
   private final BooleanSupplier idleCheck;
@@ -27,6 +34,13 @@ final class Admission extends SessionLoad.BacklogEntry {
 
   /** The time of the first deferral, or 0. */
   private long waitStartNanos;
+
+  /** What the attempt has taken from the {@link BurstBudget}. */
+  private int tokenCount;
+
+  private boolean isTokenMissing;
+  private boolean isBulk;
+  private int bulkBytes;
 
   private EventLoop.@Nullable Timer timer;
   private Runnable backoffEndTask = () -> {};
@@ -39,6 +53,13 @@ final class Admission extends SessionLoad.BacklogEntry {
     this.idleCheck = idleCheck;
     this.session = session;
     this.isAdmitted = isRetry;
+  }
+
+  /** Returns the admission of a read outside a read-write transaction. */
+  static Admission createForRead(Session session, boolean isBulk) {
+    Admission admission = new Admission(session, /* isRetry= */ false, () -> false);
+    admission.isBulk = isBulk;
+    return admission;
   }
 
   @Override
@@ -60,22 +81,76 @@ final class Admission extends SessionLoad.BacklogEntry {
     priority = RequestFrame.ADMITTED;
   }
 
+  /** Returns whether overloaded leaders would probably vote after {@code deadlineNanos}. */
+  boolean isCommitTooLate(AccessSet accesses, long deadlineNanos) {
+    long nowNanos = session.getLoop().getMonotonicNanos();
+    long commitNanos = COMMIT_LATENCY_FACTOR * session.getRouter().getMeanLatencyNanos();
+    return deadlineNanos - nowNanos < Math.min(commitNanos, MIN_RUN_NANOS)
+        && findThreshold(accesses.getEntries(), entry -> findShardId(entry.key), nowNanos) > 0;
+  }
+
+  /** Like {@link #tryAdmit}. If no read was admitted, the commit also needs a token. */
+  boolean tryAdmitCommit(AccessSet accesses) {
+    Collection<KeyEntry> entries = accesses.getEntries();
+    if (bulkBytes == 0
+        && CommitReservation.computeWeightedBytes(accesses) >= SETTINGS.minReservedBytes()) {
+      bulkBytes = accesses.getSizeBytes();
+      isBulk = true;
+      session.getLoad().addBulkBytes(bulkBytes);
+    }
+    BurstBudget budget = session.getLoad().burstBudget;
+    boolean isFirstAccess = !isAdmitted && !session.isClosed();
+    isTokenMissing = isFirstAccess && !budget.hasToken(session.getLoop().getMonotonicNanos());
+    if (isTokenMissing || !tryAdmit(entries, entry -> entry.key)) {
+      return false;
+    }
+    if (isFirstAccess) {
+      tokenCount = BurstBudget.computeTokenCount(entries.size());
+      budget.takeTokens(tokenCount);
+    }
+    return true;
+  }
+
+  /** Reports the result of the commit. */
+  void finishCommit() {
+    leaveBacklog();
+    session.getLoad().addBulkBytes(-bulkBytes);
+    if (tokenCount > 0) {
+      session.getLoad().returnTokens(tokenCount, session.getLoop().getMonotonicNanos());
+    }
+  }
+
   /** Returns false if the caller must call {@link #deferAttempt} instead of accessing the keys. */
   <T> boolean tryAdmit(Collection<T> accesses, Function<T, Key> keyGetter) {
+    return tryAdmitShards(accesses, access -> findShardId(keyGetter.apply(access)));
+  }
+
+  private int findShardId(Key key) {
+    return session.findShardId(key.getHashPosition());
+  }
+
+  private <T> int findThreshold(
+      Collection<T> accesses, ToIntFunction<T> shardIdGetter, long nowNanos) {
+    int threshold = session.getLoad().getAdmissionThreshold();
+    for (T access : accesses) {
+      int shardId = shardIdGetter.applyAsInt(access);
+      threshold =
+          Math.max(
+              threshold,
+              session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos));
+    }
+    return threshold;
+  }
+
+  /** Like {@link #tryAdmit}. */
+  <T> boolean tryAdmitShards(Collection<T> accesses, ToIntFunction<T> shardIdGetter) {
     SessionLoad load = session.getLoad();
     long nowNanos = session.getLoop().getMonotonicNanos();
     load.markRunning(this, nowNanos);
     if (isAdmitted || session.isClosed()) {
       return true;
     }
-    int threshold = load.getAdmissionThreshold();
-    for (T access : accesses) {
-      int shardId = session.findShardId(keyGetter.apply(access).getHashPosition());
-      threshold =
-          Math.max(
-              threshold,
-              session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos));
-    }
+    int threshold = findThreshold(accesses, shardIdGetter, nowNanos);
     // The odds grow faster than the backoff, so that no attempt starves.
     double age = 1 + (double) getWaitNanos(nowNanos) / SETTINGS.maxBackoffNanos();
     priority =
@@ -95,18 +170,22 @@ final class Admission extends SessionLoad.BacklogEntry {
     long nowNanos = session.getLoop().getMonotonicNanos();
     isAdmitted = false;
     long refusalNanos = startWait(deadlineNanos);
-    session.getLoad().recordDeferral(nowNanos);
+    if (isTokenMissing) {
+      session.getLoad().markWaitingForToken(this); // Shows no overload.
+    } else {
+      session.getLoad().recordDeferral(nowNanos);
+    }
     long backoffNanos =
         Math.min(
             Math.max(getWaitNanos(nowNanos), SETTINGS.minBackoffNanos()),
             SETTINGS.maxBackoffNanos());
     long delayNanos = backoffNanos / 2 + session.getLoop().getRandom().nextLong(backoffNanos);
-    boolean isLast = nowNanos + delayNanos >= refusalNanos;
     backoffEndTask =
         () -> {
           timer = null;
           leaveBacklog();
-          if ((isLast || session.getLoad().isShedding()) && !session.isClosed()) {
+          boolean isExpired = session.getLoop().getMonotonicNanos() >= refusalNanos;
+          if ((isExpired || shouldShed()) && !session.isClosed()) {
             refusalHandler.accept(createRefusal());
           } else {
             retry.run();
@@ -114,7 +193,12 @@ final class Admission extends SessionLoad.BacklogEntry {
         };
     timer =
         session.schedule(
-            isLast ? Math.max(0, refusalNanos - nowNanos) : delayNanos, backoffEndTask);
+            Math.max(0, Math.min(refusalNanos - nowNanos, delayNanos)), backoffEndTask);
+  }
+
+  /** Returns whether the attempt is refused before the time from {@link #startWait}. */
+  boolean shouldShed() {
+    return isBulk ? session.getLoad().isSheddingBulk() : session.getLoad().isShedding();
   }
 
   @Override
@@ -136,8 +220,7 @@ final class Admission extends SessionLoad.BacklogEntry {
       waitStartNanos = session.getLoop().getMonotonicNanos();
     }
     long remainingNanos = deadlineNanos - waitStartNanos;
-    long minRunNanos =
-        Math.min(SETTINGS.maxBackoffNanos() / 2, remainingNanos - remainingNanos / 4);
+    long minRunNanos = Math.min(MIN_RUN_NANOS, remainingNanos - remainingNanos / 4);
     return deadlineNanos - Math.max(remainingNanos / 4, minRunNanos);
   }
 
@@ -147,6 +230,11 @@ final class Admission extends SessionLoad.BacklogEntry {
         "the cluster is overloaded; the transaction was not admitted within "
             + TimeUnit.NANOSECONDS.toMillis(waitNanos)
             + " ms");
+  }
+
+  static DatabaseOverloadedException createLateRefusal() {
+    return new DatabaseOverloadedException(
+        "the cluster is overloaded; the rest of the timeout is too short for the commit");
   }
 
   /** Ends the backoff without a call of either handler. */

@@ -374,12 +374,15 @@ final class Attempt implements Transaction {
             this,
             deadlineNanos,
             result -> {
-              admission.leaveBacklog();
+              admission.finishCommit();
               resultHandler.accept(result);
             });
     if (!accesses.hasWrites() || reader.getFailure() != null) {
       commit.commitAccesses();
-    } else if (admission.tryAdmit(accesses.getEntries(), entry -> entry.key)) {
+    } else if (admission.isCommitTooLate(accesses, deadlineNanos)) {
+      reader.failReader(Admission.createLateRefusal());
+      commit.commitAccesses();
+    } else if (admission.tryAdmitCommit(accesses)) {
       CommitReservation.runAfterReservation(this, admission, deadlineNanos, commit::commitAccesses);
     } else {
       admission.deferAttempt(

@@ -25,6 +25,7 @@ final class AttemptContext {
 
   private long startMicros;
   private int conflictCount;
+  private long refusalNanos = Long.MAX_VALUE;
   private Set<Key> writtenKeys = Set.of();
   private @Nullable Key rejectedCounterKey;
 
@@ -72,6 +73,16 @@ final class AttemptContext {
     if (aborted.reason() == AbortReason.COUNTER_CHECK_FAILED) {
       rejectedCounterKey = aborted.key();
     }
+  }
+
+  /** Returns the time after which a retry gets no reservation, or {@link Long#MAX_VALUE}. */
+  long getRefusalNanos() {
+    return refusalNanos;
+  }
+
+  /** Records an overload, in which a later commit would probably end with an unknown outcome. */
+  void setRefusalNanos(long newRefusalNanos) {
+    refusalNanos = newRefusalNanos;
   }
 
   long getStartNanos() {

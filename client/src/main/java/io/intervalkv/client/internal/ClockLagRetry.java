@@ -48,6 +48,18 @@ final class ClockLagRetry implements ShardRequester.ReplyHandler {
     new ClockLagRetry(session, shardId, request, deadlineNanos, handler).sendCopy();
   }
 
+  /** Like {@link #sendRequest}, for a read whose first copy has {@code priority}. */
+  static void sendRead(
+      Session session,
+      int shardId,
+      Request read,
+      int priority,
+      long deadlineNanos,
+      ShardRequester.ReplyHandler handler) {
+    var retry = new ClockLagRetry(session, shardId, read, deadlineNanos, handler);
+    session.getRouter().sendRequest(shardId, read, priority, deadlineNanos, retry);
+  }
+
   @Override
   public void handleReply(Reply reply) {
     if (!Replies.hasErrorCode(reply, ErrorCode.FUTURE_VERSION)) {

@@ -40,7 +40,8 @@ final class CommitReservation {
     this.session = attempt.session;
     this.admission = admission;
     this.bytesByShardId = bytesByShardId;
-    this.refusalNanos = admission.startWait(deadlineNanos);
+    this.refusalNanos =
+        Math.min(admission.startWait(deadlineNanos), attempt.context.getRefusalNanos());
     this.commit = commit;
     this.missingCount = bytesByShardId.size();
   }
@@ -51,6 +52,9 @@ final class CommitReservation {
     Map<Integer, Integer> bytesByShardId = findReservedBytes(attempt.session, attempt.accesses);
     if (bytesByShardId.isEmpty()) {
       commit.run();
+    } else if (attempt.session.getLoop().getMonotonicNanos() >= attempt.context.getRefusalNanos()) {
+      attempt.reader.failReader(Admission.createLateRefusal());
+      commit.run();
     } else {
       var reservation =
           new CommitReservation(attempt, admission, bytesByShardId, deadlineNanos, commit);
@@ -60,8 +64,13 @@ final class CommitReservation {
     }
   }
 
+  static int computeWeightedBytes(AccessSet accesses) {
+    return FlowControlSettings.computeWeightedBytes(
+        accesses.getSizeBytes(), accesses.getEntries().size());
+  }
+
   private static Map<Integer, Integer> findReservedBytes(Session session, AccessSet accesses) {
-    int attemptBytes = accesses.getSizeBytes();
+    int attemptBytes = computeWeightedBytes(accesses);
     // After a violation, the commit aborts without a request, and an add has no value.
     if (attemptBytes < MIN_PREPARE_BYTES
         || session.isClosed()
@@ -73,7 +82,9 @@ final class CommitReservation {
       KeyAccess access = entry.createAccess();
       if (access != null) {
         bytesByShardId.merge(
-            session.findShardId(entry.key.getHashPosition()), access.getSizeBytes(), Integer::sum);
+            session.findShardId(entry.key.getHashPosition()),
+            FlowControlSettings.computeWeightedBytes(access.getSizeBytes(), 1),
+            Integer::sum);
       }
     }
     ShardRouter router = session.getRouter();
@@ -122,8 +133,9 @@ final class CommitReservation {
   }
 
   private void repeatRequest(int shardId, int sizeBytes, long sendNanos, long backoffNanos) {
+    attempt.context.setRefusalNanos(refusalNanos);
     session.getLoad().recordDeferral(session.getLoop().getMonotonicNanos());
-    if (session.getLoad().isShedding()) {
+    if (admission.shouldShed()) {
       failAttempt(admission.createRefusal());
       return;
     }

@@ -20,6 +20,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
   private final Session session;
   private final EnumerationCursor cursor;
   private final ShardInfo shard;
+  private final Admission admission;
   private final CompletableFuture<EnumerationPage> result;
 
   private EnumerationCall(
@@ -27,6 +28,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
     Key lastKey = cursor.lastKey();
     this.session = session;
     this.cursor = cursor;
+    this.admission = Admission.createForRead(session, /* isBulk= */ true);
     this.shard =
         session
             .getRouter()
@@ -72,20 +74,24 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 .verifyVersion(
                     cursor.snapshotToken().version(),
                     deadlineNanos,
-                    version ->
-                        ClockLagRetry.sendRequest(
-                            session,
-                            call.shard.shardId(),
-                            requestFactory.apply(version),
-                            deadlineNanos,
-                            call));
+                    version -> call.sendRequest(requestFactory.apply(version), deadlineNanos));
           }
         });
     return result;
   }
 
+  private void sendRequest(Request request, long deadlineNanos) {
+    if (admission.tryAdmitShards(List.of(shard), ShardInfo::shardId)) {
+      ClockLagRetry.sendRequest(session, shard.shardId(), request, deadlineNanos, this);
+    } else {
+      admission.deferAttempt(
+          deadlineNanos, () -> sendRequest(request, deadlineNanos), result::completeExceptionally);
+    }
+  }
+
   @Override
   public void handleReply(Reply reply) {
+    admission.leaveBacklog();
     if (reply instanceof Reply.ScanReply page) {
       session.raiseVersion(cursor.snapshotToken().version());
       List<VersionedValue> rows =
@@ -99,6 +105,7 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
 
   @Override
   public void handleTimeout(String lastError) {
+    admission.leaveBacklog();
     result.completeExceptionally(
         session.createTimeoutException("the enumeration", shard.shardId(), lastError));
   }

@@ -24,6 +24,12 @@ final class SessionLoad {
   /** A step in the concurrency can span two periods. */
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
+  /**
+   * The threads of a bulk load take seconds to build their first large transactions, which looks
+   * like a growing backlog. So these are shed only to bound their memory.
+   */
+  private static final long MAX_BULK_BYTES = 256L << 20;
+
   /** An idle attempt counts only this long, because the application need not end it. */
   private static final long MAX_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -47,13 +53,19 @@ final class SessionLoad {
   private final IntrusiveList<BacklogEntry> waitingAttempts = new IntrusiveList<>();
   private final IntrusiveList<BacklogEntry> runningAttempts = new IntrusiveList<>();
 
+  private final IntrusiveList<BacklogEntry> tokenWaiters = new IntrusiveList<>();
+
+  final BurstBudget burstBudget;
+
   private int maxBacklogCount;
   private int previousMaxBacklogCount;
   private long periodEndNanos;
   private int growthPeriodCount;
   private boolean isShedding;
+  private long bulkBytes;
 
   SessionLoad(EventLoop loop) {
+    burstBudget = new BurstBudget(loop.getMonotonicNanos());
     sampler =
         new IterationSampler(
             loop,
@@ -69,6 +81,21 @@ final class SessionLoad {
 
   void markWaiting(BacklogEntry entry) {
     moveEntry(entry, waitingAttempts);
+  }
+
+  /** Lets {@link #returnTokens} end the backoff of {@code entry}. */
+  void markWaitingForToken(BacklogEntry entry) {
+    moveEntry(entry, tokenWaiters);
+  }
+
+  /** Reports the end of a commit that took {@code count} tokens of the {@link #burstBudget}. */
+  void returnTokens(int count, long nowNanos) {
+    burstBudget.returnTokens(count, nowNanos);
+    for (int index = 0; index < 2 && !tokenWaiters.isEmpty(); index++) {
+      BacklogEntry entry = tokenWaiters.iterator().next();
+      markWaiting(entry);
+      entry.skipBackoff();
+    }
   }
 
   void markRunning(BacklogEntry entry, long nowNanos) {
@@ -93,7 +120,7 @@ final class SessionLoad {
   }
 
   private int getBacklogCount() {
-    return waitingAttempts.getSize() + runningAttempts.getSize();
+    return waitingAttempts.getSize() + tokenWaiters.getSize() + runningAttempts.getSize();
   }
 
   void recordAdmission(int priority) {
@@ -139,5 +166,15 @@ final class SessionLoad {
   /** Returns whether delays have not slowed the arrivals, so that the excess must be refused. */
   boolean isShedding() {
     return isShedding;
+  }
+
+  /** Like {@link #isShedding}, for large commits and for the pages of enumerations. */
+  boolean isSheddingBulk() {
+    return isShedding && bulkBytes > MAX_BULK_BYTES;
+  }
+
+  /** {@code sizeBytes} is negative at the end of a large commit. */
+  void addBulkBytes(int sizeBytes) {
+    bulkBytes += sizeBytes;
   }
 }

@@ -4,6 +4,7 @@ import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -18,17 +19,45 @@ import java.util.function.Consumer;
 /** One read or scan outside a read-write transaction. Confined to the event loop. */
 final class SnapshotCall extends ReadScope {
   private final long sessionVersion;
+  private final Admission admission;
+  private final Consumer<SnapshotCall> operation;
   private final Consumer<Throwable> errorHandler;
+  private List<Key> firstKeys = List.of();
 
+  /**
+   * @param operation runs again, with another instance, if its first reads are not admitted
+   */
   SnapshotCall(
       Session session,
       long sessionVersion,
       long deadlineNanos,
       TransactionOptions options,
+      Admission admission,
+      Consumer<SnapshotCall> operation,
       Consumer<Throwable> errorHandler) {
     super(session, deadlineNanos, options);
     this.sessionVersion = sessionVersion;
+    this.admission = admission;
+    this.operation = operation;
     this.errorHandler = errorHandler;
+  }
+
+  /** Runs the operation once it is admitted to the shards of {@code firstKeys}. */
+  void startCall(List<Key> firstKeys) {
+    this.firstKeys = firstKeys;
+    if (admission.tryAdmit(firstKeys, key -> key)) {
+      operation.accept(this);
+      admission.finishFirstReads();
+    } else {
+      deferCall();
+    }
+  }
+
+  private void deferCall() {
+    var successor =
+        new SnapshotCall(
+            session, sessionVersion, deadlineNanos, options, admission, operation, errorHandler);
+    admission.deferAttempt(deadlineNanos, () -> successor.startCall(firstKeys), this::failCall);
   }
 
   /** Reads {@code keys} at a version or at {@link Request.Read#LATEST}. */
@@ -81,7 +110,8 @@ final class SnapshotCall extends ReadScope {
 
   @Override
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
-    ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler);
+    ClockLagRetry.sendRead(
+        session, shardId, request, admission.getPriority(), deadlineNanos, handler);
   }
 
   @Override
@@ -91,7 +121,11 @@ final class SnapshotCall extends ReadScope {
 
   @Override
   void handleRefusal(int shardId, Reply reply) {
-    errorHandler.accept(Replies.createRefusalException("the read", shardId, reply));
+    if (Replies.hasErrorCode(reply, ErrorCode.NOT_ADMITTED)) {
+      deferCall();
+    } else {
+      errorHandler.accept(Replies.createRefusalException("the read", shardId, reply));
+    }
   }
 
   @Override

@@ -100,6 +100,7 @@ final class SnapshotReader implements SnapshotTransaction {
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
+        copiedKeys,
         (call, resultHandler) ->
             call.readKeys(
                 copiedKeys,
@@ -124,6 +125,7 @@ final class SnapshotReader implements SnapshotTransaction {
           session, CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
+        List.of(query.range().partition()),
         (call, resultHandler) ->
             call.readRange(
                 query,
@@ -193,21 +195,31 @@ final class SnapshotReader implements SnapshotTransaction {
     startWaitingCalls();
   }
 
-  private <T> CompletableFuture<T> submitCall(BiConsumer<SnapshotCall, Consumer<T>> operation) {
+  private <T> CompletableFuture<T> submitCall(
+      List<Key> firstKeys, BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
+    Admission admission = Admission.createForRead(session, /* isBulk= */ false);
+    Consumer<T> resultHandler =
+        value -> {
+          admission.leaveBacklog();
+          session.acknowledgeVersion(
+              version, () -> result.complete(value), result::completeExceptionally);
+        };
     LongConsumer start =
         startVersion ->
-            operation.accept(
-                new SnapshotCall(
+            new SnapshotCall(
                     session,
                     startVersion,
                     deadlineNanos,
                     options,
-                    error -> failCall(result, error)),
-                value ->
-                    session.acknowledgeVersion(
-                        version, () -> result.complete(value), result::completeExceptionally));
+                    admission,
+                    call -> operation.accept(call, resultHandler),
+                    error -> {
+                      admission.leaveBacklog();
+                      failCall(result, error);
+                    })
+                .startCall(firstKeys);
     session.submitOperation(
         result,
         () -> {

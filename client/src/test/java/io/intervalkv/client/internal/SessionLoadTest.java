@@ -40,4 +40,19 @@ class SessionLoadTest {
 
     assertThat(load.isShedding()).isFalse();
   }
+
+  @Test
+  void shedsLargeCommitsOnlyAboveTheBoundOnTheirBytes() {
+    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    for (int step = 1; step <= 20; step++) {
+      load.markWaiting(new CommittingAttempt());
+      load.addBulkBytes(12 << 20);
+      load.recordDeferral(TimeUnit.MILLISECONDS.toNanos(100L * step));
+    }
+    assertThat(load.isShedding()).isTrue();
+    assertThat(load.isSheddingBulk()).isFalse();
+
+    load.addBulkBytes(32 << 20);
+    assertThat(load.isSheddingBulk()).isTrue();
+  }
 }

@@ -70,6 +70,7 @@ final class LoopRuntime
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
   private ClusterMap map;
+  private boolean isOverloaded;
 
   LoopRuntime(
       Node node,
@@ -152,6 +153,12 @@ final class LoopRuntime
     long nowNanos = loop.getMonotonicNanos();
 
     peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
+    if (isOverloaded) {
+      peerMonitor.getHealth().recordOverload();
+    }
+    for (Peer peer : peerMonitor.getActivePeers()) {
+      peer.getDetector().setLocalOverload(isOverloaded);
+    }
     peerMonitor.tick(nowNanos);
 
     restartCheck.tick(nowNanos);
@@ -379,6 +386,11 @@ final class LoopRuntime
   @Override
   public void completeRecovery(int shardId, Runnable onDurable) {
     node.completeRecovery(shardId, () -> loop.execute(onDurable));
+  }
+
+  @Override
+  public void setOverloaded(boolean newIsOverloaded) {
+    isOverloaded = newIsOverloaded;
   }
 
   @Override

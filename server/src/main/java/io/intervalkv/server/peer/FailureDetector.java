@@ -24,6 +24,7 @@ public final class FailureDetector {
   private boolean isDisconnected;
   private boolean isExcluded;
   private boolean isLastRoundTripSlow;
+  private boolean hasLocalOverload;
 
   /**
    * @param runningClock see {@link PeerMonitor#getRunningNanos}
@@ -66,6 +67,14 @@ public final class FailureDetector {
   /** Returns whether the latest round trip was much longer than that to the nearest peer. */
   public boolean isLastRoundTripSlow() {
     return isLastRoundTripSlow;
+  }
+
+  /**
+   * Reports whether this loop throttles its own requests. A slow round trip then shows the same
+   * load on the peer or its link, and this loop would be no better leader.
+   */
+  public void setLocalOverload(boolean isOverloaded) {
+    hasLocalOverload = isOverloaded;
   }
 
   boolean isTimedOut() {
@@ -113,10 +122,13 @@ public final class FailureDetector {
    */
   void updateExclusion(long bestRoundTripNanos, boolean isCongested) {
     isLastRoundTripSlow =
-        settings.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+        !hasLocalOverload
+            && settings.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
     boolean isImpaired =
         (hasReportedImpairment && !isCongested)
-            || settings.isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos);
+            || (!hasLocalOverload
+                && settings.isLinkMuchSlower(
+                    delays.getSustainedRoundTripNanos(), bestRoundTripNanos));
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
     if (isExcluded) {
       recentExclusionNanos += tickNanos;

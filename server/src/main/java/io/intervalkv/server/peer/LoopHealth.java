@@ -46,6 +46,13 @@ public final class LoopHealth {
     storageDelayNanos = sampleNanos;
   }
 
+  /**
+   * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
+   */
+  public void recordOverload() {
+    peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
+  }
+
   /** Makes the loop appear slower than any running one, so that it leads no shard. */
   public void startDraining() {
     isDraining = true;

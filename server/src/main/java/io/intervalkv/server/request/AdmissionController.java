@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
+import java.util.function.IntConsumer;
 
 /**
  * Decides which new transactions one loop admits. Its threshold follows the time that requests wait
@@ -30,6 +31,18 @@ final class AdmissionController {
    */
   private static final long MIN_STALL_NANOS = 4 * SETTINGS.sampleIntervalNanos();
 
+  /**
+   * A transaction waits for loops about 12 times. Below this timeout, the target delay shrinks in
+   * proportion, so that the admitted transactions still finish.
+   */
+  private static final double SHORT_TIMEOUT_MICROS = 50.0 * SETTINGS.loopDelayNanos() / 1000;
+
+  /** Keeps the target above the delay that pacing alone causes. */
+  private static final double MAX_DELAY_WEIGHT =
+      SETTINGS.loopDelayNanos() / (4.0 * SETTINGS.pollIntervalNanos());
+
+  private static final int DELAY_WEIGHT_SAMPLE_COUNT = 32;
+
   /** The queues of the loop. */
   interface Backlog {
     /** Returns for how long the oldest request has waited for a slice. */
@@ -42,11 +55,16 @@ final class AdmissionController {
   private final EventLoop loop;
   private final Backlog backlog;
   private final int targetRunningCount;
+  private final IntConsumer thresholdListener;
   private final IterationSampler sampler;
   private final DelayController loopController = new DelayController(SETTINGS.loopDelayNanos());
   private final DelayController logController =
       new DelayController(SETTINGS.logDelayNanos() - IGNORED_LOG_DELAY_NANOS);
   private final LogDelayEstimator logDelay = new LogDelayEstimator();
+
+  /** The factor by which the timeouts of the recent transactions lower the loop's target delay. */
+  private double delayWeight = 1;
+
   private int admittedCount;
   private int pendingPrepareCount;
   private int threshold;
@@ -56,7 +74,9 @@ final class AdmissionController {
    * @param targetRunningCount limits the waits that no latency of a prepare shows: for a stalled
    *     log, and for reads of the disk
    */
-  AdmissionController(EventLoop loop, Backlog backlog, int targetRunningCount) {
+  AdmissionController(
+      EventLoop loop, Backlog backlog, int targetRunningCount, IntConsumer thresholdListener) {
+    this.thresholdListener = thresholdListener;
     this.loop = loop;
     this.backlog = backlog;
     this.targetRunningCount = Math.max(targetRunningCount, SETTINGS.minRequestCount());
@@ -81,6 +101,10 @@ final class AdmissionController {
     }
     sampler.countRequest(priority);
     admittedCount++;
+    if (priority != RequestFrame.ADMITTED && frame.timeoutMicros() > 0) {
+      double weight = Math.clamp(SHORT_TIMEOUT_MICROS / frame.timeoutMicros(), 1, MAX_DELAY_WEIGHT);
+      delayWeight += (weight - delayWeight) / DELAY_WEIGHT_SAMPLE_COUNT;
+    }
     return true;
   }
 
@@ -116,11 +140,12 @@ final class AdmissionController {
     if (offCpuNanos >= MIN_STALL_NANOS) {
       return threshold > 0;
     }
-    loopController.addSample(
-        iterationNanos + backlog.getQueueDelayNanos(), elapsedNanos, minPriority);
+    long loopDelayNanos = iterationNanos + backlog.getQueueDelayNanos();
+    loopController.addSample((long) (delayWeight * loopDelayNanos), elapsedNanos, minPriority);
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS), elapsedNanos, minPriority);
     threshold = Math.max(loopController.getThreshold(), logController.getThreshold());
+    thresholdListener.accept(threshold);
     return threshold > 0;
   }
 }

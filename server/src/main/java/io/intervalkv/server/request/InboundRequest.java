@@ -140,6 +140,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     getConnection().getTransfers().addReservation(this);
   }
 
+  /** Includes the weight of the keys of a prepare. */
   int getFrameBytes() {
     return frameBytes;
   }

@@ -9,6 +9,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
@@ -66,6 +67,9 @@ public final class RequestDispatcher {
     boolean isStorageCongested();
 
     long getRoundTripNanos();
+
+    /** Reports whether the loop has an admission threshold. */
+    default void setOverloaded(boolean isOverloaded) {}
   }
 
   private final EventLoop loop;
@@ -87,7 +91,11 @@ public final class RequestDispatcher {
     this.limits = limits;
     this.blockedRequests = new BlockedRequests(limits);
     this.admission =
-        new AdmissionController(loop, new LoopBacklog(), limits.maxUnansweredCount() / 4);
+        new AdmissionController(
+            loop,
+            new LoopBacklog(),
+            limits.maxUnansweredCount() / 4,
+            threshold -> Objects.requireNonNull(host).setOverloaded(threshold > 0));
     this.scheduler = new RequestScheduler(loop, this::announceRequest, this::serveRequest);
     this.transfers =
         new LargeTransfers(
@@ -107,7 +115,11 @@ public final class RequestDispatcher {
     return new ClientConnection(this, connection, ++lastConnectionId);
   }
 
-  void dispatchRequest(RequestFrame frame, int frameBytes, ClientConnection connection) {
+  void dispatchRequest(RequestFrame frame, int encodedBytes, ClientConnection connection) {
+    int frameBytes =
+        frame.request() instanceof Request.Prepare prepare
+            ? FlowControlSettings.computeWeightedBytes(encodedBytes, prepare.accesses().size())
+            : encodedBytes;
     int countedBytes = estimateBytes(frame.request(), frameBytes);
     LatencyHistogram histogram = timer.selectHistogram(frame.request());
     InboundRequest request =
