@@ -5,9 +5,10 @@ one then aborted with `STALE_READ`. Without the transfer it commits below the in
 
 **Cause.** The standby had no cache entry for the key when it applied the write, so it did not know which version that write superseded.
 
-**Fix.** It takes the superseded version from the log entry, which has it for the garbage collection.
+**Fix.** It takes the superseded version from the log entry, which has it for the garbage collection. That does not cover a superseded
+tombstone, or a successor that was no standby at the time of the write. So a leader that lacks the older versions of an overwritten key now reads them
+from its store (`SuccessorLookup`), up to the 6 that its cache would hold.
 
-**Open.** The entry does not say whether that version is a tombstone. If the leader still knows a tombstone below the garbage collection version,
-and the standby has not cached it, the reader still aborts. A retry commits. A fix needs a new log format.
+**Tests.** `OverwrittenReadTransferTest` and `ShardValidationTest.boundsOverwrittenReadBelowTheNextVersionAfterLeaderChange` fail without the lookup.
 
-**Test.** `OverwrittenReadTransferTest`.
+**Cost.** Up to 7 point reads for a read that was rejected before.

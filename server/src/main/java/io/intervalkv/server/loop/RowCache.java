@@ -50,7 +50,7 @@ public final class RowCache {
    * An entry starts with the direct predecessors of its row, newest first; {@code ~version} for an
    * absent one.
    */
-  private static final int OLDER_VERSION_COUNT = 6;
+  public static final int OLDER_VERSION_COUNT = 6;
 
   private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
   private static final int VERSION_OFFSET = OLDER_VERSION_COUNT * Long.BYTES;
@@ -227,8 +227,27 @@ public final class RowCache {
       isAbsent = olderVersion < 0;
       version = isAbsent ? ~olderVersion : olderVersion;
     }
-    boolean isObserved = version == observedVersion || (observedVersion == 0 && isAbsent);
-    return isObserved ? successorVersion : STALE;
+    return isObservedRow(version, isAbsent, observedVersion) ? successorVersion : STALE;
+  }
+
+  /** Returns whether a read of the row with {@code version} can report {@code observedVersion}. */
+  public static boolean isObservedRow(long version, boolean isAbsent, long observedVersion) {
+    return version == observedVersion || (observedVersion == 0 && isAbsent);
+  }
+
+  /**
+   * Returns whether {@link #findSuccessorVersion} returns {@link #STALE}, although an entry with
+   * all of its {@link #OLDER_VERSION_COUNT} versions might have the successor.
+   */
+  public boolean isSuccessorUnknown(CachedRow row, long observedVersion, long floorVersion) {
+    long maxVersion = Math.max(observedVersion, floorVersion);
+    if (row.getVersion() <= maxVersion
+        || findSuccessorVersion(row, observedVersion, floorVersion) != STALE) {
+      return false;
+    }
+    long oldestVersion = getOlderVersion(row, OLDER_VERSION_COUNT - 1);
+    return oldestVersion == UNKNOWN_VERSION
+        || Math.max(oldestVersion, ~oldestVersion) <= maxVersion;
   }
 
   private long getOlderVersion(CachedRow row, int index) {

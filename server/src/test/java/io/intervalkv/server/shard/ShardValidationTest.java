@@ -1,5 +1,8 @@
 package io.intervalkv.server.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.intervalkv.server.loop.RowCache;
 import static io.intervalkv.server.shard.ShardHarness.createRead;
 import static io.intervalkv.server.shard.ShardHarness.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +38,50 @@ class ShardValidationTest {
         shard.sendPrepare(shard.createHomeId(), createRead(key, firstVersion)).getVote();
     assertThat(vote.lower()).isEqualTo(firstVersion + 1);
     assertThat(vote.upper()).isEqualTo(secondVersion - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, RowCache.OLDER_VERSION_COUNT})
+  void boundsOverwrittenReadBelowTheNextVersionAfterLeaderChange(int overwriteCount) {
+    long observedVersion = shard.commitWrite(key, VALUE);
+    long nextVersion = shard.commitWrite(key, null);
+    for (int count = 1; count < overwriteCount; count++) {
+      shard.commitWrite(key, VALUE);
+    }
+    shard.changeLeader();
+
+    ParticipantState.Vote vote =
+        shard.sendPrepare(shard.createHomeId(), createRead(key, observedVersion)).getVote();
+
+    assertThat(vote.lower()).isEqualTo(observedVersion + 1);
+    assertThat(vote.upper()).isEqualTo(nextVersion - 1);
+  }
+
+  @Test
+  void rejectsReadOfAbsentKeyThatHasOverwrittenRowBelowGcVersionAfterLeaderChange() {
+    shard.commitWrite(key, VALUE);
+    shard.advanceMillis(45_000);
+    shard.commitWrite(key, VALUE);
+    shard.changeLeader();
+
+    assertThat(shard.sendPrepare(shard.createHomeId(), createRead(key, 0)).getAbortReason())
+        .isEqualTo(AbortReason.STALE_READ);
+  }
+
+  @Test
+  void rejectsUncachedReadWhoseSuccessorIsNotApplied() {
+    shard.rowCache = new RowCache(/* budgetBytes= */ 1);
+    shard.changeLeader();
+    long observedVersion = shard.commitWrite(key, VALUE);
+    AttemptId writer = shard.createHomeId();
+    long nextVersion = shard.sendPrepare(writer, createWrite(key, VALUE)).getVote().lower();
+    shard.isCommitting = false;
+    shard.sendDecision(writer, new Committed(nextVersion));
+
+    Call read = shard.sendPrepare(shard.createHomeId(), createRead(key, observedVersion));
+    shard.resumeCommitting();
+
+    assertThat(read.getAbortReason()).isEqualTo(AbortReason.STALE_READ);
   }
 
   @Test

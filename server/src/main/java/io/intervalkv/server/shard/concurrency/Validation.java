@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.concurrency;
 
+import java.util.Map;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
 import java.util.ArrayList;
@@ -18,6 +19,10 @@ public abstract class Validation implements WaitQueue.Waiter {
   final KeyState[] states;
 
   final List<ScanCheck> scanChecks;
+
+  /** For the overwritten reads whose successors the row cache lacks; null if there are none. */
+  @Nullable Map<KeyState, SuccessorLookup> successorLookups;
+
   private @Nullable WaitReason waitReason;
 
   protected Validation(Request.Prepare request) {

@@ -107,9 +107,45 @@ public final class Validator {
 
   /** Loads the rows of the open {@code validation} that are not in memory. */
   public void loadRows(Validation validation) {
-    if (!KeyTable.areLoaded(validation.states)) {
-      keys.loadStates(validation.states, validation.addPendingLoad());
+    if (KeyTable.areLoaded(validation.states)) {
+      loadSuccessors(validation);
+      return;
     }
+    Runnable callback = validation.addPendingLoad();
+    keys.loadStates(
+        validation.states,
+        () -> {
+          loadSuccessors(validation);
+          callback.run();
+        });
+  }
+
+  /** Only a key that is not modified can be ordered below the version that overwrote it. */
+  private void loadSuccessors(Validation validation) {
+    for (int index = 0; index < validation.states.length; index++) {
+      KeyAccess access = validation.getRequest().accesses().get(index);
+      KeyState state = validation.states[index];
+      if (AccessMode.getMode(access) == AccessMode.READ
+          && keys.getCache()
+              .isSuccessorUnknown(state, access.observedVersion(), bounds.getVoteFloorVersion())) {
+        if (validation.successorLookups == null) {
+          validation.successorLookups = new HashMap<>();
+        }
+        SuccessorLookup lookup =
+            new SuccessorLookup(store, bounds, access, validation.addPendingLoad());
+        validation.successorLookups.put(state, lookup);
+        lookup.readOlderRows();
+      }
+    }
+  }
+
+  private long findSuccessorVersion(Validation validation, KeyState state, long observedVersion) {
+    SuccessorLookup lookup =
+        validation.successorLookups == null ? null : validation.successorLookups.get(state);
+    return lookup != null
+        ? lookup.getSuccessorVersion()
+        : keys.getCache()
+            .findSuccessorVersion(state, observedVersion, bounds.getVoteFloorVersion());
   }
 
   /** Releases what {@link #openValidation} has acquired. No load may be pending. */
@@ -208,7 +244,7 @@ public final class Validator {
         KeyState state = validation.states[index];
         AccessMode mode = AccessMode.getMode(access);
         if (access.isRead()) {
-          checkRead(state, access.observedVersion(), mode);
+          checkRead(validation, state, access.observedVersion(), mode);
         }
         if (mode != AccessMode.READ) {
           checkModification(state, access, mode);
@@ -243,11 +279,10 @@ public final class Validator {
       return new Vote(lower, Math.min(upper, boundVersion), nowMicros);
     }
 
-    private void checkRead(KeyState state, long observedVersion, AccessMode mode) {
+    private void checkRead(
+        Validation validation, KeyState state, long observedVersion, AccessMode mode) {
       requireAbove(observedVersion);
-      long successorVersion =
-          keys.getCache()
-              .findSuccessorVersion(state, observedVersion, bounds.getVoteFloorVersion());
+      long successorVersion = findSuccessorVersion(validation, state, observedVersion);
       if (successorVersion != RowCache.CURRENT) {
         // Undecided writes and adds are above the latest row, so they cannot lower this bound.
         requireBelow(successorVersion, state.getKey());
