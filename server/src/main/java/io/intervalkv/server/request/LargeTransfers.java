@@ -81,9 +81,7 @@ final class LargeTransfers {
     pages = new TransferQueue(loop, null, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
   }
 
-  /**
-   * Runs {@code action} at once if the large prepare has a reservation, and otherwise queues it.
-   */
+  /** Runs {@code action} once the large prepare is in the window, usually by its reservation. */
   void addPrepare(InboundRequest request, Request.Prepare prepare, Runnable action) {
     TransferQueue.Transfer reserved =
         reservations.remove(new ReservationKey(prepare.id(), request.getFrame().shardId()));
@@ -94,9 +92,7 @@ final class LargeTransfers {
           request.getFrameBytes(),
           action);
     } else {
-      prepares.reservedTransfers.remove(reserved);
-      request.transfer = reserved;
-      action.run();
+      prepares.startReservedTransfer(reserved, request, action);
     }
   }
 

@@ -125,6 +125,21 @@ final class TransferQueue {
     }
   }
 
+  /**
+   * Runs {@code action} for the {@code request} with the data of {@code reserved}. Reservations can
+   * exceed the window, so it may first wait for the running transfers, ahead of all others.
+   */
+  void startReservedTransfer(Transfer reserved, InboundRequest request, Runnable action) {
+    if (fitsWindow(Long.MIN_VALUE, reserved.sizeBytes)) {
+      reservedTransfers.remove(reserved);
+      request.transfer = reserved;
+      action.run();
+    } else {
+      reserved.releaseBytes();
+      addTransfer(request, Long.MIN_VALUE, reserved.sizeBytes, action);
+    }
+  }
+
   int getWaitingCount() {
     return waitingTransfers.size();
   }
@@ -164,13 +179,17 @@ final class TransferQueue {
   }
 
   private boolean hasCapacity(Transfer transfer) {
+    return fitsWindow(transfer.rank, transfer.sizeBytes)
+        && (rateLimit == null || rateLimit.mayStartTransfer());
+  }
+
+  private boolean fitsWindow(long rank, int sizeBytes) {
     // A reservation of a higher rank may wait in another loop for this transfer's transaction.
     long blockingBytes = activeBytes;
     for (Transfer reserved : reservedTransfers) {
-      blockingBytes -= reserved.rank >= transfer.rank ? reserved.sizeBytes : 0;
+      blockingBytes -= reserved.rank >= rank ? reserved.sizeBytes : 0;
     }
-    return (blockingBytes == 0 || blockingBytes + transfer.sizeBytes <= windowBytes)
-        && (rateLimit == null || rateLimit.mayStartTransfer());
+    return blockingBytes == 0 || blockingBytes + sizeBytes <= windowBytes;
   }
 
   private void startTransfer(Transfer transfer) {

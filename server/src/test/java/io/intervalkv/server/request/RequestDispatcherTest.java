@@ -200,6 +200,24 @@ class RequestDispatcherTest {
   }
 
   @Test
+  void runsOneLargePrepareAtATimeAfterAnOlderReservationHasOvertakenAnother() {
+    dispatcher.startServing(new SingleShardHost());
+    List<Request.Prepare> prepares = List.of(createLargePrepare(2), createLargePrepare(1));
+    prepares.forEach(
+        prepare -> sendRequest(SHARD_ID, new Request.Reserve(prepare.id(), 1, 3 << 19)));
+    servedRequests.forEach(InboundRequest::reservePrepare);
+    servedRequests.clear();
+    assertThat(replies).hasSize(2);
+
+    prepares.forEach(prepare -> sendRequest(SHARD_ID, prepare));
+    assertThat(servedRequests).hasSize(1);
+
+    servedRequests.getFirst().sendReply(REPLY);
+    loop.advanceTime(Duration.ZERO);
+    assertThat(servedRequests).hasSize(2);
+  }
+
+  @Test
   void startsLargeLookupOnlyWithCapacityInTheWindowAndTheConnection() {
     dispatcher.startServing(new SingleShardHost());
     sendRequest(SHARD_ID, READ);
