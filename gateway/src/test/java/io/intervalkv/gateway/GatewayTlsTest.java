@@ -75,7 +75,8 @@ class GatewayTlsTest {
         .hasMessage("UNAUTHENTICATED: " + expectedText);
     // A resumed session would pass the handshake with the old chain, also after a renewal.
     assertThatThrownBy(() -> readRow(connect(caller.context)))
-        .hasMessageStartingWith("UNAVAILABLE");
+        .hasMessageStartingWith("UNAVAILABLE")
+        .hasStackTraceContaining("Received fatal alert: certificate_unknown");
     assertThat(readRow(connect(createContext("client", "TLSv1.3"))).hasData()).isFalse();
   }
 

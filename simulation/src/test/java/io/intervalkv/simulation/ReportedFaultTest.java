@@ -124,7 +124,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   void keepsAbortWhenPrepareArrivesAfterItsRecordIsForgotten() {
     FrameRule prepares = holdPrepares(2);
     CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
-    expireRecordsOfSecondShard();
+    expireRecordsOfSecondShard(/* isLeaderKilled= */ true);
     assertThat(cluster.getServerEventCount("recovery_rejections")).isEqualTo(1);
     prepares.releaseFrames();
     cluster.waitUntil("a forgotten id", () -> cluster.getServerEventCount("forgotten_ids") > 0);
@@ -145,7 +145,8 @@ class ReportedFaultTest extends ScriptedClusterFixture {
         cluster
             .getNetwork()
             .holdFrames(frame -> frame.isRequest(lateRequestType) && frame.hasShard(2));
-    expireRecordsOfSecondShard();
+    // A kill would discard the held requests of a resolver on the leader's own node.
+    expireRecordsOfSecondShard(/* isLeaderKilled= */ lateRequestType == Request.Prepare.class);
     votes.remove();
     lateRequests.releaseFrames();
     cluster.waitUntil("a forgotten id", () -> cluster.getServerEventCount("forgotten_ids") > 0);
@@ -154,13 +155,16 @@ class ReportedFaultTest extends ScriptedClusterFixture {
     assertThat(readWriteVersionsInNewSession()).doesNotContain(0L);
   }
 
-  private void expireRecordsOfSecondShard() {
+  private void expireRecordsOfSecondShard(boolean isLeaderKilled) {
     // Longer than the prepare retention plus the creation time that one range deletion covers.
     cluster.getScheduler().advanceTime(Duration.ofSeconds(100));
-    // The next leader has only the records that are in the store. The node must keep running,
-    // because the held requests may come from its own resolver.
+    // The next leader has only the records that are in the store.
     SimulatedNode formerLeader = cluster.findLeader(2).orElseThrow();
-    cluster.waitForResult(formerLeader.drainLeaderships());
+    if (isLeaderKilled) {
+      formerLeader.kill();
+    } else {
+      cluster.waitForResult(formerLeader.drainLeaderships());
+    }
     cluster.waitUntil(
         "another leader", () -> !cluster.findLeader(2).orElse(formerLeader).equals(formerLeader));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
