@@ -19,18 +19,31 @@ final class ElectionTimer {
   private long startNanos;
   private int leaderId;
   private int leaderlessTermCount;
-  private double jitter;
+  private boolean isRankIgnored;
+
+  /** The share of the timeout that applies while no leader is known. */
+  private double timeoutFactor;
 
   ElectionTimer(ReplicaContext context, RandomGenerator random) {
     this.context = context;
     this.random = random;
-    jitter = random.nextDouble();
+    timeoutFactor = 1 + random.nextDouble();
   }
 
   void recordLeaderContact(int leaderId) {
     this.leaderId = leaderId;
     startNanos = context.clockNanos;
     leaderlessTermCount = 0;
+    isRankIgnored = false;
+  }
+
+  /**
+   * Treats the target of this member's transfer as the leader. If it fails, this member campaigns
+   * first, because the others do not know the new term.
+   */
+  void recordSuccessor(int successorId) {
+    recordLeaderContact(successorId);
+    isRankIgnored = true;
   }
 
   /** Lengthens the timeout, so that an election also completes on disks that are slower than it. */
@@ -43,7 +56,13 @@ final class ElectionTimer {
   void restartTimeout() {
     leaderId = 0;
     startNanos = context.clockNanos;
-    jitter = random.nextDouble();
+    timeoutFactor = 1 + random.nextDouble();
+  }
+
+  /** Starts a timeout that only covers the campaign of another member, which may fail. */
+  void startShortTimeout() {
+    restartTimeout();
+    timeoutFactor = RANK_STEP;
   }
 
   /**
@@ -68,7 +87,7 @@ final class ElectionTimer {
     long elapsedNanos = context.clockNanos - startNanos;
     if (leaderId == 0) {
       int exponent = Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_EXPONENT);
-      return elapsedNanos >= (getQuorumTimeoutNanos() << exponent) * (1 + jitter);
+      return elapsedNanos >= (getQuorumTimeoutNanos() << exponent) * timeoutFactor;
     }
     // All followers lose their leader at once. Ranks keep them from splitting the vote.
     if (context.host.isSuspected(leaderId)) {
@@ -88,7 +107,7 @@ final class ElectionTimer {
             voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
             Math.max(1, voters.size()));
     int followerCount = Math.max(1, voters.size() - 1);
-    int rank = Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
+    int rank = isRankIgnored ? 0 : Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
     return context.host.avoidsLeadership() ? followerCount + rank : rank;
   }
 

@@ -165,8 +165,7 @@ final class RoleMachine {
 
   private void voteInAdvance(Admission successor) {
     enterTerm(context.getTerm() + 1, successor.memberId());
-    // If the successor fails now, it is replaced as quickly as a leader.
-    electionTimer.recordLeaderContact(successor.memberId());
+    electionTimer.recordSuccessor(successor.memberId());
     context.sendAfterDurable(
         successor.memberId(),
         new RaftMessage.AdvanceVote(
@@ -252,6 +251,9 @@ final class RoleMachine {
       refuseVote(candidateId, request.isPreVote());
       if (isVoteAvailable) {
         campaignAfterRefusal(request, isLogCurrent);
+      } else if (!request.isPreVote() && getRole() == RaftRole.CANDIDATE) {
+        // The vote is split, and the member that could decide it may be the failed leader.
+        electionTimer.startShortTimeout();
       }
     } else if (request.isPreVote()) {
       grantPreVote(candidateId, request, candidatePosition);
@@ -269,6 +271,8 @@ final class RoleMachine {
     boolean isLogEqual = candidatePosition.equals(context.log.getLastPosition());
     if (getRole() == RaftRole.PRE_CANDIDATE && (!isLogEqual || candidateId < context.memberId)) {
       abandonRole();
+      // A message of a slow leader can still cancel the other pre-vote.
+      electionTimer.startShortTimeout();
     }
   }
 

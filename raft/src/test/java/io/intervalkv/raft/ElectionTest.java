@@ -49,6 +49,30 @@ class ElectionTest {
   }
 
   @Test
+  void campaignsAgainSoonAfterSplitVote() {
+    cluster.crashMember(leader, 0);
+    cluster
+        .listOtherMembers(leader)
+        .forEach(member -> member.replica.handleMessage(leader.id, new TimeoutNow(term)));
+
+    cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS - 2 * SimulatedCluster.TICK_MILLIS);
+
+    assertThat(cluster.findLeader().map(member -> member.replica.getTerm())).contains(term + 2);
+  }
+
+  @Test
+  void campaignsAgainSoonAfterYieldingToPreVoteThatEnds() {
+    cluster.isolateMember(follower.id);
+    cluster.waitUntil(() -> follower.replica.getRole() == RaftRole.PRE_CANDIDATE);
+    follower.replica.handleMessage(8, new VoteRequest(term + 1, 7, 0, 100, term, true));
+    assertThat(follower.replica.getRole()).isEqualTo(RaftRole.FOLLOWER);
+
+    cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS / 2);
+
+    assertThat(follower.replica.getRole()).isEqualTo(RaftRole.PRE_CANDIDATE);
+  }
+
+  @Test
   void stepsDownWithoutQuorum() {
     cluster.isolateMember(leader.id);
     cluster.waitUntil(() -> leader.notifications.contains("lost"));

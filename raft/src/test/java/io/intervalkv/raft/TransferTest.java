@@ -1,5 +1,7 @@
 package io.intervalkv.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.raft.RaftMessage.AdvanceVote;
@@ -32,6 +34,21 @@ class TransferTest {
             target.replica.isDirectSuccessor(
                 new LogPosition(position.index() - 1, position.term())))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void campaignsAfterOneTimeoutIfConfirmedTargetFails(int targetIndex) {
+    SimulatedMember failingTarget = cluster.listOtherMembers(leader).get(targetIndex);
+    long term = leader.replica.getTerm();
+    cluster.dropFilter = envelope -> envelope.message() instanceof VoteRequest;
+    cluster.crashMember(failingTarget, 0);
+    leader.replica.transferLeadership(failingTarget.id, true, () -> {});
+
+    cluster.runFor(SimulatedCluster.ELECTION_TIMEOUT_MILLIS + SimulatedCluster.TICK_MILLIS);
+
+    assertThat(leader.replica.getTerm()).isEqualTo(term + 1);
+    assertThat(leader.replica.getRole()).isEqualTo(RaftRole.PRE_CANDIDATE);
   }
 
   @Test

@@ -76,15 +76,17 @@ final class LeadershipPolicy {
     long minMatchIndex = lastTickCommitIndex;
     lastTickCommitIndex = raft.getCommitIndex();
 
-    int urgentId =
-        raft.getRole() == RaftRole.LEADER
-                && loopHealth.isMuchSlower(0)
-                && urgentRetry.hasEnded(nowNanos)
-            ? findUrgentSuccessor(successionOffset, minMatchIndex)
-            : Endpoints.NONE;
-    if (urgentId != Endpoints.NONE) {
-      transferUrgently(shard, urgentId, nowNanos);
-      return;
+    if (raft.getRole() == RaftRole.LEADER
+        && loopHealth.isMuchSlower(0)
+        && urgentRetry.hasEnded(nowNanos)) {
+      int candidateId = findUrgentSuccessor(successionOffset, minMatchIndex);
+      // One slow sync of the target must not restart its preparation.
+      int urgentId =
+          loopHealth.isDraining() ? transfers.selectTarget(candidateId, nowNanos) : candidateId;
+      if (urgentId != Endpoints.NONE) {
+        transferUrgently(shard, urgentId, nowNanos);
+        return;
+      }
     }
 
     // The target of a move would yield to the source, which is about to leave.
@@ -155,10 +157,8 @@ final class LeadershipPolicy {
         .orElse(Endpoints.NONE);
   }
 
-  private void transferUrgently(ShardInfo shard, int candidateId, long nowNanos) {
+  private void transferUrgently(ShardInfo shard, int successorId, long nowNanos) {
     boolean isStopping = loopHealth.isDraining();
-    // One slow sync of the target must not restart its preparation.
-    int successorId = isStopping ? transfers.selectTarget(candidateId, nowNanos) : candidateId;
     if (isStopping
         ? transfers.advancePlannedTransfer(successorId, /* isWarmCacheRequired= */ false, nowNanos)
         : transfers.startImmediateTransfer(successorId)) {

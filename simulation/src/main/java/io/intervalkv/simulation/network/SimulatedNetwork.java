@@ -86,7 +86,7 @@ public final class SimulatedNetwork {
       connection.setListener(listener);
       long deadlineNanos = scheduler.getNowNanos() + CONNECT_TIMEOUT_NANOS;
       scheduler.schedule(
-          Draws.drawLatencyNanos(random, 3 * latencyNanos),
+          scheduler.drawLatencyNanos(random, 3 * latencyNanos),
           () -> establishConnection(connection, address, handshake, deadlineNanos));
       return connection;
     };
@@ -238,7 +238,7 @@ public final class SimulatedNetwork {
     }
     if (Draws.drawChance(random, frameFaults.resetProbability())) {
       trace.recordEvent("network.connection_reset", sender);
-      scheduler.schedule(Draws.drawLatencyNanos(random, latencyNanos), sender::reset);
+      scheduler.schedule(scheduler.drawLatencyNanos(random, latencyNanos), sender::reset);
     }
   }
 
@@ -261,7 +261,7 @@ public final class SimulatedNetwork {
   }
 
   long drawLatencyNanos(Machine source, Machine target) {
-    return Draws.drawLatencyNanos(
+    return scheduler.drawLatencyNanos(
         random,
         source.equals(target)
             ? latencyNanos / 10

@@ -23,12 +23,6 @@ public final class Draws {
     return Duration.ofNanos(drawLogUniform(random, minMillis * 1_000_000, maxMillis * 1_000_000));
   }
 
-  /** Draws a latency between half and 1.5 times the mean; one in 64 is up to 8 times the mean. */
-  public static long drawLatencyNanos(RandomGenerator random, long meanNanos) {
-    long rangeNanos = random.nextInt(64) == 0 ? 8 * meanNanos : meanNanos;
-    return meanNanos / 2 + random.nextLong(rangeNanos + 1);
-  }
-
   public static <T> T drawElement(RandomGenerator random, List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation.runtime;
 
+import java.util.random.RandomGenerator;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -28,6 +29,7 @@ public final class Scheduler {
   private final SplittableRandom random;
   private final Trace trace;
   private long nowNanos;
+  private boolean hasLatencyOutliers = true;
   private long eventCount;
 
   public Scheduler(long seed, Trace trace) {
@@ -92,5 +94,16 @@ public final class Scheduler {
     }
     nowNanos = endNanos;
     trace.advanceTime(nowNanos);
+  }
+
+  /** Draws a latency between half and 1.5 times the mean; one in 64 is up to 8 times the mean. */
+  public long drawLatencyNanos(RandomGenerator latencyRandom, long meanNanos) {
+    boolean isOutlier = hasLatencyOutliers && latencyRandom.nextInt(64) == 0;
+    return meanNanos / 2 + latencyRandom.nextLong((isOutlier ? 8 * meanNanos : meanNanos) + 1);
+  }
+
+  /** Keeps each later latency within 1.5 times its mean, so that a test can bound a maximum. */
+  public void disableLatencyOutliers() {
+    hasLatencyOutliers = false;
   }
 }

@@ -43,7 +43,7 @@ public final class SimulatedExecutor implements BlockingExecutor {
     machine
         .getScheduler()
         .schedule(
-            Draws.drawLatencyNanos(
+            machine.getScheduler().drawLatencyNanos(
                 random, (machine.getDiskLatencyNanos() + extraDelayNanos.getAsLong()) / 2),
             () -> loop.getProcess().runTask(step));
   }

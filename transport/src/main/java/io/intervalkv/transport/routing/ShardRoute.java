@@ -206,6 +206,20 @@ final class ShardRoute {
     // A late reply of a former leader must not move the requests back to it.
     if (source != leader && (leader == null || copy.firstSendNanos >= leaderChangeNanos)) {
       changeLeader(source, nowNanos);
+    } else if (nowNanos - lastSearchNanos < MAX_SEARCH_INTERVAL_NANOS) {
+      continueSearch(request, nowNanos);
+    }
+  }
+
+  /**
+   * Replaces the unanswered copies of {@code completedRequest}, whose replies would be dropped.
+   * Followers hold them while their leader is slow, and that leader's replies prevent a new round.
+   */
+  private void continueSearch(PendingRequest completedRequest, long nowNanos) {
+    for (RequestChannel replica : replicas) {
+      if (replica != leader && isCopyInFlight(completedRequest.findCopy(replica), nowNanos)) {
+        sendSearchRequest(replica, nowNanos);
+      }
     }
   }
 
@@ -221,13 +235,18 @@ final class ShardRoute {
     if (leader == null || source == leader) {
       lastFailure = failure;
     }
+    RequestChannel hinted = findReplica(failure.leaderHint());
     if (source == leader) {
       leader = null;
     } else if (leader != null
         && copy.firstSendNanos < Math.max(leaderChangeNanos, lastReplyNanos)) {
-      return; // The hint may be older than what is known about the presumed leader.
+      // The hint may be older than what is known about the presumed leader. But a slow leader's
+      // replies still arrive after its successor's election, so one request tests the hint.
+      if (hinted != null && hinted != source && copy.firstSendNanos >= leaderChangeNanos) {
+        sendSearchRequest(hinted, nowNanos);
+      }
+      return;
     }
-    RequestChannel hinted = findReplica(failure.leaderHint());
     if (hinted != null && hinted != source) {
       hinted.recordLeaderHint(nowNanos);
     }
@@ -395,10 +414,14 @@ final class ShardRoute {
     lastSearchNanos = nowNanos;
     canFollowHint = true;
     for (RequestChannel replica : replicas) {
-      PendingRequest request = replica == leader ? null : selectSearchRequest(replica, nowNanos);
-      if (request != null) {
-        sendCopy(request, replica, nowNanos);
-      }
+      sendSearchRequest(replica, nowNanos);
+    }
+  }
+
+  private void sendSearchRequest(RequestChannel replica, long nowNanos) {
+    PendingRequest request = replica == leader ? null : selectSearchRequest(replica, nowNanos);
+    if (request != null) {
+      sendCopy(request, replica, nowNanos);
     }
   }
 
@@ -420,11 +443,11 @@ final class ShardRoute {
         : Math.min(request.getMaxQueueNanos(), MAX_QUEUED_SEARCH_DELAY_NANOS);
   }
 
-  /** Returns the smallest request that {@code replica} is not working on. */
+  /** Returns the latest of the smallest requests that {@code replica} is not working on. */
   private @Nullable PendingRequest selectSearchRequest(RequestChannel replica, long nowNanos) {
     PendingRequest smallest = null;
     for (PendingRequest request : requests) {
-      if ((smallest == null || request.sizeBytes < smallest.sizeBytes)
+      if ((smallest == null || request.sizeBytes <= smallest.sizeBytes)
           && !isCopyInFlight(request.findCopy(replica), nowNanos)) {
         smallest = request;
       }

@@ -1,5 +1,6 @@
 package io.intervalkv.transport.routing;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -140,6 +141,34 @@ class ShardRouterTest {
     loop.advanceMillis(2);
     assertThat(replies).hasSize(101);
     assertThat(cluster.countCalls(1)).isEqualTo(100);
+  }
+
+  /** Node 2 holds the search until the election, and the old leader's replies continue. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheSuccessorOfASlowLeader(boolean isSearchRequestAnswered) {
+    cluster.script =
+        call -> {
+          if (call.nodeId() == 3) {
+            answerWithLeader(call, 1);
+          }
+        };
+    sendRequests(10);
+    loop.advanceMillis(30);
+    List<Call> leaderCalls = List.copyOf(cluster.calls.subList(0, 10));
+    long searchRequestId = cluster.calls.get(10).frame().requestId();
+    leaderCalls.stream()
+        .filter(call -> (call.frame().requestId() == searchRequestId) == isSearchRequestAnswered)
+        .findFirst()
+        .orElseThrow()
+        .sendReply(SUCCESS);
+    loop.advanceMillis(2);
+
+    cluster.script = call -> answerWithLeader(call, 3);
+    List.copyOf(cluster.calls).stream().filter(call -> call.nodeId() == 2).forEach(cluster.script);
+    loop.advanceMillis(6);
+
+    assertThat(replies).hasSize(10);
   }
 
   @Test
