@@ -12,6 +12,7 @@ import io.grpc.netty.GrpcSslContexts;
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.certificates.ExpiringSetup;
+import io.intervalkv.certificates.TlsAlerts;
 import io.intervalkv.gateway.v1.Row;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.protocol.cluster.AccessRole;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
@@ -75,8 +77,11 @@ class GatewayTlsTest {
         .hasMessage("UNAUTHENTICATED: " + expectedText);
     // A resumed session would pass the handshake with the old chain, also after a renewal.
     assertThatThrownBy(() -> readRow(connect(caller.context)))
-        .hasMessageStartingWith("UNAVAILABLE")
-        .hasStackTraceContaining("Received fatal alert: certificate_unknown");
+        .hasMessageStartingWith("UNAVAILABLE");
+    SSLContext context = ((JdkSslContext) caller.context).context();
+    assertThatThrownBy(
+            () -> TlsAlerts.receiveAlert(context, PortAllocator.HOST, gateway.server.getPort()))
+        .hasMessageContaining("Received fatal alert: certificate_unknown");
     assertThat(readRow(connect(createContext("client", "TLSv1.3"))).hasData()).isFalse();
   }
 

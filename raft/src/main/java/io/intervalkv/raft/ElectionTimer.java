@@ -107,7 +107,10 @@ final class ElectionTimer {
             voters.indexOf(context.memberId) - voters.indexOf(leaderId) - 1,
             Math.max(1, voters.size()));
     int followerCount = Math.max(1, voters.size() - 1);
-    int rank = isRankIgnored ? 0 : Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
+    int rank =
+        isRankIgnored
+            ? 0
+            : Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
     return context.host.avoidsLeadership() ? followerCount + rank : rank;
   }
 

@@ -1,7 +1,5 @@
 package io.intervalkv.raft;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.raft.RaftMessage.AdvanceVote;
@@ -10,6 +8,8 @@ import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import io.intervalkv.raft.RaftMessage.VoteRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferTest {
   private final SimulatedCluster cluster = new SimulatedCluster(3);

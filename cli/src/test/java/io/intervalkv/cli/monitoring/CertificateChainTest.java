@@ -1,6 +1,5 @@
 package io.intervalkv.cli.monitoring;
 
-import io.intervalkv.cli.HttpProbe;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -121,9 +120,9 @@ class CertificateChainTest {
       setup.waitForExpiry();
 
       // A resumed session would pass the handshake, and get a status code.
-      HttpProbe.Response response = endpoints.fetchOverHttps(setup.result());
-      assertThat(response.statusCode()).isZero();
-      assertThat(response.body()).contains("Received fatal alert: certificate_unknown");
+      assertThatThrownBy(() -> endpoints.receiveAlert(setup.result()))
+          .hasMessageContaining("Received fatal alert: certificate_unknown");
+      assertThat(endpoints.fetchOverHttps(setup.result()).statusCode()).isZero();
     }
   }
 

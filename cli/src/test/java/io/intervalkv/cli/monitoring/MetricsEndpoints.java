@@ -1,6 +1,7 @@
 package io.intervalkv.cli.monitoring;
 
 import com.sun.net.httpserver.HttpServer;
+import io.intervalkv.certificates.TlsAlerts;
 import io.intervalkv.cli.HttpProbe;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.transport.tls.TlsCredentials;
@@ -40,6 +41,10 @@ final class MetricsEndpoints implements AutoCloseable {
   HttpProbe.Response fetchOverHttps(TlsCredentials caller) {
     return fetchMetrics(
         HttpClient.newBuilder().sslContext(caller.getContext()), "https", httpsServer);
+  }
+
+  void receiveAlert(TlsCredentials caller) throws IOException {
+    TlsAlerts.receiveAlert(caller.getContext(), "localhost", httpsServer.getAddress().getPort());
   }
 
   private static HttpProbe.Response fetchMetrics(

@@ -1,8 +1,5 @@
 package io.intervalkv.server.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.intervalkv.server.loop.RowCache;
 import static io.intervalkv.server.shard.ShardHarness.createRead;
 import static io.intervalkv.server.shard.ShardHarness.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,9 +16,12 @@ import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardValidationTest {
   private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});

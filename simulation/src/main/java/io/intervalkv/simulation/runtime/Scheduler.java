@@ -1,12 +1,12 @@
 package io.intervalkv.simulation.runtime;
 
-import java.util.random.RandomGenerator;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** The event queue, the time and the source of all randomness of one single-threaded run. */
 public final class Scheduler {

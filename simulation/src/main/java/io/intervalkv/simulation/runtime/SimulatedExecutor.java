@@ -43,8 +43,10 @@ public final class SimulatedExecutor implements BlockingExecutor {
     machine
         .getScheduler()
         .schedule(
-            machine.getScheduler().drawLatencyNanos(
-                random, (machine.getDiskLatencyNanos() + extraDelayNanos.getAsLong()) / 2),
+            machine
+                .getScheduler()
+                .drawLatencyNanos(
+                    random, (machine.getDiskLatencyNanos() + extraDelayNanos.getAsLong()) / 2),
             () -> loop.getProcess().runTask(step));
   }
 }

@@ -1,10 +1,10 @@
 package io.intervalkv.server.shard.concurrency;
 
-import java.util.Map;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
