@@ -3,7 +3,9 @@ package io.intervalkv.bench.measurement;
 import io.intervalkv.bench.workload.AttemptObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ public final class Recorder {
   private final Map<String, Long> abortCounts = new TreeMap<>();
   private WindowStatistics progress = new WindowStatistics();
 
+  /**
+   * The updates of observers, which run on the threads of sessions. A wait for this object's monitor
+   * would stop a session until each earlier waiter, such as a virtual thread, had been scheduled.
+   */
+  private final Queue<Runnable> pendingUpdates = new ConcurrentLinkedQueue<>();
+
   public Recorder(int warmupSeconds, int measuredSeconds) {
     warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
     seconds = IntStream.range(0, measuredSeconds).mapToObj(_ -> new WindowStatistics()).toList();
@@ -29,12 +37,12 @@ public final class Recorder {
     return new AttemptObserver() {
       @Override
       public void recordCommitCall(long durationNanos) {
-        Recorder.this.recordCommitCall(arrivalNanos, durationNanos);
+        pendingUpdates.add(() -> Recorder.this.recordCommitCall(arrivalNanos, durationNanos));
       }
 
       @Override
       public void recordAbort(String reason) {
-        Recorder.this.recordAbort(arrivalNanos, reason);
+        pendingUpdates.add(() -> Recorder.this.recordAbort(arrivalNanos, reason));
       }
     };
   }
@@ -62,6 +70,7 @@ public final class Recorder {
    */
   public synchronized void recordResult(
       long arrivalNanos, long submitNanos, long endNanos, RequestResult result) {
+    applyPendingUpdates();
     progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
     WindowStatistics endWindow = findWindow(endNanos);
     if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
@@ -88,6 +97,7 @@ public final class Recorder {
 
   /** Returns the requests that have ended since the last call, those of the warm-up included. */
   public synchronized WindowStatistics takeProgress() {
+    applyPendingUpdates();
     WindowStatistics window = progress;
     progress = new WindowStatistics();
     return window;
@@ -95,7 +105,14 @@ public final class Recorder {
 
   /** Must be called after the last request has ended. */
   public synchronized ClientMeasurements createMeasurements(ClientResourceUse use) {
+    applyPendingUpdates();
     return new ClientMeasurements(seconds, use, failureCounts, abortCounts);
+  }
+
+  private void applyPendingUpdates() {
+    for (Runnable update; (update = pendingUpdates.poll()) != null; ) {
+      update.run();
+    }
   }
 
   private @Nullable WindowStatistics findWindow(long timeNanos) {
