@@ -76,6 +76,20 @@ public record ReplyFrame(
     return Reply.isReadOrStateType(header.readByte());
   }
 
+  /** Copies an encoded frame, and raises its {@link #admissionThreshold} to {@code minThreshold}. */
+  public static void copyFrame(BinaryReader reader, int minThreshold, BinaryWriter writer) {
+    encodeHeader(
+        writer,
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        Math.max(reader.readVarInt(), minThreshold),
+        reader.readBoolean());
+    reader.transferRemainingBytes(writer);
+  }
+
   public static ReplyFrame decode(BinaryReader reader) {
     ReplyFrame frame =
         new ReplyFrame(

@@ -53,7 +53,6 @@ public record RequestFrame(
     }
   }
 
-  /** Takes the fields in the order of the encoding. */
   public RequestFrame(
       long requestId,
       int shardId,
@@ -99,13 +98,13 @@ public record RequestFrame(
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(requestId);
+    writer.writeVarLong(priority);
     writer.writeVarLong(shardId);
     writer.writeVarLong(mapEpoch);
     request.encode(writer);
     writer.writeVarLong(unreachableEndpoint());
     writer.writeVarLong(restoreRunId());
     writer.writeVarLong(timeoutMicros);
-    writer.writeVarLong(priority);
     writer.writeNullable(assertedOrigin());
   }
 
@@ -114,17 +113,26 @@ public record RequestFrame(
     return reader.duplicate().readVarLong();
   }
 
+  /** Returns the {@link #priority} of an encoded frame, without consuming input. */
+  public static int peekPriority(BinaryReader reader) {
+    BinaryReader header = reader.duplicate();
+    header.readVarLong();
+    return header.readVarInt();
+  }
+
   public static RequestFrame decode(BinaryReader reader) {
+    long requestId = reader.readVarLong();
+    int priority = reader.readVarInt();
     RequestFrame frame =
         new RequestFrame(
-            reader.readVarLong(),
+            requestId,
             reader.readVarInt(),
             reader.readVarLong(),
             Request.decode(reader),
             reader.readVarInt(),
             reader.readVarLong(),
             reader.readVarInt(),
-            reader.readVarInt(),
+            priority,
             reader.readNullable(RequestOrigin::decode));
     reader.requireEnd();
     return frame;

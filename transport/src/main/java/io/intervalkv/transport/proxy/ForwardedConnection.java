@@ -2,6 +2,7 @@ package io.intervalkv.transport.proxy;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
@@ -25,6 +26,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private final ForwardingBacklog backlog;
   private final SessionTable sessions;
   private final PhaseTracker phases;
+  private final ProxyLoad load;
 
   /** The frames that arrived before the node's address was known. */
   private final List<byte[]> earlyFrames = new ArrayList<>();
@@ -42,13 +44,15 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       Connector connector,
       MemberLocator locator,
       ForwardingBacklog backlog,
-      SessionTable sessions) {
+      SessionTable sessions,
+      ProxyLoad load) {
     this.session = session;
     this.handshake = handshake;
     this.connector = connector;
     this.locator = locator;
     this.backlog = backlog;
     this.sessions = sessions;
+    this.load = load;
     this.phases = sessions.addConnection(session.getOrigin().sessionId());
   }
 
@@ -57,7 +61,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     if (!isClosed) {
       node = connector.connect(address, handshake, new NodeListener());
       for (byte[] frame : earlyFrames) {
-        forwardFrame(new BinaryReader(frame), node);
+        forwardFrame(new BinaryReader(frame)::transferRemainingBytes, node);
       }
       earlyFrames.clear();
     }
@@ -71,12 +75,13 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   @Override
   public void handleFrame(BinaryReader frame) {
     phases.addRequest(RequestFrame.peekRequestId(frame));
+    load.recordRequest(RequestFrame.peekPriority(frame));
     if (node == null) {
       earlyFrames.add(frame.readRawBytes(frame.getRemainingBytes()));
       return;
     }
 
-    forwardFrame(frame, node);
+    forwardFrame(frame::transferRemainingBytes, node);
   }
 
   @Override
@@ -106,9 +111,9 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     return forwardedBytes - getQueuedBytes();
   }
 
-  private void forwardFrame(BinaryReader frame, Connection target) {
+  private void forwardFrame(Encodable frame, Connection target) {
     long previousBytes = target.getQueuedBytes();
-    target.send(frame::transferRemainingBytes);
+    target.send(frame);
     forwardedBytes += Math.max(0, target.getQueuedBytes() - previousBytes);
     backlog.recordFrame(this);
   }
@@ -119,7 +124,8 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       // The session reacts to a redirect or a refusal without the other replies.
       boolean mayWait =
           phases.addReply(ReplyFrame.peekRequestId(frame)) && ReplyFrame.peekIsReadOrState(frame);
-      forwardFrame(frame, session);
+      forwardFrame(
+ writer -> ReplyFrame.copyFrame(frame, load.getAdmissionThreshold(), writer), session);
       if (!mayWait) {
         session.flush();
       }

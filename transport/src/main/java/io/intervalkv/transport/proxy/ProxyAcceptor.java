@@ -16,12 +16,14 @@ public final class ProxyAcceptor implements Acceptor {
   private final MemberLocator locator;
   private final ForwardingBacklog backlog;
   private final SessionTable sessions;
+  private final ProxyLoad load;
 
   public ProxyAcceptor(EventLoop loop, Connector connector, MemberLocator locator) {
     this.connector = connector;
     this.locator = locator;
     this.backlog = new ForwardingBacklog(loop);
     this.sessions = new SessionTable(loop);
+    this.load = new ProxyLoad(loop);
   }
 
   @Override
@@ -46,7 +48,7 @@ public final class ProxyAcceptor implements Acceptor {
             connection.getOrigin());
     ForwardedConnection forwarded =
         new ForwardedConnection(
-            connection, forwardedHandshake, connector, locator, backlog, sessions);
+            connection, forwardedHandshake, connector, locator, backlog, sessions, load);
     locator.locateEndpoint(handshake.targetEndpoint(), forwarded);
     return forwarded;
   }

@@ -10,6 +10,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
@@ -23,6 +24,7 @@ class ForwardedConnectionTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ForwardingBacklog backlog = new ForwardingBacklog(loop);
   private final SessionTable sessions = new SessionTable(loop);
+  private final ProxyLoad load = new ProxyLoad(loop);
 
   @Test
   void sendsEarlyFramesInOrderAndThenTheClose() {
@@ -94,7 +96,8 @@ class ForwardedConnectionTest {
             },
             null,
             backlog,
-            sessions);
+            sessions,
+            load);
 
     Route connectNode() {
       forwarded.handleAddress(new NodeAddress("node1", 7400));
@@ -102,7 +105,7 @@ class ForwardedConnectionTest {
     }
 
     void sendRequest(int requestId) {
-      forwarded.handleFrame(new BinaryReader(new byte[] {(byte) requestId}));
+      forwarded.handleFrame(new BinaryReader(new byte[] {(byte) requestId, RequestFrame.ADMITTED}));
     }
 
     void sendReply(long requestId, Reply reply) {
