@@ -53,9 +53,10 @@ class ArchitectureTest {
           .and(DescribedPredicate.not(resideInAnyPackage(REAL_IO_PACKAGES)))
           .and(
               describe(
-                  "do not create or watch the client's thread",
+                  "do not create, watch or wait for the client's thread",
                   type ->
                       !type.getName().equals(DatabaseFactory.class.getName())
+                          && !type.getName().equals("io.intervalkv.client.internal.CompletionWait")
                           && !type.getName()
                               .startsWith("io.intervalkv.client.internal.LoopWatchdog")));
 

@@ -348,18 +348,7 @@ class BlockingApiTest {
 
   @Test
   void returnsTheCommitInAPoolThatCanStartNoThread() throws Exception {
-    ForkJoinPool pool =
-        new ForkJoinPool(
-            1,
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-            null,
-            false,
-            1,
-            1,
-            1,
-            null,
-            1,
-            TimeUnit.MINUTES);
+    ForkJoinPool pool = createFixedPool();
     try (Database database = Database.connect(address.toString())) {
       List<Callable<Object>> calls =
           List.of(
@@ -375,6 +364,45 @@ class BlockingApiTest {
     } finally {
       pool.shutdown();
     }
+  }
+
+  @Test
+  void letsAPoolRunTheStageThatItsOnlyWorkerWaitsFor() throws Exception {
+    assertThat(joinStageInPool(new ForkJoinPool(1))).isTrue();
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfAFullPoolCannotRunTheStage() {
+    assertThatThrownBy(() -> joinStageInPool(createFixedPool()))
+        .hasRootCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  private boolean joinStageInPool(ForkJoinPool pool) throws Exception {
+    try (Database database = Database.connect(address.toString())) {
+      var call = database.runTransactionAsync(BlockingApiTest::writeKey);
+      call.join();
+      FutureTask<Boolean> task =
+          new FutureTask<>(() -> call.thenApplyAsync(result -> true, pool).join());
+      pool.execute(task);
+      return task.get(20, TimeUnit.SECONDS);
+    } finally {
+      pool.shutdown();
+    }
+  }
+
+  private static ForkJoinPool createFixedPool() {
+    return
+        new ForkJoinPool(
+            1,
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+            null,
+            false,
+            1,
+            1,
+            1,
+            null,
+            1,
+            TimeUnit.MINUTES);
   }
 
   @Test

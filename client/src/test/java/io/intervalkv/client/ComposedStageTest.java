@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.message.Request.Prepare;
 import io.intervalkv.protocol.message.Request.UpdateIntents;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -138,6 +143,113 @@ class ComposedStageTest extends ScriptedSessionFixture {
     assertNoPrepareFollows();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollsBackTheTransactionOfABranchThatWaitsForARead(boolean isBehindAllOf) {
+    serviceReply.complete(true);
+    var stage =
+        startLookup(true)
+            .thenCompose(
+                value -> {
+                  var branch = startLookup(true).thenCompose(row -> startBooking());
+                  return isBehindAllOf
+                      ? CompletableFuture.allOf(branch)
+                      : branch.exceptionally(error -> false).thenAccept(result -> {});
+                });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackABranchThatTheReturnedStageDoesNotKnowYet() {
+    serviceReply.complete(true);
+    var stage =
+        startLookup(true)
+            .thenCompose(
+                value -> {
+                  var branch = startLookup(true).thenCompose(row -> startBooking());
+                  return startSnapshot().getAsync(KEY_2).thenCompose(row -> branch);
+                });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackATransactionThatTheFunctionHasBegun() {
+    var stage =
+        startLookup(true)
+            .thenCompose(
+                value -> {
+                  Transaction transaction = database.beginTransaction();
+                  transaction.put(KEY_2, VALUE);
+                  return serviceReply.thenCompose(reply -> transaction.commitAsync());
+                });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  static Stream<BiFunction<CompletableFuture<?>, Runnable, CompletableFuture<?>>> listOperators() {
+    CompletableFuture<Object> done = CompletableFuture.completedFuture(true);
+    return Stream.of(
+        (read, action) -> read.thenRun(action),
+        (read, action) -> read.thenAcceptAsync(value -> action.run(), Runnable::run),
+        (read, action) -> read.thenApply(value -> runAction(action)),
+        (read, action) -> read.handle((value, error) -> runAction(action)),
+        (read, action) -> read.thenApply(value -> 1 / 0).exceptionally(error -> runAction(action)),
+        (read, action) -> read.thenCombine(done, (first, second) -> runAction(action)),
+        (read, action) -> read.thenAcceptBoth(done, (first, second) -> action.run()),
+        (read, action) -> read.runAfterBoth(done, action),
+        (read, action) -> read.runAfterEither(new CompletableFuture<>(), action));
+  }
+
+  private static int runAction(Runnable action) {
+    action.run();
+    return 0;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOperators")
+  void rollsBackATransactionThatAnyFunctionStartsAfterTheTimeout(
+      BiFunction<CompletableFuture<?>, Runnable, CompletableFuture<?>> operator) {
+    serviceReply.complete(true);
+    List<CompletableFuture<Boolean>> bookings = new ArrayList<>();
+    var stage =
+        operator
+            .apply(startLookup(true), () -> bookings.add(startBooking()))
+            .thenCompose(value -> bookings.get(0));
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+    assertThat(bookings).singleElement().matches(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void letsACleanupCommitAfterTheTimeout() {
+    var stage = startLookup(true).whenComplete((value, error) -> startHold()).copy();
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+    assertThat(cluster.getCalls(Prepare.class)).hasSize(1);
+  }
+
   @Test
   void leavesASharedReadRunningAfterTheTimeoutOfACopy() {
     SnapshotTransaction snapshot =
@@ -167,11 +279,14 @@ class ComposedStageTest extends ScriptedSessionFixture {
     assertThat(cluster.sendingThreads).containsExactly(Thread.currentThread());
   }
 
+  private SnapshotTransaction startSnapshot() {
+    return database.beginSnapshotTransaction(
+        TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
+  }
+
   private CompletableFuture<Optional<byte[]>> startLookup(boolean isSnapshot) {
     return isSnapshot
-        ? database
-            .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
-            .getAsync(KEY_1)
+        ? startSnapshot().getAsync(KEY_1)
         : database.runTransactionAsync(transaction -> transaction.getAsync(KEY_1));
   }
 

@@ -28,6 +28,8 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   /** Null for a read, and for a dependent stage, whose {@code cancel} has no effect. */
   private final @Nullable CommitGate ownGate;
 
+  private boolean isDependent;
+
   private ClientFuture(
       FutureRuntime runtime, long clusterId, StageScope scope, @Nullable CommitGate ownGate) {
     super(scope);
@@ -119,7 +121,9 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new ClientFuture<>(runtime, clusterId, getScope(), null);
+    ClientFuture<U> stage = new ClientFuture<>(runtime, clusterId, getScope(), null);
+    stage.isDependent = true;
+    return stage;
   }
 
   /** The stages of the inherited method would lose the checks of this class. */
@@ -131,7 +135,9 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   @Override
   public T join() {
     checkWaitAllowed();
-    Futures.awaitCompletion(this);
+    if (!isDone()) {
+      createWait().awaitUninterruptibly();
+    }
     return super.join();
   }
 
@@ -139,7 +145,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   public T get() throws InterruptedException, ExecutionException {
     checkWaitAllowed();
     if (!isDone()) {
-      Futures.createCompletionSignal(this).acquire();
+      createWait().awaitCompletion(Long.MAX_VALUE);
     }
     return super.get();
   }
@@ -149,9 +155,20 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
       throws InterruptedException, ExecutionException, TimeoutException {
     checkWaitAllowed();
     if (!isDone() && timeout > 0) {
-      boolean unused = Futures.createCompletionSignal(this).tryAcquire(timeout, unit);
+      createWait().awaitCompletion(unit.toNanos(timeout));
     }
     return super.get(0, unit);
+  }
+
+  /** A call ends by its timeout, but a dependent stage may need a thread of the waiter's pool. */
+  private CompletionWait createWait() {
+    return new CompletionWait(
+        this,
+        rejection -> {
+          if (isDependent && !completeExceptionally(rejection) && !isDone()) {
+            abandonStage(rejection);
+          }
+        });
   }
 
   private void checkWaitAllowed() {
@@ -215,18 +232,18 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   private CompletableFuture<T> scheduleTimeout(
       long timeout, TimeUnit unit, BooleanSupplier completion) {
     CompletableFuture<Boolean> timer = runtime.timerFactory().apply(unit.toNanos(timeout));
-    handle((value, error) -> timer.complete(false));
+    whenComplete((value, error) -> timer.complete(false));
     timer.thenAccept(
         isExpired -> {
           if (isExpired && !completion.getAsBoolean() && !isDone()) {
-            abandonAfterTimeout();
+            abandonStage(new TimeoutException());
           }
         });
     return this;
   }
 
-  private void abandonAfterTimeout() {
-    Exception failure = getScope().abandonAfterTimeout(clusterId);
+  private void abandonStage(Exception definiteFailure) {
+    Exception failure = getScope().abandonAfterTimeout(clusterId, definiteFailure);
     // After the end of its own call, this future is about to get the true result.
     if (ownGate == null || !ownGate.isEnded()) {
       publishError(failure);

@@ -49,7 +49,7 @@ final class CommitGate {
 
   /** Runs the caller's part of a call, whose exceptions pass {@link #abandonCall}. */
   <T extends @Nullable Object> T runCall(Supplier<T> call) {
-    StageScope.registerGate(this);
+    StageFunction.registerGate(this);
     try {
       return call.get();
     } catch (Throwable error) {

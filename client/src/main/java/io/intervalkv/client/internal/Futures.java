@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Unwraps the exceptions of futures. */
@@ -30,20 +29,8 @@ final class Futures {
   /** Ignores interrupts, and leaves the interrupt status set. */
   static void awaitCompletion(CompletableFuture<?> future) {
     if (!future.isDone()) {
-      createCompletionSignal(future).acquireUninterruptibly();
+      new CompletionWait(future, stall -> {}).awaitUninterruptibly();
     }
-  }
-
-  /**
-   * Returns a semaphore that gets a permit when {@code future} completes. The waits of a future
-   * itself are unsafe: in a {@code ForkJoinPool} they run other tasks, and throw if the pool can
-   * start no more threads. They also run the future's callbacks on the waiting thread.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result from future.
-  static Semaphore createCompletionSignal(CompletableFuture<?> future) {
-    Semaphore signal = new Semaphore(0);
-    future.whenComplete((value, error) -> signal.release());
-    return signal;
   }
 
   /** Throws also a checked exception, which a body in another JVM language can have thrown. */

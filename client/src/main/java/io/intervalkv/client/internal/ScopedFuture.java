@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -11,7 +10,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A future whose dependent stages have the {@link StageScope} of all futures that they wait for.
+ * A future whose dependent stages have the {@link StageScope} of all futures that they wait for, and
+ * of the transactions that their functions start. {@code whenComplete} is not overridden: it is for
+ * cleanup, which must also run after a timeout.
  */
 abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   /** Constant once the application has the future. */
@@ -25,177 +26,227 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
     return scope;
   }
 
-  private static <S extends @Nullable Object, U extends @Nullable Object>
-      Function<S, CompletionStage<U>> wrapFunction(
-          Function<? super S, ? extends CompletionStage<U>> function, StageScope newScope) {
-    Objects.requireNonNull(function, "function");
-    return argument -> newScope.composeStage(function, argument);
-  }
-
-  private static <U extends @Nullable Object> CompletableFuture<U> assignScope(
-      CompletableFuture<U> stage, StageScope newScope) {
+  private <U extends @Nullable Object> CompletableFuture<U> createStage(
+      StageFunction function, Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    CompletableFuture<U> stage = stageFactory.apply(function);
     if (stage instanceof ScopedFuture<U> future) {
-      future.scope = newScope;
+      future.scope = function.getStageScope();
     }
+    function.watchStage(stage);
     return stage;
   }
 
-  private <U extends @Nullable Object> CompletableFuture<U> includeStage(
-      CompletableFuture<U> stage, CompletionStage<?> other) {
-    return other instanceof ScopedFuture<?> future && !future.scope.equals(scope)
-        ? assignScope(stage, StageScope.combineScopes(scope, future.scope))
-        : stage;
+  private <U extends @Nullable Object> CompletableFuture<U> createComposedStage(
+      Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    return createStage(new StageFunction(scope, /* isComposition= */ true), stageFactory);
+  }
+
+  private <U extends @Nullable Object> CompletableFuture<U> createUnaryStage(
+      Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    return createStage(new StageFunction(scope, /* isComposition= */ false), stageFactory);
+  }
+
+  private <U extends @Nullable Object> CompletableFuture<U> createBinaryStage(
+      CompletionStage<?> other, Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    StageScope source =
+        other instanceof ScopedFuture<?> future && !future.scope.equals(scope)
+            ? StageScope.combineScopes(scope, future.scope)
+            : scope;
+    return createStage(new StageFunction(source, /* isComposition= */ false), stageFactory);
   }
 
   @Override
-  public <U> CompletableFuture<U> thenCompose(
-      Function<? super T, ? extends CompletionStage<U>> function) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(super.thenCompose(wrapFunction(function, newScope)), newScope);
+  public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> action) {
+    return createComposedStage(function -> super.thenCompose(function.wrapComposition(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> thenComposeAsync(
-      Function<? super T, ? extends CompletionStage<U>> function) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(super.thenComposeAsync(wrapFunction(function, newScope)), newScope);
+  public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action) {
+    return createComposedStage(function -> super.thenComposeAsync(function.wrapComposition(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> thenComposeAsync(
-      Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(
-        super.thenComposeAsync(wrapFunction(function, newScope), executor), newScope);
+  public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
+    return createComposedStage(function -> super.thenComposeAsync(function.wrapComposition(action), executor));
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyCompose(
-      Function<Throwable, ? extends CompletionStage<T>> function) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(super.exceptionallyCompose(wrapFunction(function, newScope)), newScope);
+  public  CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> action) {
+    return createComposedStage(function -> super.exceptionallyCompose(function.wrapComposition(action)));
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyComposeAsync(
-      Function<Throwable, ? extends CompletionStage<T>> function) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(super.exceptionallyComposeAsync(wrapFunction(function, newScope)), newScope);
+  public  CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action) {
+    return createComposedStage(function -> super.exceptionallyComposeAsync(function.wrapComposition(action)));
   }
 
   @Override
-  public CompletableFuture<T> exceptionallyComposeAsync(
-      Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
-    StageScope newScope = StageScope.createForComposition(scope);
-    return assignScope(
-        super.exceptionallyComposeAsync(wrapFunction(function, newScope), executor), newScope);
+  public  CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
+    return createComposedStage(function -> super.exceptionallyComposeAsync(function.wrapComposition(action), executor));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombine(
-      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
-    return includeStage(super.thenCombine(other, action), other);
+  public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> action) {
+    return createUnaryStage(function -> super.thenApply(function.wrapFunction(action)));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombineAsync(
-      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
-    return includeStage(super.thenCombineAsync(other, action), other);
+  public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action) {
+    return createUnaryStage(function -> super.thenApplyAsync(function.wrapFunction(action)));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombineAsync(
-      CompletionStage<? extends U> other,
-      BiFunction<? super T, ? super U, ? extends V> action,
-      Executor executor) {
-    return includeStage(super.thenCombineAsync(other, action, executor), other);
+  public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action, Executor executor) {
+    return createUnaryStage(function -> super.thenApplyAsync(function.wrapFunction(action), executor));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBoth(
-      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
-    return includeStage(super.thenAcceptBoth(other, action), other);
+  public  CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
+    return createUnaryStage(function -> super.thenAccept(function.wrapConsumer(action)));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBothAsync(
-      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
-    return includeStage(super.thenAcceptBothAsync(other, action), other);
+  public  CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+    return createUnaryStage(function -> super.thenAcceptAsync(function.wrapConsumer(action)));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBothAsync(
-      CompletionStage<? extends U> other,
-      BiConsumer<? super T, ? super U> action,
-      Executor executor) {
-    return includeStage(super.thenAcceptBothAsync(other, action, executor), other);
+  public  CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+    return createUnaryStage(function -> super.thenAcceptAsync(function.wrapConsumer(action), executor));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
-    return includeStage(super.runAfterBoth(other, action), other);
+  public  CompletableFuture<Void> thenRun(Runnable action) {
+    return createUnaryStage(function -> super.thenRun(function.wrapRunnable(action)));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
-    return includeStage(super.runAfterBothAsync(other, action), other);
+  public  CompletableFuture<Void> thenRunAsync(Runnable action) {
+    return createUnaryStage(function -> super.thenRunAsync(function.wrapRunnable(action)));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterBothAsync(
-      CompletionStage<?> other, Runnable action, Executor executor) {
-    return includeStage(super.runAfterBothAsync(other, action, executor), other);
+  public  CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+    return createUnaryStage(function -> super.thenRunAsync(function.wrapRunnable(action), executor));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEither(
-      CompletionStage<? extends T> other, Function<? super T, U> action) {
-    return includeStage(super.applyToEither(other, action), other);
+  public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> action) {
+    return createUnaryStage(function -> super.handle(function.wrapBiFunction(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(
-      CompletionStage<? extends T> other, Function<? super T, U> action) {
-    return includeStage(super.applyToEitherAsync(other, action), other);
+  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action) {
+    return createUnaryStage(function -> super.handleAsync(function.wrapBiFunction(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(
-      CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
-    return includeStage(super.applyToEitherAsync(other, action, executor), other);
+  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
+    return createUnaryStage(function -> super.handleAsync(function.wrapBiFunction(action), executor));
   }
 
   @Override
-  public CompletableFuture<Void> acceptEither(
-      CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return includeStage(super.acceptEither(other, action), other);
+  public  CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> action) {
+    return createUnaryStage(function -> super.exceptionally(function.wrapFunction(action)));
   }
 
   @Override
-  public CompletableFuture<Void> acceptEitherAsync(
-      CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return includeStage(super.acceptEitherAsync(other, action), other);
+  public  CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
+    return createUnaryStage(function -> super.exceptionallyAsync(function.wrapFunction(action)));
   }
 
   @Override
-  public CompletableFuture<Void> acceptEitherAsync(
-      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
-    return includeStage(super.acceptEitherAsync(other, action, executor), other);
+  public  CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
+    return createUnaryStage(function -> super.exceptionallyAsync(function.wrapFunction(action), executor));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
-    return includeStage(super.runAfterEither(other, action), other);
+  public <U, V> CompletableFuture<V> thenCombine(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return createBinaryStage(other, function -> super.thenCombine(other, function.wrapBiFunction(action)));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-    return includeStage(super.runAfterEitherAsync(other, action), other);
+  public <U, V> CompletableFuture<V> thenCombineAsync(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return createBinaryStage(other, function -> super.thenCombineAsync(other, function.wrapBiFunction(action)));
   }
 
   @Override
-  public CompletableFuture<Void> runAfterEitherAsync(
-      CompletionStage<?> other, Runnable action, Executor executor) {
-    return includeStage(super.runAfterEitherAsync(other, action, executor), other);
+  public <U, V> CompletableFuture<V> thenCombineAsync(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action, Executor executor) {
+    return createBinaryStage(other, function -> super.thenCombineAsync(other, function.wrapBiFunction(action), executor));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBoth(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return createBinaryStage(other, function -> super.thenAcceptBoth(other, function.wrapBiConsumer(action)));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return createBinaryStage(other, function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action)));
+  }
+
+  @Override
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
+    return createBinaryStage(other, function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action), executor));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(other, function -> super.runAfterBoth(other, function.wrapRunnable(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+    return createBinaryStage(other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action), executor));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return createBinaryStage(other, function -> super.applyToEither(other, function.wrapFunction(action)));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return createBinaryStage(other, function -> super.applyToEitherAsync(other, function.wrapFunction(action)));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+    return createBinaryStage(other, function -> super.applyToEitherAsync(other, function.wrapFunction(action), executor));
+  }
+
+  @Override
+  public  CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return createBinaryStage(other, function -> super.acceptEither(other, function.wrapConsumer(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return createBinaryStage(other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return createBinaryStage(other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action), executor));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(other, function -> super.runAfterEither(other, function.wrapRunnable(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(other, function -> super.runAfterEitherAsync(other, function.wrapRunnable(action)));
+  }
+
+  @Override
+  public  CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+    return createBinaryStage(other, function -> super.runAfterEitherAsync(other, function.wrapRunnable(action), executor));
   }
 }

@@ -36,7 +36,9 @@ final class SessionDatabase implements Database {
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     checkCanBegin(options);
-    return new Attempt(session, new AttemptContext(session, options, false), 1, null);
+    Attempt attempt = new Attempt(session, new AttemptContext(session, options, false), 1, null);
+    StageFunction.registerGate(attempt.gate);
+    return attempt;
   }
 
   @Override
@@ -55,7 +57,10 @@ final class SessionDatabase implements Database {
     }
     session.checkBlockingAllowed();
     TransactionRunner<T> runner = new TransactionRunner<>(session, options);
-    return runner.getCommitGate().runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
+    CommitGate gate = runner.getCommitGate();
+    TransactionResult<T> result = gate.runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
+    gate.recordEnd();
+    return result;
   }
 
   @Override

@@ -10,22 +10,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The gates of the transactions that a future waits for. The future may complete early only if all
- * of them are cancelled, including those that a function of {@code thenCompose} starts later.
+ * of them are cancelled, including those that a {@link StageFunction} starts later.
  */
 final class StageScope {
   static final StageScope EMPTY = new StageScope(null, List.of());
-
-  /** A function of {@code thenCompose} that is running, within that of {@code outer}. */
-  private record Composition(StageScope scope, @Nullable Composition outer) {}
-
-  private static final ThreadLocal<@Nullable Composition> COMPOSITION = new ThreadLocal<>();
 
   /** Null unless this is the scope of one call. */
   private final @Nullable CommitGate gate;
@@ -33,14 +26,22 @@ final class StageScope {
   /** In the order of their start. The list is replaced, not modified. */
   private List<StageScope> sources;
 
-  /** Whether the transactions that a function of {@code thenCompose} starts must not commit. */
+  /** Whether the transactions that a function starts must not commit. */
   private boolean isAbandoned;
 
-  /** Calls that ended before a function of {@code thenCompose} did, which could see the results. */
+  /** Calls that ended before a function did, which could see the results. */
   private volatile List<CommitGate> predecessors = List.of();
 
-  /** Whether that function has yet to return, or has returned a stage of other code. */
+  /** Whether a function of {@code thenCompose} has yet to return a stage of the client. */
   private volatile boolean isAwaitingApplication;
+
+  /** Whether {@link #sources} are the scope of the preceding stages and that of one function. */
+  private boolean isCallbackStage;
+
+  private boolean isFunctionUnfinished;
+
+  /** The stage of an unfinished function. */
+  private @Nullable Future<?> functionStage;
 
   private StageScope(@Nullable CommitGate gate, List<StageScope> sources) {
     this.gate = gate;
@@ -55,48 +56,94 @@ final class StageScope {
     return new StageScope(null, List.of(sources));
   }
 
-  static StageScope createForComposition(StageScope source) {
-    StageScope scope = combineScopes(source);
-    scope.isAwaitingApplication = true;
+  /** Returns the scope of what a {@link StageFunction} starts. */
+  static StageScope createForFunction() {
+    StageScope scope = combineScopes();
+    scope.isFunctionUnfinished = true;
     return scope;
   }
 
-  /** Must precede a call that can commit, which a function of {@code thenCompose} may be making. */
-  static void registerGate(CommitGate gate) {
-    for (Composition composition = COMPOSITION.get();
-        composition != null;
-        composition = composition.outer()) {
-      composition.scope().addSource(createForCall(gate));
-    }
+  static StageScope createForStage(
+      StageScope source, StageScope functionScope, boolean isComposition) {
+    StageScope scope = combineScopes(source, functionScope);
+    scope.isAwaitingApplication = isComposition;
+    scope.isCallbackStage = !isComposition;
+    return scope;
   }
 
-  /** Runs a function of {@code thenCompose}, and adds the transactions of its stage. */
-  <T extends @Nullable Object, U extends @Nullable Object> CompletionStage<U> composeStage(
-      Function<? super T, ? extends CompletionStage<U>> function, T argument) {
+  synchronized void watchStage(Future<?> stage) {
+    functionStage = isFunctionUnfinished ? stage : null;
+  }
+
+  synchronized void finishFunction() {
+    isFunctionUnfinished = false;
+    functionStage = null;
+  }
+
+  /** Returns whether this is the scope of a function that may still start a transaction. */
+  private synchronized boolean isFunctionPending() {
+    return isFunctionUnfinished && (functionStage == null || !functionStage.isDone());
+  }
+
+  /** Adds the scope of the stage that a function of {@code thenCompose} has returned. */
+  void finishComposition(StageScope returnedScope) {
     summarizeSources();
-    Composition outer = COMPOSITION.get();
-    COMPOSITION.set(new Composition(this, outer));
-    CompletionStage<U> stage;
-    try {
-      stage = function.apply(argument);
-    } finally {
-      COMPOSITION.set(outer);
-    }
-    // Any other stage may wait for the calls that the function has made, or for unknown ones.
-    if (stage instanceof ScopedFuture<U> future) {
-      summarizeSources();
-      addSource(future.getScope());
-      predecessors =
-          predecessors.stream().filter(ended -> ended.getCommittingId() != null).toList();
-      isAwaitingApplication = false;
-    }
-    return stage;
+    addSource(returnedScope);
+    predecessors = predecessors.stream().filter(ended -> ended.getCommittingId() != null).toList();
+    isAwaitingApplication = false;
   }
 
-  /** Keeps all running calls and two ended ones, so that a long chain needs no more memory. */
-  private void summarizeSources() {
+  /** Follows any other function, and shortens the chain of scopes. */
+  void finishCallback() {
+    List<StageScope> parts = getSources(/* shouldAbandon= */ false);
+    StageScope functionScope = parts.get(1);
+    // The stage does not wait for the stages that its function has created.
+    List<CommitGate> gates =
+        functionScope.getSources(/* shouldAbandon= */ false).isEmpty()
+            ? List.of()
+            : functionScope.collectGates(/* shouldAbandon= */ false);
+    functionScope.setSources(gates.stream().map(StageScope::createForCall).toList());
+    if (gates.isEmpty()) {
+      setSources(List.of(parts.get(0).skipCallbacks(), functionScope));
+    } else {
+      summarizeSources();
+    }
+  }
+
+  /** Returns the first scope of this chain that is not a callback's without a transaction. */
+  private StageScope skipCallbacks() {
+    StageScope scope = this;
+    for (StageScope source; (source = scope.findOnlySource()) != null; ) {
+      scope = source;
+    }
+    return scope;
+  }
+
+  private @Nullable StageScope findOnlySource() {
+    List<StageScope> parts;
+    synchronized (this) {
+      if (!isCallbackStage) {
+        return null;
+      }
+      parts = sources;
+    }
+    StageScope functionScope = parts.get(1);
+    return !functionScope.isFunctionPending()
+            && functionScope.getSources(/* shouldAbandon= */ false).isEmpty()
+        ? parts.get(0)
+        : null;
+  }
+
+  /**
+   * Keeps all running calls, all pending functions and two ended calls, so that a long chain needs
+   * no more memory.
+   */
+  void summarizeSources() {
     List<StageScope> runningSources = new ArrayList<>();
     Map<Boolean, CommitGate> endedGatesByCommit = new TreeMap<>();
+    List<StageScope> scopes = collectScopes(/* shouldAbandon= */ false);
+    // A function that finishes on another thread after this check is kept, with its gates.
+    List<StageScope> pendingScopes = scopes.stream().filter(StageScope::isFunctionPending).toList();
     for (CommitGate source : collectGates(/* shouldAbandon= */ false)) {
       if (source.isEnded()) {
         endedGatesByCommit.put(source.getCommittingId() != null, source);
@@ -105,12 +152,18 @@ final class StageScope {
       }
     }
     predecessors = List.copyOf(endedGatesByCommit.values());
+    runningSources.addAll(pendingScopes);
     synchronized (this) {
+      isCallbackStage = false;
       sources = runningSources;
     }
   }
 
-  private void addSource(StageScope source) {
+  private synchronized void setSources(List<StageScope> newSources) {
+    sources = newSources;
+  }
+
+  void addSource(StageScope source) {
     boolean isLate;
     synchronized (this) {
       isLate = isAbandoned;
@@ -138,7 +191,7 @@ final class StageScope {
   }
 
   /** Refuses all later attempts, and returns the failure of a future whose timeout has expired. */
-  Exception abandonAfterTimeout(long clusterId) {
+  Exception abandonAfterTimeout(long clusterId, Exception definiteFailure) {
     List<StageScope> scopes = collectScopes(/* shouldAbandon= */ true);
     List<TransactionId> ids = new ArrayList<>();
     boolean hasEndedCall = false;
@@ -154,7 +207,7 @@ final class StageScope {
       return new OutcomeUnknownException(decidingId, "the timeout of its future expired");
     }
     if (ids.isEmpty() && !hasEndedCall) {
-      return new TimeoutException();
+      return definiteFailure;
     }
     // The outcome of any one id would be mistaken for that of the whole stage.
     return new OutcomeUnknownException(

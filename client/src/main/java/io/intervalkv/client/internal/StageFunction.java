@@ -1,0 +1,121 @@
+package io.intervalkv.client.internal;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the application's function of one dependent stage, and adds the transactions that it starts
+ * to the {@link StageScope} of that stage.
+ */
+final class StageFunction {
+  /** The {@link #functionScope} of the innermost function that this thread is running. */
+  private static final ThreadLocal<@Nullable StageScope> RUNNING_SCOPE = new ThreadLocal<>();
+
+  /** Has the transactions that the function starts, and the functions of stages that it creates. */
+  private final StageScope functionScope = StageScope.createForFunction();
+
+  private final StageScope stageScope;
+
+  StageFunction(StageScope source, boolean isComposition) {
+    stageScope = StageScope.createForStage(source, functionScope, isComposition);
+    addToRunningFunction(functionScope);
+  }
+
+  /** Must precede a call that can commit, which the function of a stage may be making. */
+  static void registerGate(CommitGate gate) {
+    addToRunningFunction(StageScope.createForCall(gate));
+  }
+
+  private static void addToRunningFunction(StageScope scope) {
+    StageScope runningScope = RUNNING_SCOPE.get();
+    if (runningScope != null) {
+      runningScope.addSource(scope);
+    }
+  }
+
+  StageScope getStageScope() {
+    return stageScope;
+  }
+
+  /** The function never runs if {@code stage} completes without it. */
+  void watchStage(CompletableFuture<?> stage) {
+    functionScope.watchStage(stage);
+  }
+
+  <T extends @Nullable Object, U extends @Nullable Object>
+      Function<T, CompletionStage<U>> wrapComposition(
+          Function<? super T, ? extends CompletionStage<U>> action) {
+    Objects.requireNonNull(action, "action");
+    return argument -> {
+      stageScope.summarizeSources();
+      CompletionStage<U> stage = runInScope(() -> action.apply(argument));
+      // Any other stage may wait for the calls that the function has made, or for unknown ones.
+      if (stage instanceof ScopedFuture<U> future) {
+        stageScope.finishComposition(future.getScope());
+      }
+      return stage;
+    };
+  }
+
+  <T extends @Nullable Object, U extends @Nullable Object> Function<T, U> wrapFunction(
+      Function<? super T, ? extends U> action) {
+    Objects.requireNonNull(action, "action");
+    return argument -> runCallback(() -> action.apply(argument));
+  }
+
+  <S extends @Nullable Object, T extends @Nullable Object, U extends @Nullable Object>
+      BiFunction<S, T, U> wrapBiFunction(BiFunction<? super S, ? super T, ? extends U> action) {
+    Objects.requireNonNull(action, "action");
+    return (first, second) -> runCallback(() -> action.apply(first, second));
+  }
+
+  <T extends @Nullable Object> Consumer<T> wrapConsumer(Consumer<? super T> action) {
+    Objects.requireNonNull(action, "action");
+    return argument -> runAction(() -> action.accept(argument));
+  }
+
+  <S extends @Nullable Object, T extends @Nullable Object> BiConsumer<S, T> wrapBiConsumer(
+      BiConsumer<? super S, ? super T> action) {
+    Objects.requireNonNull(action, "action");
+    return (first, second) -> runAction(() -> action.accept(first, second));
+  }
+
+  Runnable wrapRunnable(Runnable action) {
+    Objects.requireNonNull(action, "action");
+    return () -> runAction(action);
+  }
+
+  private void runAction(Runnable action) {
+    runCallback(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <U extends @Nullable Object> U runCallback(Supplier<U> action) {
+    try {
+      return runInScope(action);
+    } finally {
+      stageScope.finishCallback();
+    }
+  }
+
+  private <U extends @Nullable Object> U runInScope(Supplier<U> action) {
+    StageScope outerScope = RUNNING_SCOPE.get();
+    RUNNING_SCOPE.set(functionScope);
+    try {
+      return action.get();
+    } finally {
+      RUNNING_SCOPE.set(outerScope);
+      functionScope.finishFunction();
+    }
+  }
+}
