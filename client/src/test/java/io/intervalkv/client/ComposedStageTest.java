@@ -239,6 +239,30 @@ class ComposedStageTest extends ScriptedSessionFixture {
     assertThat(bookings).singleElement().matches(CompletableFuture::isCompletedExceptionally);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesTheTransactionOfTheWaiterForAPermit(boolean isReleasedAfterTimeout) {
+    CompletableFuture<Boolean> permit = new CompletableFuture<>();
+    permit.thenCompose(value -> startBooking());
+    var stage =
+        startLookup(true)
+            .handle((value, error) -> permit.complete(true))
+            .thenCompose(value -> new CompletableFuture<>());
+    if (!isReleasedAfterTimeout) {
+      answerRead(1, createRead(1, 9));
+      loop.advanceMillis(2);
+    }
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    if (isReleasedAfterTimeout) {
+      answerRead(1, createRead(1, 9));
+    }
+    serviceReply.complete(true);
+    loop.advanceMillis(2);
+    assertThat(cluster.getCalls(Prepare.class)).hasSize(1);
+  }
+
   @Test
   void letsACleanupCommitAfterTheTimeout() {
     var stage = startLookup(true).whenComplete((value, error) -> startHold()).copy();

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class StageFunction {
   /** The {@link #functionScope} of the innermost function that this thread is running. */
   private static final ThreadLocal<@Nullable StageScope> RUNNING_SCOPE = new ThreadLocal<>();
+
+  private static final Set<String> RUN_METHODS = Set.of("runInScope");
+  private static final Set<String> COMPLETION_METHODS =
+      Set.of("complete", "completeExceptionally", "cancel");
 
   /** Has the transactions that the function starts, and the functions of stages that it creates. */
   private final StageScope functionScope = StageScope.createForFunction();
@@ -35,9 +40,29 @@ final class StageFunction {
 
   private static void addToRunningFunction(StageScope scope) {
     StageScope runningScope = RUNNING_SCOPE.get();
-    if (runningScope != null) {
+    if (runningScope != null && !isInCallbackOfOtherFuture()) {
       runningScope.addSource(scope);
     }
+  }
+
+  /**
+   * Returns whether the running function is completing a future, such as a permit. The callbacks of
+   * that future belong to other requests.
+   */
+  private static boolean isInCallbackOfOtherFuture() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .takeWhile(frame -> !isFrameOf(frame, StageFunction.class, RUN_METHODS))
+                    .anyMatch(
+                        frame -> isFrameOf(frame, CompletableFuture.class, COMPLETION_METHODS)));
+  }
+
+  private static boolean isFrameOf(
+      StackWalker.StackFrame frame, Class<?> type, Set<String> methodNames) {
+    return frame.getClassName().equals(type.getName())
+        && methodNames.contains(frame.getMethodName());
   }
 
   StageScope getStageScope() {
