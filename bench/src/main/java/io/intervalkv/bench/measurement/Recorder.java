@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +21,9 @@ public final class Recorder {
   private final List<WindowStatistics> seconds;
   private final Map<String, Long> failureCounts = new TreeMap<>();
   private final Map<String, Long> abortCounts = new TreeMap<>();
-  private WindowStatistics progress = new WindowStatistics();
-
-  /**
-   * The updates of observers, which run on the threads of sessions. A wait for this object's monitor
-   * would stop a session until each earlier waiter, such as a virtual thread, had been scheduled.
-   */
   private final Queue<Runnable> pendingUpdates = new ConcurrentLinkedQueue<>();
+  private final ReentrantLock lock = new ReentrantLock();
+  private WindowStatistics progress = new WindowStatistics();
 
   public Recorder(int warmupSeconds, int measuredSeconds) {
     warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
@@ -37,29 +35,31 @@ public final class Recorder {
     return new AttemptObserver() {
       @Override
       public void recordCommitCall(long durationNanos) {
-        pendingUpdates.add(() -> Recorder.this.recordCommitCall(arrivalNanos, durationNanos));
+        Recorder.this.recordCommitCall(arrivalNanos, durationNanos);
       }
 
       @Override
       public void recordAbort(String reason) {
-        pendingUpdates.add(() -> Recorder.this.recordAbort(arrivalNanos, reason));
+        Recorder.this.recordAbort(arrivalNanos, reason);
       }
     };
   }
 
-  private synchronized void recordAbort(long arrivalNanos, String reason) {
+  private void recordAbort(long arrivalNanos, String reason) {
+ submitUpdate(() -> {
     if (findWindow(arrivalNanos) != null) {
       abortCounts.merge(reason, 1L, Long::sum);
-    }
+    }});
   }
 
   /** Records the duration of one commit call, whatever its result. */
-  public synchronized void recordCommitCall(long arrivalNanos, long durationNanos) {
+  public void recordCommitCall(long arrivalNanos, long durationNanos) {
+ submitUpdate(() -> {
     progress.addCommitCall(durationNanos);
     WindowStatistics window = findWindow(arrivalNanos);
     if (window != null) {
       window.addCommitCall(durationNanos);
-    }
+    }});
   }
 
   /**
@@ -68,9 +68,9 @@ public final class Recorder {
    * @param arrivalNanos its scheduled arrival
    * @param submitNanos when the generator got to it
    */
-  public synchronized void recordResult(
+  public void recordResult(
       long arrivalNanos, long submitNanos, long endNanos, RequestResult result) {
-    applyPendingUpdates();
+ submitUpdate(() -> {
     progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
     WindowStatistics endWindow = findWindow(endNanos);
     if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
@@ -83,33 +83,58 @@ public final class Recorder {
     window.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
     if (!result.failureCause().isEmpty()) {
       failureCounts.merge(result.failureCause(), 1L, Long::sum);
-    }
+    }});
   }
 
   /** Records the writes of a committed request. */
-  public synchronized void recordWrites(long arrivalNanos, int writeCount, int hotWriteCount) {
+  public void recordWrites(long arrivalNanos, int writeCount, int hotWriteCount) {
+ submitUpdate(() -> {
     WindowStatistics window = findWindow(arrivalNanos);
     if (window != null) {
       window.writeCount += writeCount;
       window.hotWriteCount += hotWriteCount;
-    }
+    }});
   }
 
   /** Returns the requests that have ended since the last call, those of the warm-up included. */
-  public synchronized WindowStatistics takeProgress() {
-    applyPendingUpdates();
+  public WindowStatistics takeProgress() {
+    return readAfterUpdates(() -> {
     WindowStatistics window = progress;
     progress = new WindowStatistics();
-    return window;
+    return window;});
   }
 
   /** Must be called after the last request has ended. */
-  public synchronized ClientMeasurements createMeasurements(ClientResourceUse use) {
-    applyPendingUpdates();
-    return new ClientMeasurements(seconds, use, failureCounts, abortCounts);
+  public ClientMeasurements createMeasurements(ClientResourceUse use) {
+    return readAfterUpdates(() -> new ClientMeasurements(seconds, use, failureCounts, abortCounts));
   }
 
-  private void applyPendingUpdates() {
+  /**
+   * Never waits: a session's thread or the generator would queue behind virtual threads, for as long
+   * as their carriers are saturated.
+   */
+  private void submitUpdate(Runnable update) {
+    pendingUpdates.add(update);
+    if (lock.tryLock()) {
+      try {
+        applyUpdates();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private <T> T readAfterUpdates(Supplier<T> reader) {
+    lock.lock();
+    try {
+      applyUpdates();
+      return reader.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void applyUpdates() {
     for (Runnable update; (update = pendingUpdates.poll()) != null; ) {
       update.run();
     }

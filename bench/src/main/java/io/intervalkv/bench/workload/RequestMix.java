@@ -2,6 +2,8 @@ package io.intervalkv.bench.workload;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ public final class RequestMix {
   private final PriorityQueue<PendingRelease> pendingReleases =
       new PriorityQueue<>(Comparator.comparingLong(PendingRelease::dueNanos));
 
+  /** Has no lock, for which the generator would wait behind unscheduled virtual threads. */
+  private final Queue<PendingRelease> newReleases = new ConcurrentLinkedQueue<>();
+
   public RequestMix(BookingGenerator generator) {
     this.generator = generator;
   }
@@ -30,14 +35,17 @@ public final class RequestMix {
   }
 
   /** Schedules the release, if any, of an acknowledged booking. May be called by any thread. */
-  public synchronized void scheduleRelease(Booking booking, long bookingArrivalNanos) {
+  public void scheduleRelease(Booking booking, long bookingArrivalNanos) {
     if (booking.releaseDelayNanos() != Booking.NEVER_RELEASED) {
-      pendingReleases.add(
+      newReleases.add(
           new PendingRelease(bookingArrivalNanos + booking.releaseDelayNanos(), booking));
     }
   }
 
-  private synchronized @Nullable Booking pollDueRelease(long nowNanos) {
+  private @Nullable Booking pollDueRelease(long nowNanos) {
+    for (PendingRelease release; (release = newReleases.poll()) != null; ) {
+      pendingReleases.add(release);
+    }
     PendingRelease first = pendingReleases.peek();
     return first != null && first.dueNanos() <= nowNanos
         ? pendingReleases.remove().booking()
