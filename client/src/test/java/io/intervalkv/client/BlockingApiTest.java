@@ -391,18 +391,17 @@ class BlockingApiTest {
   }
 
   private static ForkJoinPool createFixedPool() {
-    return
-        new ForkJoinPool(
-            1,
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-            null,
-            false,
-            1,
-            1,
-            1,
-            null,
-            1,
-            TimeUnit.MINUTES);
+    return new ForkJoinPool(
+        1,
+        ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+        null,
+        false,
+        1,
+        1,
+        1,
+        null,
+        1,
+        TimeUnit.MINUTES);
   }
 
   @Test

@@ -7,13 +7,13 @@ import io.intervalkv.protocol.message.Request.UpdateIntents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timeout of a stage reads as a rollback only if none of its transactions can commit. */
@@ -209,7 +209,9 @@ class ComposedStageTest extends ScriptedSessionFixture {
         (read, action) -> read.thenAcceptAsync(value -> action.run(), Runnable::run),
         (read, action) -> read.thenApply(value -> runAction(action)),
         (read, action) -> read.handle((value, error) -> runAction(action)),
-        (read, action) -> read.thenApply(value -> 1 / 0).exceptionally(error -> runAction(action)),
+        (read, action) ->
+            read.thenApply(value -> Optional.<Integer>empty().orElseThrow())
+                .exceptionally(error -> runAction(action)),
         (read, action) -> read.thenCombine(done, (first, second) -> runAction(action)),
         (read, action) -> read.thenAcceptBoth(done, (first, second) -> action.run()),
         (read, action) -> read.runAfterBoth(done, action),
@@ -243,7 +245,7 @@ class ComposedStageTest extends ScriptedSessionFixture {
   @ValueSource(booleans = {false, true})
   void leavesTheTransactionOfTheWaiterForAPermit(boolean isReleasedAfterTimeout) {
     CompletableFuture<Boolean> permit = new CompletableFuture<>();
-    permit.thenCompose(value -> startBooking());
+    var booking = permit.thenCompose(value -> startBooking());
     var stage =
         startLookup(true)
             .handle((value, error) -> permit.complete(true))
@@ -261,11 +263,13 @@ class ComposedStageTest extends ScriptedSessionFixture {
     serviceReply.complete(true);
     loop.advanceMillis(2);
     assertThat(cluster.getCalls(Prepare.class)).hasSize(1);
+    assertThat(booking).isNotDone();
   }
 
   @Test
   void letsACleanupCommitAfterTheTimeout() {
-    var stage = startLookup(true).whenComplete((value, error) -> startHold()).copy();
+    List<CompletableFuture<Boolean>> cleanups = new ArrayList<>();
+    var stage = startLookup(true).whenComplete((value, error) -> cleanups.add(startHold())).copy();
 
     assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
 

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,20 +46,24 @@ public final class Recorder {
   }
 
   private void recordAbort(long arrivalNanos, String reason) {
- submitUpdate(() -> {
-    if (findWindow(arrivalNanos) != null) {
-      abortCounts.merge(reason, 1L, Long::sum);
-    }});
+    submitUpdate(
+        () -> {
+          if (findWindow(arrivalNanos) != null) {
+            abortCounts.merge(reason, 1L, Long::sum);
+          }
+        });
   }
 
   /** Records the duration of one commit call, whatever its result. */
   public void recordCommitCall(long arrivalNanos, long durationNanos) {
- submitUpdate(() -> {
-    progress.addCommitCall(durationNanos);
-    WindowStatistics window = findWindow(arrivalNanos);
-    if (window != null) {
-      window.addCommitCall(durationNanos);
-    }});
+    submitUpdate(
+        () -> {
+          progress.addCommitCall(durationNanos);
+          WindowStatistics window = findWindow(arrivalNanos);
+          if (window != null) {
+            window.addCommitCall(durationNanos);
+          }
+        });
   }
 
   /**
@@ -70,38 +74,44 @@ public final class Recorder {
    */
   public void recordResult(
       long arrivalNanos, long submitNanos, long endNanos, RequestResult result) {
- submitUpdate(() -> {
-    progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
-    WindowStatistics endWindow = findWindow(endNanos);
-    if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
-      endWindow.acknowledgedCount++;
-    }
-    WindowStatistics window = findWindow(arrivalNanos);
-    if (window == null) {
-      return;
-    }
-    window.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
-    if (!result.failureCause().isEmpty()) {
-      failureCounts.merge(result.failureCause(), 1L, Long::sum);
-    }});
+    submitUpdate(
+        () -> {
+          progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
+          WindowStatistics endWindow = findWindow(endNanos);
+          if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
+            endWindow.acknowledgedCount++;
+          }
+          WindowStatistics window = findWindow(arrivalNanos);
+          if (window == null) {
+            return;
+          }
+          window.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
+          if (!result.failureCause().isEmpty()) {
+            failureCounts.merge(result.failureCause(), 1L, Long::sum);
+          }
+        });
   }
 
   /** Records the writes of a committed request. */
   public void recordWrites(long arrivalNanos, int writeCount, int hotWriteCount) {
- submitUpdate(() -> {
-    WindowStatistics window = findWindow(arrivalNanos);
-    if (window != null) {
-      window.writeCount += writeCount;
-      window.hotWriteCount += hotWriteCount;
-    }});
+    submitUpdate(
+        () -> {
+          WindowStatistics window = findWindow(arrivalNanos);
+          if (window != null) {
+            window.writeCount += writeCount;
+            window.hotWriteCount += hotWriteCount;
+          }
+        });
   }
 
   /** Returns the requests that have ended since the last call, those of the warm-up included. */
   public WindowStatistics takeProgress() {
-    return readAfterUpdates(() -> {
-    WindowStatistics window = progress;
-    progress = new WindowStatistics();
-    return window;});
+    return readAfterUpdates(
+        () -> {
+          WindowStatistics window = progress;
+          progress = new WindowStatistics();
+          return window;
+        });
   }
 
   /** Must be called after the last request has ended. */
@@ -110,8 +120,8 @@ public final class Recorder {
   }
 
   /**
-   * Never waits: a session's thread or the generator would queue behind virtual threads, for as long
-   * as their carriers are saturated.
+   * Never waits: a session's thread or the generator would queue behind virtual threads, for as
+   * long as their carriers are saturated.
    */
   private void submitUpdate(Runnable update) {
     pendingUpdates.add(update);

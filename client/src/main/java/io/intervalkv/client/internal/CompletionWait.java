@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * One thread's wait for a future. The waits of a future itself are unsafe: in a {@code ForkJoinPool}
- * they run other tasks, and throw if the pool can start no more threads. They also run the future's
- * callbacks on the waiting thread. This one lets a pool add a thread, and otherwise only blocks.
+ * One thread's wait for a future. The waits of a future itself are unsafe: in a {@code
+ * ForkJoinPool} they run other tasks, and throw if the pool can start no more threads. They also
+ * run the future's callbacks on the waiting thread. This one lets a pool add a thread, and
+ * otherwise only blocks.
  */
 final class CompletionWait implements ForkJoinPool.ManagedBlocker {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -10,9 +10,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A future whose dependent stages have the {@link StageScope} of all futures that they wait for, and
- * of the transactions that their functions start. {@code whenComplete} is not overridden: it is for
- * cleanup, which must also run after a timeout.
+ * A future whose dependent stages have the {@link StageScope} of all futures that they wait for,
+ * and of the transactions that their functions start. {@code whenComplete} is not overridden: it is
+ * for cleanup, which must also run after a timeout.
  */
 abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   /** Constant once the application has the future. */
@@ -56,33 +56,44 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   }
 
   @Override
-  public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> action) {
+  public <U> CompletableFuture<U> thenCompose(
+      Function<? super T, ? extends CompletionStage<U>> action) {
     return createComposedStage(function -> super.thenCompose(function.wrapComposition(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action) {
-    return createComposedStage(function -> super.thenComposeAsync(function.wrapComposition(action)));
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> action) {
+    return createComposedStage(
+        function -> super.thenComposeAsync(function.wrapComposition(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
-    return createComposedStage(function -> super.thenComposeAsync(function.wrapComposition(action), executor));
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
+    return createComposedStage(
+        function -> super.thenComposeAsync(function.wrapComposition(action), executor));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> action) {
-    return createComposedStage(function -> super.exceptionallyCompose(function.wrapComposition(action)));
+  public CompletableFuture<T> exceptionallyCompose(
+      Function<Throwable, ? extends CompletionStage<T>> action) {
+    return createComposedStage(
+        function -> super.exceptionallyCompose(function.wrapComposition(action)));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action) {
-    return createComposedStage(function -> super.exceptionallyComposeAsync(function.wrapComposition(action)));
+  public CompletableFuture<T> exceptionallyComposeAsync(
+      Function<Throwable, ? extends CompletionStage<T>> action) {
+    return createComposedStage(
+        function -> super.exceptionallyComposeAsync(function.wrapComposition(action)));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
-    return createComposedStage(function -> super.exceptionallyComposeAsync(function.wrapComposition(action), executor));
+  public CompletableFuture<T> exceptionallyComposeAsync(
+      Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
+    return createComposedStage(
+        function -> super.exceptionallyComposeAsync(function.wrapComposition(action), executor));
   }
 
   @Override
@@ -96,38 +107,42 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   }
 
   @Override
-  public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action, Executor executor) {
-    return createUnaryStage(function -> super.thenApplyAsync(function.wrapFunction(action), executor));
+  public <U> CompletableFuture<U> thenApplyAsync(
+      Function<? super T, ? extends U> action, Executor executor) {
+    return createUnaryStage(
+        function -> super.thenApplyAsync(function.wrapFunction(action), executor));
   }
 
   @Override
-  public  CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
+  public CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
     return createUnaryStage(function -> super.thenAccept(function.wrapConsumer(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+  public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
     return createUnaryStage(function -> super.thenAcceptAsync(function.wrapConsumer(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
-    return createUnaryStage(function -> super.thenAcceptAsync(function.wrapConsumer(action), executor));
+  public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+    return createUnaryStage(
+        function -> super.thenAcceptAsync(function.wrapConsumer(action), executor));
   }
 
   @Override
-  public  CompletableFuture<Void> thenRun(Runnable action) {
+  public CompletableFuture<Void> thenRun(Runnable action) {
     return createUnaryStage(function -> super.thenRun(function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> thenRunAsync(Runnable action) {
+  public CompletableFuture<Void> thenRunAsync(Runnable action) {
     return createUnaryStage(function -> super.thenRunAsync(function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
-    return createUnaryStage(function -> super.thenRunAsync(function.wrapRunnable(action), executor));
+  public CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+    return createUnaryStage(
+        function -> super.thenRunAsync(function.wrapRunnable(action), executor));
   }
 
   @Override
@@ -136,117 +151,162 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   }
 
   @Override
-  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action) {
+  public <U> CompletableFuture<U> handleAsync(
+      BiFunction<? super T, Throwable, ? extends U> action) {
     return createUnaryStage(function -> super.handleAsync(function.wrapBiFunction(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
-    return createUnaryStage(function -> super.handleAsync(function.wrapBiFunction(action), executor));
+  public <U> CompletableFuture<U> handleAsync(
+      BiFunction<? super T, Throwable, ? extends U> action, Executor executor) {
+    return createUnaryStage(
+        function -> super.handleAsync(function.wrapBiFunction(action), executor));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> action) {
+  public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> action) {
     return createUnaryStage(function -> super.exceptionally(function.wrapFunction(action)));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
+  public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action) {
     return createUnaryStage(function -> super.exceptionallyAsync(function.wrapFunction(action)));
   }
 
   @Override
-  public  CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> action, Executor executor) {
-    return createUnaryStage(function -> super.exceptionallyAsync(function.wrapFunction(action), executor));
+  public CompletableFuture<T> exceptionallyAsync(
+      Function<Throwable, ? extends T> action, Executor executor) {
+    return createUnaryStage(
+        function -> super.exceptionallyAsync(function.wrapFunction(action), executor));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombine(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
-    return createBinaryStage(other, function -> super.thenCombine(other, function.wrapBiFunction(action)));
+  public <U, V> CompletableFuture<V> thenCombine(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return createBinaryStage(
+        other, function -> super.thenCombine(other, function.wrapBiFunction(action)));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombineAsync(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
-    return createBinaryStage(other, function -> super.thenCombineAsync(other, function.wrapBiFunction(action)));
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+    return createBinaryStage(
+        other, function -> super.thenCombineAsync(other, function.wrapBiFunction(action)));
   }
 
   @Override
-  public <U, V> CompletableFuture<V> thenCombineAsync(CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action, Executor executor) {
-    return createBinaryStage(other, function -> super.thenCombineAsync(other, function.wrapBiFunction(action), executor));
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other,
+      BiFunction<? super T, ? super U, ? extends V> action,
+      Executor executor) {
+    return createBinaryStage(
+        other,
+        function -> super.thenCombineAsync(other, function.wrapBiFunction(action), executor));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBoth(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
-    return createBinaryStage(other, function -> super.thenAcceptBoth(other, function.wrapBiConsumer(action)));
+  public <U> CompletableFuture<Void> thenAcceptBoth(
+      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return createBinaryStage(
+        other, function -> super.thenAcceptBoth(other, function.wrapBiConsumer(action)));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBothAsync(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
-    return createBinaryStage(other, function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action)));
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(
+      CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+    return createBinaryStage(
+        other, function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action)));
   }
 
   @Override
-  public <U> CompletableFuture<Void> thenAcceptBothAsync(CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
-    return createBinaryStage(other, function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action), executor));
+  public <U> CompletableFuture<Void> thenAcceptBothAsync(
+      CompletionStage<? extends U> other,
+      BiConsumer<? super T, ? super U> action,
+      Executor executor) {
+    return createBinaryStage(
+        other,
+        function -> super.thenAcceptBothAsync(other, function.wrapBiConsumer(action), executor));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
-    return createBinaryStage(other, function -> super.runAfterBoth(other, function.wrapRunnable(action)));
+  public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(
+        other, function -> super.runAfterBoth(other, function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
-    return createBinaryStage(other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action)));
+  public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(
+        other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
-    return createBinaryStage(other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action), executor));
+  public CompletableFuture<Void> runAfterBothAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return createBinaryStage(
+        other, function -> super.runAfterBothAsync(other, function.wrapRunnable(action), executor));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> action) {
-    return createBinaryStage(other, function -> super.applyToEither(other, function.wrapFunction(action)));
+  public <U> CompletableFuture<U> applyToEither(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return createBinaryStage(
+        other, function -> super.applyToEither(other, function.wrapFunction(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> action) {
-    return createBinaryStage(other, function -> super.applyToEitherAsync(other, function.wrapFunction(action)));
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return createBinaryStage(
+        other, function -> super.applyToEitherAsync(other, function.wrapFunction(action)));
   }
 
   @Override
-  public <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
-    return createBinaryStage(other, function -> super.applyToEitherAsync(other, function.wrapFunction(action), executor));
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+    return createBinaryStage(
+        other,
+        function -> super.applyToEitherAsync(other, function.wrapFunction(action), executor));
   }
 
   @Override
-  public  CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return createBinaryStage(other, function -> super.acceptEither(other, function.wrapConsumer(action)));
+  public CompletableFuture<Void> acceptEither(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return createBinaryStage(
+        other, function -> super.acceptEither(other, function.wrapConsumer(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return createBinaryStage(other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action)));
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return createBinaryStage(
+        other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
-    return createBinaryStage(other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action), executor));
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return createBinaryStage(
+        other, function -> super.acceptEitherAsync(other, function.wrapConsumer(action), executor));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
-    return createBinaryStage(other, function -> super.runAfterEither(other, function.wrapRunnable(action)));
+  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(
+        other, function -> super.runAfterEither(other, function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-    return createBinaryStage(other, function -> super.runAfterEitherAsync(other, function.wrapRunnable(action)));
+  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return createBinaryStage(
+        other, function -> super.runAfterEitherAsync(other, function.wrapRunnable(action)));
   }
 
   @Override
-  public  CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
-    return createBinaryStage(other, function -> super.runAfterEitherAsync(other, function.wrapRunnable(action), executor));
+  public CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return createBinaryStage(
+        other,
+        function -> super.runAfterEitherAsync(other, function.wrapRunnable(action), executor));
   }
 }

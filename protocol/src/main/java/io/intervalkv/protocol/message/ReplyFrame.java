@@ -76,7 +76,9 @@ public record ReplyFrame(
     return Reply.isReadOrStateType(header.readByte());
   }
 
-  /** Copies an encoded frame, and raises its {@link #admissionThreshold} to {@code minThreshold}. */
+  /**
+   * Copies an encoded frame, and raises its {@link #admissionThreshold} to {@code minThreshold}.
+   */
   public static void copyFrame(BinaryReader reader, int minThreshold, BinaryWriter writer) {
     encodeHeader(
         writer,

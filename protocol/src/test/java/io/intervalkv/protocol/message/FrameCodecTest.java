@@ -96,6 +96,7 @@ class FrameCodecTest {
     assertThat(HexFormat.of().formatHex(frame.encodeToBytes()))
         .isEqualTo(
             "ac02"
+                + "00"
                 + "02"
                 + "03"
                 + "02"
@@ -104,7 +105,6 @@ class FrameCodecTest {
                 + "01"
                 + "0001610162"
                 + "0000"
-                + "00"
                 + "00"
                 + "00"
                 + "00"

@@ -125,7 +125,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       boolean mayWait =
           phases.addReply(ReplyFrame.peekRequestId(frame)) && ReplyFrame.peekIsReadOrState(frame);
       forwardFrame(
- writer -> ReplyFrame.copyFrame(frame, load.getAdmissionThreshold(), writer), session);
+          writer -> ReplyFrame.copyFrame(frame, load.getAdmissionThreshold(), writer), session);
       if (!mayWait) {
         session.flush();
       }

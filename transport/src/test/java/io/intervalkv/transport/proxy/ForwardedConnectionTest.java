@@ -7,14 +7,17 @@ import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.testing.ManualEventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -82,6 +85,24 @@ class ForwardedConnectionTest {
     assertThat(routes).allMatch(route -> route.node.isClosed == route.session.isClosed);
   }
 
+  @Test
+  void raisesTheThresholdOfRepliesWhileItsLoopIsSlow() {
+    Route route = new Route().connectNode();
+    int priority = 9 * Priorities.SCALE;
+    for (int iteration = 0; iteration < 10; iteration++) {
+      for (int index = 0; index < 100; index++) {
+        route.sendRequest(0, priority);
+      }
+      loop.advanceClocks(Duration.ofMillis(100));
+      loop.runTask();
+    }
+    assertThat(route.forwardThreshold(0)).isGreaterThan(priority);
+    assertThat(route.forwardThreshold(2000)).isEqualTo(2000);
+
+    loop.advanceMillis(3000);
+    assertThat(route.forwardThreshold(0)).isZero();
+  }
+
   private final class Route {
     final UnreadConnection session = new UnreadConnection();
     final UnreadConnection node = new UnreadConnection();
@@ -105,7 +126,25 @@ class ForwardedConnectionTest {
     }
 
     void sendRequest(int requestId) {
-      forwarded.handleFrame(new BinaryReader(new byte[] {(byte) requestId, RequestFrame.ADMITTED}));
+      sendRequest(requestId, RequestFrame.ADMITTED);
+    }
+
+    void sendRequest(int requestId, int priority) {
+      var frame =
+          new RequestFrame(requestId, 1, 1, new Request.GetClusterMap(), 0, 0, 0, priority, null);
+      forwarded.handleFrame(new BinaryReader(frame.encodeToBytes()));
+    }
+
+    int forwardThreshold(int nodeThreshold) {
+      var frame =
+          new ReplyFrame(1, 1, 500, 300, 3, nodeThreshold, true, new Reply.ReadReply(List.of()));
+      nodeListener.handleFrame(new BinaryReader(frame.encodeToBytes()));
+      ReplyFrame copy = ReplyFrame.decode(new BinaryReader(session.lastFrame));
+      assertThat(copy)
+          .usingRecursiveComparison()
+          .ignoringFields("admissionThreshold")
+          .isEqualTo(frame);
+      return copy.admissionThreshold();
     }
 
     void sendReply(long requestId, Reply reply) {
@@ -121,6 +160,7 @@ class ForwardedConnectionTest {
 
   private static final class UnreadConnection implements Connection {
     final List<Integer> firstBytes = new ArrayList<>();
+    byte[] lastFrame;
     long queuedBytes;
     boolean isClosed;
     int flushCount;
@@ -133,6 +173,7 @@ class ForwardedConnectionTest {
     @Override
     public void send(Encodable frame) {
       byte[] bytes = frame.encodeToBytes();
+      lastFrame = bytes;
       firstBytes.add((int) bytes[0]);
       queuedBytes += bytes.length;
     }

@@ -56,6 +56,12 @@ public final class ManualEventLoop implements EventLoop {
     nowNanos = endNanos;
   }
 
+  /** Runs only the next task, and not those that it schedules. */
+  public synchronized void runTask() {
+    runCount++;
+    tasks.remove().action().run();
+  }
+
   public long getNanosAfterMillis(long millis) {
     return nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
   }
