@@ -89,7 +89,10 @@ public interface Transaction extends ReadView {
    */
   void restoreRow(Key key, @Nullable Value value);
 
-  /** Returns the id for {@link Database#getOutcome}. May be called on the event loop. */
+  /**
+   * Returns the id for {@link Database#getOutcome}. May be called on the event loop. On any other
+   * thread, a call before the first read can wait for a shard, for at most half of the timeout.
+   */
   TransactionId getId();
 
   /**

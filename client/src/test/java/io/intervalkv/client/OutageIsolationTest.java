@@ -1,6 +1,7 @@
 package io.intervalkv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -11,8 +12,12 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.Request.Prepare;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A held key, or the outage of shard 2, stops only the transactions that need it. */
@@ -92,8 +97,46 @@ class OutageIsolationTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail("an id from before the first access can select a shard in an undetected outage")
-  void commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard() {
+  void commitsEveryTransactionWhoseEarlyIdIsRequestedOffTheLoop() {
+    serveFirstShard();
+    for (int index = 0; index < 20; index++) {
+      Transaction transaction = database.beginTransaction();
+      getIdOnOtherThread(transaction);
+      var commit = commitPuts(transaction, KEY_1);
+      loop.advanceMillis(2000);
+      assertThat(getResult(commit)).isInstanceOf(CommitResult.Committed.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createsIdWithTheClusterTimeAfterAStepOfTheWallClock(boolean hasWrite) {
+    serveFirstShard();
+    long stepMicros = TimeUnit.HOURS.toMicros(2);
+    loop.setWallClockMicros(loop.getWallClockMicros() + stepMicros);
+    List.of(1, 2, 3).forEach(nodeId -> cluster.clockOffsetMicrosByNodeId.put(nodeId, -stepMicros));
+    Transaction transaction = database.beginTransaction();
+    if (hasWrite) {
+      transaction.put(KEY_1, VALUE);
+    }
+
+    assertThat(getIdOnOtherThread(transaction).attemptId().creationMicros())
+        .isLessThanOrEqualTo(loop.getWallClockMicros() - stepMicros);
+  }
+
+  private TransactionId getIdOnOtherThread(Transaction transaction) {
+    FutureTask<TransactionId> call = new FutureTask<>(transaction::getId);
+    Thread caller = new Thread(call);
+    caller.start();
+    // The simulated time must not pass before the call has reached the loop.
+    while (caller.isAlive() && caller.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    loop.advanceMillis(5000);
+    return assertDoesNotThrow(() -> call.get(1, TimeUnit.MINUTES));
+  }
+
+  private void serveFirstShard() {
     cluster.script =
         call -> {
           if (call.getShardId() == 1) {
@@ -103,6 +146,12 @@ class OutageIsolationTest extends ScriptedSessionFixture {
                     : ABSENT);
           }
         };
+  }
+
+  @Test
+  @ExpectedToFail("on the event loop, an early id can select a shard in an undetected outage")
+  void commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard() {
+    serveFirstShard();
     List<Transaction> transactions = Stream.generate(database::beginTransaction).limit(20).toList();
     transactions.forEach(Transaction::getId);
 

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -240,12 +240,24 @@ final class Attempt implements Transaction {
   @Override
   public TransactionId getId() {
     TransactionId knownId = id;
-    return knownId != null ? knownId : computeOnLoop(this::getOrCreateId);
-  }
-
-  private <T> T computeOnLoop(Supplier<T> supplier) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> result.complete(supplier.get()));
+    if (knownId != null) {
+      return knownId;
+    }
+    CompletableFuture<TransactionId> result = new CompletableFuture<>();
+    boolean canWait = !session.isLoopThread();
+    session.submitOperation(
+        result,
+        () -> {
+          if (canWait && !areCallsCancelled) {
+            IdPreparation.prepareId(
+                session,
+                accesses.getFirstKey(),
+                context.getDeadlineNanos(),
+                homePosition -> result.complete(getOrCreateId(() -> homePosition)));
+          } else {
+            result.complete(getOrCreateId());
+          }
+        });
     return session.awaitCall(result);
   }
 
@@ -397,12 +409,15 @@ final class Attempt implements Transaction {
 
   /** Must be called on the loop. */
   TransactionId getOrCreateId() {
+    return getOrCreateId(session::selectHomePosition);
+  }
+
+  private TransactionId getOrCreateId(IntSupplier homeSelector) {
     TransactionId result = id;
     if (result == null) {
       RandomGenerator random = session.getLoop().getRandom();
       Key firstKey = accesses.getFirstKey();
-      int homePosition =
-          firstKey == null ? session.selectHomePosition() : firstKey.getHashPosition();
+      int homePosition = firstKey == null ? homeSelector.getAsInt() : firstKey.getHashPosition();
       result =
           new TransactionId(
               session.getClusterId(),

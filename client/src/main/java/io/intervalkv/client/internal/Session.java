@@ -238,7 +238,7 @@ final class Session {
     return position;
   }
 
-  private boolean hasOutage(int shardId) {
+  boolean hasOutage(int shardId) {
     return router.wasShardUnavailable(shardId) || router.isShardUnavailable(shardId);
   }
 

@@ -1,0 +1,17 @@
+# An id from before the first read aborted its commit
+
+**Found by** an independent tester (the outage) and a reviewer (the clock).
+
+| Case | Cause |
+|---|---|
+| `getId` before the first access, during an outage that the session had not seen | The random home shard was the unavailable one |
+| `getId` before the first read, after the client's wall clock had stepped forward by over an hour | The session took the step for a suspension, and created a future id |
+
+**Fix.** Off the event loop, `getId` first gets an answer from the home shard, and draws another one if that is silent. With a first key, it renews an old estimate of the cluster time.
+
+**Tests.** `OutageIsolationTest.commitsEveryTransactionWhoseEarlyIdIsRequestedOffTheLoop` and `createsIdWithTheClusterTimeAfterAStepOfTheWallClock`. Both fail without the fix.
+
+**Open.** On the event loop, `getId` must return without a request, so both aborts remain there, and `runTransaction` retries them.
+`commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard` is expected to fail.
+
+**Cost.** Such a call takes the round that the commit took before, and 1 s for each silent shard that it draws.
