@@ -56,15 +56,41 @@ public final class ParticipantMonitor {
     boolean isAnySilent = false;
     for (int shardId : shardIds) {
       if (shardId != localShardId) {
-        Participant participant = getParticipant(shardId);
-        if (participant.pendingCount == 0 && nowNanos >= participant.nextProbeNanos) {
-          probeSender.accept(shardId);
-        }
-        Long startNanos = participant.silenceStartNanos;
+        Long startNanos = probeIfDue(shardId, nowNanos, probeSender).silenceStartNanos;
         isAnySilent |= startNanos != null && nowNanos - startNanos > SILENCE_NANOS;
       }
     }
     return !isAnySilent;
+  }
+
+  /**
+   * Returns whether a vote of {@code sizeBytes} fits the budget, or else each of {@code shardIds}
+   * other than {@code localShardId} has replied recently. This call probes those that have not.
+   */
+  public boolean canAdmitVote(
+      long sizeBytes, int[] shardIds, int localShardId, IntConsumer probeSender) {
+    // The last vote that fits may exceed the budget by half of it.
+    if (undecidedBytes + Math.max(0, sizeBytes - maxUndecidedBytes / 2) <= maxUndecidedBytes) {
+      return true;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    boolean haveAllReplied = true;
+    for (int shardId : shardIds) {
+      if (shardId != localShardId) {
+        // A participant in constant use is probed before its last reply expires.
+        haveAllReplied &=
+            nowNanos - SILENCE_NANOS < probeIfDue(shardId, nowNanos, probeSender).nextProbeNanos;
+      }
+    }
+    return haveAllReplied;
+  }
+
+  private Participant probeIfDue(int shardId, long nowNanos, IntConsumer probeSender) {
+    Participant participant = getParticipant(shardId);
+    if (participant.pendingCount == 0 && nowNanos >= participant.nextProbeNanos) {
+      probeSender.accept(shardId);
+    }
+    return participant;
   }
 
   /**

@@ -21,8 +21,11 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The other shard answers no request, unless a test does that. */
 class UnavailableParticipantTest {
@@ -65,11 +68,58 @@ class UnavailableParticipantTest {
   @Test
   void acceptsVotesBeyondTheBudgetWhileTheParticipantAnswers() {
     for (int index = 0; index < 8; index++) {
-      assertThat(prepareLargeValue().getState()).isInstanceOf(Vote.class);
+      Call prepare = prepareLargeValue();
+      assertThat(prepare.reply == null)
+          .as("is the first vote beyond the budget")
+          .isEqualTo(index == 3);
       shard.sentRequests.forEach(sent -> sent.handler().handleReply(new Reply.VersionReply(1)));
       shard.sentRequests.clear();
       shard.advanceMillis(60);
+      assertThat(prepare.getState()).isInstanceOf(Vote.class);
     }
+  }
+
+  @Test
+  void admitsNoVoteBeyondTheBudgetForAParticipantThatWasNeverAsked() {
+    List<Call> prepares = Stream.generate(this::prepareLargeValue).limit(10).toList();
+    shard.advanceMillis(300);
+
+    assertThat(shard.getUndecidedCount()).isEqualTo(3);
+    assertThat(prepares.subList(3, 10))
+        .allMatch(prepare -> prepare.getAbortReason() == AbortReason.SHARD_UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsAVoteThatAloneExceedsTheBudgetOnlyAfterAReply(boolean hasReply) {
+    byte[] value = TaggedValues.encodeByteString(new byte[10 * BUDGET_BYTES]);
+    Key key = shard.createKey();
+    Call prepare = shard.sendPrepare(shard.createHomeId(), createWrite(key, value));
+    shard.advanceMillis(950);
+    assertThat(prepare.reply).isNull();
+    if (hasReply) {
+      shard.sentRequests.getFirst().handler().handleReply(new Reply.VersionReply(1));
+    }
+    shard.advanceMillis(100);
+
+    assertThat(prepare.getState()).isInstanceOf(hasReply ? Vote.class : Aborted.class);
+    assertThat(shard.getUndecidedCount()).isEqualTo(hasReply ? 1 : 0);
+  }
+
+  @Test
+  void logsNoVoteForAPrepareThatAResolverHasRejectedDuringItsProbe() {
+    AttemptId id = shard.createHomeId();
+    Key key = shard.createKey();
+    Call prepare =
+        shard.sendPrepare(
+            id, createWrite(key, TaggedValues.encodeByteString(new byte[10 * BUDGET_BYTES])));
+    shard.sendRequest(new Request.Resolve(id));
+    shard.sentRequests.getFirst().handler().handleReply(new Reply.VersionReply(1));
+    shard.advanceMillis(300);
+
+    assertThat(prepare.getState()).isInstanceOf(Aborted.class);
+    assertThat(shard.getUndecidedCount()).isZero();
+    assertThat(commitLocally(createWrite(key, VALUE)).getState()).isInstanceOf(Vote.class);
   }
 
   @Test
@@ -95,6 +145,8 @@ class UnavailableParticipantTest {
 
   @Test
   void resolvesOtherVotesWhileManyWait() {
+    shard.participantMonitor = new ParticipantMonitor(shard.loop, Long.MAX_VALUE);
+    shard.changeLeader();
     for (int index = 0; index < 3000; index++) {
       shard.sendPrepare(shard.createHomeId(), createWrite(shard.createKey(), VALUE));
     }

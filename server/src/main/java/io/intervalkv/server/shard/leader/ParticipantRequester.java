@@ -44,6 +44,11 @@ final class ParticipantRequester {
     return true;
   }
 
+  /** See {@link ParticipantMonitor#canAdmitVote}. */
+  boolean canAdmitVote(long sizeBytes, int[] shardIds) {
+    return monitor.canAdmitVote(sizeBytes, shardIds, localShardId, probeSender);
+  }
+
   private void sendProbe(int shardId) {
     sendRequest(shardId, new Request.GetFreshVersion(), _ -> {});
   }

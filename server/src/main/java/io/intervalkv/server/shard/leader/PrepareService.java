@@ -39,6 +39,10 @@ final class PrepareService {
 
   private static final int OLDER_WAIT_FACTOR = 3;
   private static final int WAIT_ROUND_TRIP_COUNT = 5;
+  private static final long PROBE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Equals the time after which a session takes a shard for unavailable. */
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext loopContext;
   private final LeaderTerm term;
@@ -53,6 +57,7 @@ final class PrepareService {
   private final IntentTable intents;
   private final DecisionRecorder decisions;
   private final RecoveryService recovery;
+  private final ParticipantRequester participantRequester;
 
   /** The validations that wait for a load or in a queue. Most finish without either. */
   private final Map<AttemptId, PrepareOperation> waitingOperations = new HashMap<>();
@@ -70,7 +75,8 @@ final class PrepareService {
       ContentionTracker contention,
       IntentTable intents,
       DecisionRecorder decisions,
-      RecoveryService recovery) {
+      RecoveryService recovery,
+      ParticipantRequester participantRequester) {
     this.loopContext = loopContext;
     this.term = term;
     this.settings = settings;
@@ -84,6 +90,7 @@ final class PrepareService {
     this.intents = intents;
     this.decisions = decisions;
     this.recovery = recovery;
+    this.participantRequester = participantRequester;
   }
 
   /**
@@ -164,14 +171,47 @@ final class PrepareService {
     void startLoads() {
       pendingLoadCount = 1;
       validator.openValidation(this);
-      int fragmentBytes = settings.valueFragmentBytes();
-      if (ValueStaging.isStagingNeeded(getRequest(), fragmentBytes)) {
-        staging = new ValueStaging(loopContext, log, fragmentBytes, getRequest(), addPendingLoad());
-        staging.logFragments();
+      long sizeBytes = ValueStaging.countKeyAndValueBytes(getRequest());
+      if (participantRequester.canAdmitVote(sizeBytes, getRequest().participants())) {
+        startStaging(sizeBytes);
+      } else {
+        loopContext.countEvent("prepare_probe_waits");
+        awaitParticipants(
+            sizeBytes, term.getMonotonicNanos() + PROBE_TIMEOUT_NANOS, addPendingLoad());
       }
       validator.loadRows(this);
       finishLoad();
       isDeferred = true;
+    }
+
+    /**
+     * A vote cannot be dropped, so one beyond the budget needs evidence that it will be decided.
+     */
+    private void awaitParticipants(long sizeBytes, long deadlineNanos, Runnable completion) {
+      term.scheduleTask(
+          PROBE_POLL_NANOS,
+          () -> {
+            if (!attempt.isValidating()) {
+              completion.run();
+            } else if (participantRequester.canAdmitVote(sizeBytes, getRequest().participants())) {
+              startStaging(sizeBytes);
+              completion.run();
+            } else if (term.getMonotonicNanos() >= deadlineNanos
+                || !validator.canWaitFor(getRequest().participants())) {
+              rejectAttempt(new Aborted(AbortReason.SHARD_UNAVAILABLE, null));
+              completion.run();
+            } else {
+              awaitParticipants(sizeBytes, deadlineNanos, completion);
+            }
+          });
+    }
+
+    private void startStaging(long sizeBytes) {
+      int fragmentBytes = settings.valueFragmentBytes();
+      if (ValueStaging.isStagingNeeded(sizeBytes, fragmentBytes)) {
+        staging = new ValueStaging(loopContext, log, fragmentBytes, getRequest(), addPendingLoad());
+        staging.logFragments();
+      }
     }
 
     @Override

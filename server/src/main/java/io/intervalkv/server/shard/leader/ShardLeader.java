@@ -83,10 +83,11 @@ final class ShardLeader implements LeaderService {
     AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
     EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
+    ParticipantRequester participantRequester = new ParticipantRequester(context, shardId);
     Validator validator =
         new Validator(
             context,
-            new ParticipantRequester(context, shardId)::canWaitFor,
+            participantRequester::canWaitFor,
             store,
             stateMachine,
             bounds,
@@ -121,7 +122,8 @@ final class ShardLeader implements LeaderService {
             contention,
             intents,
             decisions,
-            recovery);
+            recovery,
+            participantRequester);
     commits = new CommitService(context, bounds, attempts, prepares, decisions, recovery);
     checker = new RequestChecker(context, shard, log, bounds, pins);
     retention =
