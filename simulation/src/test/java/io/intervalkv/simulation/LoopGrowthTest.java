@@ -81,21 +81,20 @@ class LoopGrowthTest {
   }
 
   @Test
+  void reportsAllNodesAsReadyWhileTargetsAreEmpty() {
+    SimulatedCluster cluster = startCluster(3);
+    holdMovesToNewLoops(cluster);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(cluster.getNodes().get(nodeId - 1).findReadinessError(nodeId)).isNull();
+    }
+  }
+
+  @Test
   void reportsOneHealthyReplicaPerShardWhileTargetIsEmpty() {
     SimulatedCluster cluster = startCluster(3);
     Database database = connect(cluster);
-    restartWithMoreLoops(cluster, cluster.getNodes());
-    cluster.waitUntilHealthy();
-    cluster
-        .getNetwork()
-        .holdFrames(
-            frame ->
-                frame.message() instanceof PeerFrame.RaftFrame raftFrame
-                    && raftFrame.message() instanceof RaftMessage.AppendRequest request
-                    && request.entries().stream().anyMatch(entry -> entry.index() == 1));
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
-    assertThat(cluster.getNodes())
-        .anyMatch(node -> node.getReplicas().size() > 1 + LOOP_COUNT && !node.isRecovered());
+    holdMovesToNewLoops(cluster);
 
     ClusterStatus status = cluster.waitForResult(database.getClusterStatusAsync());
 
@@ -148,6 +147,21 @@ class LoopGrowthTest {
       node.kill();
       node.start();
     }
+  }
+
+  private static void holdMovesToNewLoops(SimulatedCluster cluster) {
+    restartWithMoreLoops(cluster, cluster.getNodes());
+    cluster.waitUntilHealthy();
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.message() instanceof RaftMessage.AppendRequest request
+                    && request.entries().stream().anyMatch(entry -> entry.index() == 1));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    assertThat(cluster.getNodes())
+        .anyMatch(node -> node.getReplicas().size() > 1 + LOOP_COUNT && !node.isRecovered());
   }
 
   private static void waitForEvent(SimulatedCluster cluster, String counterName) {

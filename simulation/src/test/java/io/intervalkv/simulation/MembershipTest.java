@@ -351,7 +351,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail("only a silent node is marked down, and this one answers pings")
   void cancelsMoveToTargetWithHungDisk() {
     SimulatedNode target = addNode();
     setNodeState(leader, NodeState.DRAINING);

@@ -72,9 +72,19 @@ class RebuildDiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail("The choice of a move's target ignores free space")
   void selectsAnotherTargetThatHasSpace() {
     setFreeBytes(LOW_FREE_BYTES);
+    SimulatedNode otherTarget = addNode();
+
+    cluster.getScheduler().advanceTime(REBUILD_DURATION.multipliedBy(2));
+
+    assertThat(countRows(otherTarget)).isEqualTo(128);
+  }
+
+  @Test
+  void selectsAnotherTargetAfterTheDiskOfTheFirstHangs() {
+    cluster.waitUntil("the first rows", () -> countTargetRows() > 0);
+    target.getMachine().setDiskLatencyNanos(Duration.ofHours(1).toNanos());
     SimulatedNode otherTarget = addNode();
 
     cluster.getScheduler().advanceTime(REBUILD_DURATION.multipliedBy(2));

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.storage.memory.MemoryEngine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
@@ -96,6 +97,19 @@ class SnapshotProgressTest {
 
     new ReplicaComparator(cluster).waitForConvergence();
     assertThat(cluster.getServerEventCount("snapshots_installed")).isOne();
+  }
+
+  @Test
+  void deletesAReplacedDatabaseEarlyOnlyIfTheSnapshotLacksSpace() {
+    MemoryEngine engine = receiver.getDisk().engines().getFirst();
+    engine.setHasPredecessor(true);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1100));
+    assertThat(engine.hasPredecessor()).isTrue();
+
+    engine.setDiskSpace(new DiskSpace(200L << 20, 1200L << 20));
+    cluster.waitUntil("the deletion", () -> !engine.hasPredecessor());
+
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
   }
 
   @Test

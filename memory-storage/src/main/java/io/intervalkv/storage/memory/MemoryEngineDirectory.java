@@ -30,5 +30,7 @@ public final class MemoryEngineDirectory implements EngineDirectory {
   }
 
   @Override
-  public void deletePredecessors() {}
+  public void deletePredecessors() {
+ engine.setHasPredecessor(false);
+}
 }

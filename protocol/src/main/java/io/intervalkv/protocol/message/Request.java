@@ -474,6 +474,20 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * From a node that cannot store a new replica, repeatedly; answered with {@link Reply.MapReply}.
+   * For {@link #VALIDITY_SECONDS}, the moves to it are cancelled and none starts.
+   */
+  record RefuseReplicas(int nodeId) implements MembershipRequest {
+    public static final long VALIDITY_SECONDS = 8;
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(38);
+      writer.writeVarLong(nodeId);
+    }
+  }
+
   /** From a node that runs more loops than the map lists; answered with {@link Reply.MapReply}. */
   record RaiseLoopCount(int nodeId, int loopCount) implements MembershipRequest {
     @Override

@@ -93,6 +93,7 @@ final class RequestDecoder {
       case 36 ->
           new Request.ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
       case 37 -> new Request.RaiseLoopCount(reader.readVarInt(), reader.readVarInt());
+      case 38 -> new Request.RefuseReplicas(reader.readVarInt());
       case 40 -> new Request.ConfirmDisk();
       default -> throw new MalformedDataException("unknown request type " + type);
     };

@@ -49,6 +49,7 @@ public final class FrameGenerator {
                 generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),
             new Request.ReportNodeHealth(generateInt(), random.nextBoolean()),
+            new Request.RefuseReplicas(generateInt()),
             new Request.RaiseLoopCount(generateInt(), generateInt()),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),

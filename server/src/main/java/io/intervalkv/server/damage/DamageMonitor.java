@@ -44,6 +44,7 @@ public final class DamageMonitor {
   private final BlockingExecutor executor;
   private final boolean hasOtherReplicas;
   private final BooleanSupplier areReplicasComplete;
+  private final BooleanSupplier doesRebuildLackSpace;
   private final StoreRewrite rewrite;
   private final Scrubber scrubber;
   private long nextCheckNanos;
@@ -63,6 +64,8 @@ public final class DamageMonitor {
 
   /**
    * @param areReplicasComplete tells whether all replicas have their state and have caught up
+   * @param doesRebuildLackSpace tells whether snapshots arrive on an almost full disk. Until then,
+   *     a replaced database is kept, because it may be the last copy of its rows.
    */
   public DamageMonitor(
       EventLoop loop,
@@ -70,13 +73,14 @@ public final class DamageMonitor {
       Storage storage,
       ClusterMap map,
       int nodeId,
-      BooleanSupplier areReplicasComplete) {
+      BooleanSupplier areReplicasComplete, BooleanSupplier doesRebuildLackSpace) {
     this.storage = storage;
     this.record = storage.record;
     this.executor = executor;
     this.hasLostLog = record.hasLogCopy;
     this.hasOtherReplicas = map.getMetadataShard().replicas().size() > 1;
     this.areReplicasComplete = areReplicasComplete;
+    this.doesRebuildLackSpace = doesRebuildLackSpace;
     this.rewrite = new StoreRewrite(storage.stateStore, storage.engine);
     this.scrubber =
         new Scrubber(
@@ -164,16 +168,18 @@ public final class DamageMonitor {
   private void checkFiles() {
     isCheckRunning = true;
     int rewriteCount = rewrite.getRewriteCount();
-    boolean isCleanupDue =
-        cleanedRewriteCount < rewriteCount
-            && rewrite.findDamage() == null
-            && areReplicasComplete.getAsBoolean();
+    boolean isCleanupPending = cleanedRewriteCount < rewriteCount && rewrite.findDamage() == null;
+    boolean isCleanupDue = isCleanupPending && areReplicasComplete.getAsBoolean();
+    boolean isSpaceRequired = isCleanupPending && doesRebuildLackSpace.getAsBoolean();
     submitCheck(
         () -> {
           storage.engine.checkFiles();
-          boolean isCleaned = storage.engine.closePredecessors() && isCleanupDue;
-          if (isCleaned) {
+          boolean arePredecessorsClosed = storage.engine.closePredecessors();
+          if (arePredecessorsClosed && (isCleanupDue || isSpaceRequired)) {
             storage.engine.deletePredecessors();
+          }
+          boolean isCleaned = arePredecessorsClosed && isCleanupDue;
+          if (isCleaned) {
             LogCopy.deleteFiles(storage.logDirectory);
           }
           return isCleaned;

@@ -1,5 +1,9 @@
 package io.intervalkv.server.metadata;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -47,6 +51,12 @@ final class MapEditor {
   private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
+  /** The end of each valid {@link Request.RefuseReplicas}. A node repeats it to the next leader. */
+  private final Map<Integer, Long> refusalEndNanosByNodeId = new HashMap<>();
+
+  /** Whether a refusal has begun or ended since the start of the last plan. */
+  private boolean haveRefusalsChanged;
+
   /** Answers the requests of the entry in flight, if there is one. */
   private @Nullable Runnable commitTask;
 
@@ -77,6 +87,11 @@ final class MapEditor {
     if (request instanceof Request.Guarded guarded && !nonces.admitRequest(0, guarded, responder)) {
       return;
     }
+    if (request instanceof Request.RefuseReplicas refusal) {
+      recordRefusal(refusal.nodeId());
+      responder.sendReply(new Reply.MapReply(committedMap));
+      return;
+    }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
       nonces.recordChange(0);
@@ -100,6 +115,28 @@ final class MapEditor {
     isStopped = true;
   }
 
+  private void recordRefusal(int nodeId) {
+    long validityNanos = TimeUnit.SECONDS.toNanos(Request.RefuseReplicas.VALIDITY_SECONDS);
+    long endNanos = loop.getMonotonicNanos() + validityNanos;
+    if (refusalEndNanosByNodeId.put(nodeId, endNanos) == null) {
+      handleRefusalChange();
+    }
+    loop.schedule(
+        validityNanos,
+        () -> {
+          if (refusalEndNanosByNodeId.remove(nodeId, endNanos)) {
+            handleRefusalChange();
+          }
+        });
+  }
+
+  private void handleRefusalChange() {
+    haveRefusalsChanged = true;
+    if (!isBusy) {
+      schedulePlan();
+    }
+  }
+
   private void schedulePlan() {
     isBusy = true;
     loop.schedule(Math.max(0, nextEpochNanos - loop.getMonotonicNanos()), this::startPlan);
@@ -112,16 +149,18 @@ final class MapEditor {
     ClusterMap base = committedMap;
     List<PendingRequest> requests = waitingRequests;
     waitingRequests = new ArrayList<>();
-    executor.submit(() -> computePlan(base, requests), plan -> proposePlan(plan, requests));
+    Set<Integer> refusingNodeIds = Set.copyOf(refusalEndNanosByNodeId.keySet());
+    haveRefusalsChanged = false;
+    executor.submit(() -> computePlan(base, requests, refusingNodeIds), plan -> proposePlan(plan, requests));
   }
 
-  private Plan computePlan(ClusterMap base, List<PendingRequest> requests) {
+  private Plan computePlan(ClusterMap base, List<PendingRequest> requests, Set<Integer> refusingNodeIds) {
     MapDraft draft = new MapDraft(base);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {
       refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));
     }
-    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode());
+    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode(), refusingNodeIds);
     ClusterMap map = draft.buildMap();
     return new Plan(
         map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);
@@ -148,7 +187,7 @@ final class MapEditor {
       committedMap = plan.map;
     }
     isBusy = false;
-    if (isChanged || !waitingRequests.isEmpty()) {
+    if (isChanged || haveRefusalsChanged || !waitingRequests.isEmpty()) {
       schedulePlan();
     }
     for (int index = 0; index < requests.size(); index++) {

@@ -60,6 +60,7 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
+  private final RefusalReporter refusalReporter;
   private final DamageMonitor damageMonitor;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
@@ -116,6 +117,7 @@ final class LoopRuntime
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());
+    this.refusalReporter = new RefusalReporter(this, storage, tuning.membership().rebuildDelay());
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
             this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);
@@ -126,7 +128,8 @@ final class LoopRuntime
             storage.getParts(),
             map,
             Endpoints.getNodeId(endpoint),
-            () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates());
+            () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
+ snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -172,6 +175,7 @@ final class LoopRuntime
     }
     snapshotScheduler.tick(nowNanos);
     healthReporter.tick(nowNanos);
+    refusalReporter.tick(nowNanos);
     damageMonitor.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
@@ -228,7 +232,7 @@ final class LoopRuntime
         .merge(CounterNames.SLOW_STEPS, diagnostics.slowLog().getEntryCount(), Long::sum);
     status
         .counters()
-        .merge(CounterNames.UNCHECKED_REPLICAS, (long) restartCheck.getUncheckedCount(), Long::sum);
+        .merge(CounterNames.UNCHECKED_REPLICAS, restartCheck.countUncheckedMembers(), Long::sum);
     status
         .counters()
         .merge(CounterNames.UNCONFIRMED_REPLICAS, restartCheck.getUnconfirmedCount(), Long::sum);

@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -42,12 +43,14 @@ final class GoalPlanner {
   }
 
   private final MapDraft draft;
+  private final Predicate<NodeInfo> isValidTarget;
   private final Layout layout;
   private final List<NodeInfo> availableNodes;
   private final Map<String, LoadRange> rangesByZone = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
 
-  private GoalPlanner(MapDraft draft) {
+  private GoalPlanner(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
+this.isValidTarget = isValidTarget;
     this.draft = draft;
     this.layout = new Layout(draft);
     this.availableNodes = draft.listNodes().stream().filter(NodeInfo::isAvailable).toList();
@@ -69,8 +72,8 @@ final class GoalPlanner {
                             : availableNodes.size()))));
   }
 
-  static List<Step> listSteps(MapDraft draft) {
-    GoalPlanner planner = new GoalPlanner(draft);
+  static List<Step> listSteps(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
+    GoalPlanner planner = new GoalPlanner(draft, isValidTarget);
     planner.moveReplicas((_, source) -> draft.getHost(source).isDown());
     planner.moveReplicas((_, source) -> !draft.getHost(source).isAvailable());
     planner.moveReplicas(planner::hasEmptierZone);
@@ -139,6 +142,7 @@ final class GoalPlanner {
     ToIntFunction<Step> zoneOrder =
         step -> layout.compareZones(shardId, source, step.target().zone());
     return availableNodes.stream()
+        .filter(isValidTarget)
         .filter(target -> layout.findReplica(shardId, target) == Endpoints.NONE)
         .map(target -> new Step(shardId, source, target))
         .filter(step -> zoneOrder.applyAsInt(step) <= maxZoneOrder)
@@ -158,6 +162,7 @@ final class GoalPlanner {
    */
   private void fillNode(NodeInfo target, boolean isWithinRanges) {
     while (steps.size() < MAX_STEP_COUNT
+&& isValidTarget.test(target)
         && (!isWithinRanges || layout.getLoad(target) + 1 <= getRange(target).mean)) {
       boolean isUnderloaded = layout.getLoad(target) < getRange(target).min;
       List<Step> candidates = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ReplicaMove;
@@ -29,14 +30,15 @@ final class MovePlanner {
     this.layout = new Layout(draft);
   }
 
-  void startMoves() {
+  void startMoves(Predicate<NodeInfo> isValidTarget) {
     draft.listShards().forEach(this::countMove);
     Set<Integer> visitedShardIds = new HashSet<>();
-    for (Step step : GoalPlanner.listSteps(draft)) {
+    for (Step step : GoalPlanner.listSteps(draft, isValidTarget)) {
       ShardInfo shard = Objects.requireNonNull(draft.findShard(step.shardId()));
       // The later steps of a shard assume that its first has ended.
       if (visitedShardIds.add(step.shardId())
           && shard.move() == null
+&& isValidTarget.test(step.target())
           && isWithinLimits(shard, step)
           && isImprovement(step)) {
         ShardInfo moving =

@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -11,24 +12,35 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** One step of repair and rebalancing: a pure function of the cluster map. */
+/** One step of repair and rebalancing: a pure function of its arguments. */
 public final class PlacementPlanner {
   private PlacementPlanner() {}
 
-  /** Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders. */
+  /** Plans for a cluster in which no node refuses replicas. */
   public static void planChanges(MapDraft draft, int maxMovesPerNode) {
-    cancelMoves(draft);
+    planChanges(draft, maxMovesPerNode, Set.of());
+  }
+
+  /**
+   * Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders.
+   *
+   * @param refusingNodeIds the nodes that cannot be the target of a move at present
+   */
+  public static void planChanges(MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
+    Predicate<NodeInfo> isValidTarget =
+        node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
+    cancelMoves(draft, isValidTarget);
     removeEmptyNodes(draft);
-    new MovePlanner(draft, maxMovesPerNode).startMoves();
+    new MovePlanner(draft, maxMovesPerNode).startMoves(isValidTarget);
     List<ShardInfo> shards = draft.listShards();
     assignLeaders(draft, shards.subList(0, 1));
     assignLeaders(draft, shards.subList(1, shards.size()));
   }
 
-  private static void cancelMoves(MapDraft draft) {
+  private static void cancelMoves(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
     for (ShardInfo shard : draft.listShards()) {
       ReplicaMove move = shard.move();
-      if (move != null && !move.isCancelled() && !draft.getHost(move.target()).isAvailable()) {
+      if (move != null && !move.isCancelled() && !isValidTarget.test(draft.getHost(move.target()))) {
         draft.putShard(shard.withMove(new ReplicaMove(move.source(), move.target(), true)));
       }
     }

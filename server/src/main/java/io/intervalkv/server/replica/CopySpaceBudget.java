@@ -7,6 +7,9 @@ package io.intervalkv.server.replica;
 public final class CopySpaceBudget {
   private long remainingBytes = Long.MAX_VALUE;
   private long senderBytes = Long.MAX_VALUE;
+  private long retryNanos = Long.MIN_VALUE;
+  private boolean hasRefusedCopy;
+  private boolean hasReceivedChunk;
 
   /**
    * Follows each measurement of the disk. The values may be negative.
@@ -18,12 +21,34 @@ public final class CopySpaceBudget {
     senderBytes = newSenderBytes;
   }
 
+  /** Returns whether the copy of a new replica may start or continue. */
+  boolean admitCopy(long nowNanos) {
+    hasRefusedCopy = isExhausted() || nowNanos < retryNanos;
+    return !hasRefusedCopy;
+  }
+
+  /** Returns whether a copy was refused, and would still be. */
+  public boolean isRefusing(long nowNanos) {
+    return hasRefusedCopy && !admitCopy(nowNanos);
+  }
+
+  /** Admits no copy before {@code newRetryNanos}. */
+  void delayCopies(long newRetryNanos) {
+    retryNanos = newRetryNanos;
+  }
+
   boolean isExhaustedForSender() {
     return senderBytes <= 0;
   }
 
   void recordWrite(int sizeBytes) {
     remainingBytes -= sizeBytes;
+    hasReceivedChunk = true;
+  }
+
+  /** Returns whether another node has sent its state to this loop, and space is short. */
+  public boolean isExhaustedAfterChunk() {
+    return hasReceivedChunk && isExhausted();
   }
 
   boolean isExhausted() {

@@ -72,7 +72,6 @@ final class SnapshotReceiver {
   private final BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled;
   private final CopySpaceBudget spaceBudget;
   private @Nullable Transfer transfer;
-  private long spaceRetryNanos = Long.MIN_VALUE;
   private boolean hasLoggedSpaceShortage;
 
   /**
@@ -128,10 +127,10 @@ final class SnapshotReceiver {
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
     if (!checkDiskSpace(current.offer)) {
-      spaceRetryNanos =
+      spaceBudget.delayCopies(
           current.lastFrameNanos
               + SPACE_RETRY_DELAY_NANOS
-              + loop.getRandom().nextLong(SPACE_RETRY_DELAY_NANOS);
+              + loop.getRandom().nextLong(SPACE_RETRY_DELAY_NANOS));
       abortTransfer();
       // Deletes the partial copy.
       state.beginInstall();
@@ -181,7 +180,7 @@ final class SnapshotReceiver {
   /** Returns whether the copy may continue. Only a new replica is optional, so a voter's may. */
   private boolean checkDiskSpace(SnapshotOffer offer) {
     if (raft.getMembership().voters().contains(raft.getMemberId())
-        || (!spaceBudget.isExhausted() && loop.getMonotonicNanos() >= spaceRetryNanos)) {
+        || spaceBudget.admitCopy(loop.getMonotonicNanos())) {
       return true;
     }
     if (!hasLoggedSpaceShortage) {

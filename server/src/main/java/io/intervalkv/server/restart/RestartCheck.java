@@ -70,6 +70,9 @@ public final class RestartCheck {
   /** Includes the replicas whose finished check is not durable yet. */
   private int uncheckedCount;
 
+  /** Those of the unchecked replicas that were added after {@link #start}. */
+  private final List<ReplicaCheck> newReplicas = new ArrayList<>();
+
   public RestartCheck(Host host, WriteAheadLog log, PeerMonitor peerMonitor, int endpoint) {
     this.host = host;
     this.log = log;
@@ -89,6 +92,7 @@ public final class RestartCheck {
     if (isStarted) {
       // An earlier replica on this endpoint may have voted, and was deleted.
       replica.isLost = true;
+      newReplicas.add(replica);
       host.countEvent("replicas_created");
       saveState();
     }
@@ -99,6 +103,7 @@ public final class RestartCheck {
     replicas.removeIf(replica -> replica.shardId == shardId);
     if (uncheckedReplicas.removeIf(replica -> replica.shardId == shardId)) {
       uncheckedCount--;
+      newReplicas.removeIf(replica -> replica.shardId == shardId);
       raiseIncarnationIfChecked();
     }
     saveState();
@@ -156,6 +161,15 @@ public final class RestartCheck {
     return uncheckedCount;
   }
 
+  /** Is like {@link #getUncheckedCount}, without the new replicas that are still moving here. */
+  public long countUncheckedMembers() {
+    return uncheckedCount
+        - newReplicas.stream()
+            .map(replica -> host.getClusterMap().getShard(replica.shardId))
+            .filter(shard -> !shard.replicas().contains(endpoint))
+            .count();
+  }
+
   /** Returns the count of replicas whose shards wait for a member, or for {@link #confirmDisk}. */
   public long getUnconfirmedCount() {
     return replicas.stream().filter(ReplicaCheck::isConfirmationRequired).count();
@@ -207,12 +221,17 @@ public final class RestartCheck {
     uncheckedReplicas.remove(replica);
     raiseIncarnationIfChecked();
     saveState();
+    Runnable completion =
+        () -> {
+          uncheckedCount--;
+          newReplicas.remove(replica);
+        };
     log.runAfterDurable(
         () -> {
           if (lostShardIds.contains(replica.shardId)) {
-            host.completeRecovery(replica.shardId, () -> uncheckedCount--);
+            host.completeRecovery(replica.shardId, completion);
           } else {
-            uncheckedCount--;
+            completion.run();
           }
         });
   }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DamagedFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedFiles.class);
-  private static final String FINAL_NAME = "damaged";
+  static final String FINAL_NAME = "damaged";
   private static final String STAGING_NAME = "damaged.tmp";
 
   private final DataDirectory directory;

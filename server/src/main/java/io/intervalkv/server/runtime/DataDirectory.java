@@ -302,8 +302,8 @@ final class DataDirectory implements AutoCloseable {
       }
       long freeBytes = getFreeBytes();
       if (freeBytes < requiredBytes) {
-        return "the disk of %s is full: %d MiB are free, and the node needs %d MiB"
-            .formatted(path, freeBytes >> 20, requiredBytes >> 20);
+        return "the disk of %s is full: %d MiB are free, and the node needs %d MiB%s"
+            .formatted(path, freeBytes >> 20, requiredBytes >> 20, describeDamagedFiles());
       }
       StorageDirectory directory = openNodeDirectory();
       try (StorageFile file = directory.createFile(PROBE_NAME)) {
@@ -315,6 +315,19 @@ final class DataDirectory implements AutoCloseable {
     } catch (StorageIoException exception) {
       return "the disk of " + path + " is failing: " + exception.getMessage();
     }
+  }
+
+  private String describeDamagedFiles() {
+    List<Path> paths = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {
+      paths.addAll(RocksDbDirectory.listPredecessors(path.resolve(LOOP_PREFIX + loopIndex)));
+    }
+    if (Files.exists(path.resolve(DamagedFiles.FINAL_NAME))) {
+      paths.add(path.resolve(DamagedFiles.FINAL_NAME));
+    }
+    return paths.isEmpty()
+        ? ""
+        : "; the damaged files in " + paths + " may be deleted if all shards have a leader";
   }
 
   StorageDirectory openNodeDirectory() {

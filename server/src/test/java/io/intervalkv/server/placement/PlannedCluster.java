@@ -31,6 +31,7 @@ final class PlannedCluster {
   private final RandomGenerator random;
   ClusterMap map;
   int moveCount;
+  final Set<Integer> refusingNodeIds = new HashSet<>();
 
   PlannedCluster(
       RandomGenerator random,
@@ -64,7 +65,7 @@ final class PlannedCluster {
   boolean runStep() {
     ClusterMap previous = map;
     MapDraft draft = new MapDraft(map);
-    PlacementPlanner.planChanges(draft, MAX_MOVES_PER_NODE);
+    PlacementPlanner.planChanges(draft, MAX_MOVES_PER_NODE, refusingNodeIds);
     map = draft.buildMap();
     boolean isActive = map.getEpoch() > previous.getEpoch();
     draft = new MapDraft(map);
@@ -103,6 +104,7 @@ final class PlannedCluster {
   private void checkNewMove(ShardInfo shard, ReplicaMove move) {
     NodeInfo source = getHost(move.source());
     assertThat(getHost(move.target()).isAvailable()).isTrue();
+    assertThat(Endpoints.getNodeId(move.target())).isNotIn(refusingNodeIds);
     assertThat(shard.listMembers()).map(Endpoints::getNodeId).doesNotHaveDuplicates();
     if (!source.isDown() || source.state() != NodeState.REMOVING) {
       List<Long> before = countPerZone(shard.replicas());

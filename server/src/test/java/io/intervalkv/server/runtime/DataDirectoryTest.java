@@ -57,6 +57,19 @@ class DataDirectoryTest {
   }
 
   @Test
+  void namesTheDamagedFilesOfAFullDisk(@TempDir Path path) throws IOException {
+    try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
+      directory.createLoopDirectories(2);
+      assertThat(directory.findWriteError(Long.MAX_VALUE)).doesNotContain("damaged");
+      Files.createDirectory(path.resolve("loop-1/state.1"));
+      Files.createDirectory(path.resolve("damaged"));
+
+      assertThat(directory.findWriteError(Long.MAX_VALUE))
+          .contains("[%1$s/loop-1/state, %1$s/damaged]".formatted(directory.getPath()));
+    }
+  }
+
+  @Test
   void deletesTrashFilesOfAllLoopsOnlyOnAFullDisk(@TempDir Path path) throws IOException {
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       directory.createLoopDirectories(2);

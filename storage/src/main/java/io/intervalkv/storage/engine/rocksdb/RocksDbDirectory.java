@@ -62,6 +62,18 @@ public final class RocksDbDirectory implements EngineDirectory {
     }
   }
 
+  /** Returns the damaged databases that a later one has replaced in the loop directory. */
+  public static List<Path> listPredecessors(Path path) {
+    List<Path> databases =
+        listGenerations(LocalDirectory.openDirectory(path)).stream()
+            .sorted()
+            .filter(number -> Files.notExists(path.resolve(formatName(number) + MARKER_SUFFIX)))
+            .map(number -> path.resolve(formatName(number)))
+            .filter(Files::isDirectory)
+            .toList();
+    return databases.subList(0, Math.max(0, databases.size() - 1));
+  }
+
   /** Returns whether any database in the loop directory {@code path} has a table. */
   public static boolean hasTables(Path path) {
     return listGenerations(LocalDirectory.openDirectory(path)).stream()
@@ -119,8 +131,10 @@ public final class RocksDbDirectory implements EngineDirectory {
   @Override
   public synchronized void deletePredecessors() {
     for (int number : listGenerations(directory)) {
-      if (number < generation) {
-        LocalDirectory.deleteTree(path.resolve(formatName(number)));
+      Path database = path.resolve(formatName(number));
+      if (number < generation && Files.exists(database)) {
+        LOGGER.info("Deleting the replaced database {}", database);
+        LocalDirectory.deleteTree(database);
       }
     }
   }
