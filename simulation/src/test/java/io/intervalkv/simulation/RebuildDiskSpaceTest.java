@@ -14,7 +14,6 @@ import io.intervalkv.storage.engine.KeySpace;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica is rebuilt from a snapshot that takes 8 s. Times are simulated. */
 class RebuildDiskSpaceTest {

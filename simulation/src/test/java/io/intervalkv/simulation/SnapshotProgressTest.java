@@ -1,6 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.storage.memory.MemoryEngine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
@@ -16,6 +15,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.storage.engine.DiskSpace;
+import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.wal.LogSettings;
 import java.time.Duration;
 import java.util.SplittableRandom;

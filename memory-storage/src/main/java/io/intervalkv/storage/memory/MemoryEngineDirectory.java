@@ -31,6 +31,6 @@ public final class MemoryEngineDirectory implements EngineDirectory {
 
   @Override
   public void deletePredecessors() {
- engine.setHasPredecessor(false);
-}
+    engine.setHasPredecessor(false);
+  }
 }

@@ -73,7 +73,8 @@ public final class DamageMonitor {
       Storage storage,
       ClusterMap map,
       int nodeId,
-      BooleanSupplier areReplicasComplete, BooleanSupplier doesRebuildLackSpace) {
+      BooleanSupplier areReplicasComplete,
+      BooleanSupplier doesRebuildLackSpace) {
     this.storage = storage;
     this.record = storage.record;
     this.executor = executor;

@@ -1,9 +1,5 @@
 package io.intervalkv.server.metadata;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -19,8 +15,12 @@ import io.intervalkv.server.statemachine.NonceTable;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,10 +151,12 @@ final class MapEditor {
     waitingRequests = new ArrayList<>();
     Set<Integer> refusingNodeIds = Set.copyOf(refusalEndNanosByNodeId.keySet());
     haveRefusalsChanged = false;
-    executor.submit(() -> computePlan(base, requests, refusingNodeIds), plan -> proposePlan(plan, requests));
+    executor.submit(
+        () -> computePlan(base, requests, refusingNodeIds), plan -> proposePlan(plan, requests));
   }
 
-  private Plan computePlan(ClusterMap base, List<PendingRequest> requests, Set<Integer> refusingNodeIds) {
+  private Plan computePlan(
+      ClusterMap base, List<PendingRequest> requests, Set<Integer> refusingNodeIds) {
     MapDraft draft = new MapDraft(base);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {

@@ -129,7 +129,7 @@ final class LoopRuntime
             map,
             Endpoints.getNodeId(endpoint),
             () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
- snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
+            snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }

@@ -38,7 +38,8 @@ final class RefusalReporter {
     }
     boolean isDiskHung = storage.getWriteStallNanos() > rebuildDelayNanos;
     if (isDiskHung && !wasDiskHung) {
-      LOGGER.warn("The disk has completed no write for the rebuild delay, so no replica moves here");
+      LOGGER.warn(
+          "The disk has completed no write for the rebuild delay, so no replica moves here");
     }
     wasDiskHung = isDiskHung;
     if ((isDiskHung || environment.getSnapshotScheduler().getCopySpaceBudget().isRefusing(nowNanos))

@@ -1,6 +1,5 @@
 package io.intervalkv.server.placement;
 
-import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -50,7 +50,7 @@ final class GoalPlanner {
   private final List<Step> steps = new ArrayList<>();
 
   private GoalPlanner(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
-this.isValidTarget = isValidTarget;
+    this.isValidTarget = isValidTarget;
     this.draft = draft;
     this.layout = new Layout(draft);
     this.availableNodes = draft.listNodes().stream().filter(NodeInfo::isAvailable).toList();
@@ -162,7 +162,7 @@ this.isValidTarget = isValidTarget;
    */
   private void fillNode(NodeInfo target, boolean isWithinRanges) {
     while (steps.size() < MAX_STEP_COUNT
-&& isValidTarget.test(target)
+        && isValidTarget.test(target)
         && (!isWithinRanges || layout.getLoad(target) + 1 <= getRange(target).mean)) {
       boolean isUnderloaded = layout.getLoad(target) < getRange(target).min;
       List<Step> candidates = new ArrayList<>();

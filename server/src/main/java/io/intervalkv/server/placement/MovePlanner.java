@@ -1,6 +1,5 @@
 package io.intervalkv.server.placement;
 
-import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ReplicaMove;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Starts the steps of the {@link GoalPlanner} that the limits on concurrent moves allow. A move
@@ -38,7 +38,7 @@ final class MovePlanner {
       // The later steps of a shard assume that its first has ended.
       if (visitedShardIds.add(step.shardId())
           && shard.move() == null
-&& isValidTarget.test(step.target())
+          && isValidTarget.test(step.target())
           && isWithinLimits(shard, step)
           && isImprovement(step)) {
         ShardInfo moving =

@@ -1,6 +1,5 @@
 package io.intervalkv.server.placement;
 
-import java.util.function.Predicate;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** One step of repair and rebalancing: a pure function of its arguments. */
 public final class PlacementPlanner {
@@ -26,7 +26,8 @@ public final class PlacementPlanner {
    *
    * @param refusingNodeIds the nodes that cannot be the target of a move at present
    */
-  public static void planChanges(MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
+  public static void planChanges(
+      MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
     Predicate<NodeInfo> isValidTarget =
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
     cancelMoves(draft, isValidTarget);
@@ -40,7 +41,9 @@ public final class PlacementPlanner {
   private static void cancelMoves(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
     for (ShardInfo shard : draft.listShards()) {
       ReplicaMove move = shard.move();
-      if (move != null && !move.isCancelled() && !isValidTarget.test(draft.getHost(move.target()))) {
+      if (move != null
+          && !move.isCancelled()
+          && !isValidTarget.test(draft.getHost(move.target()))) {
         draft.putShard(shard.withMove(new ReplicaMove(move.source(), move.target(), true)));
       }
     }

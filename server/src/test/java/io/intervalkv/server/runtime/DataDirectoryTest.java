@@ -61,7 +61,8 @@ class DataDirectoryTest {
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       directory.createLoopDirectories(2);
       assertThat(directory.findWriteError(Long.MAX_VALUE)).doesNotContain("damaged");
-      Files.createDirectory(path.resolve("loop-1/state.1"));
+      Files.createFile(path.resolve("loop-1/state/CURRENT"));
+      Files.createFile(Files.createDirectory(path.resolve("loop-1/state.1")).resolve("CURRENT"));
       Files.createDirectory(path.resolve("damaged"));
 
       assertThat(directory.findWriteError(Long.MAX_VALUE))

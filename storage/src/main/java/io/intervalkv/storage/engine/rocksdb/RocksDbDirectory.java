@@ -69,7 +69,7 @@ public final class RocksDbDirectory implements EngineDirectory {
             .sorted()
             .filter(number -> Files.notExists(path.resolve(formatName(number) + MARKER_SUFFIX)))
             .map(number -> path.resolve(formatName(number)))
-            .filter(Files::isDirectory)
+            .filter(database -> !listRegularFiles(database).isEmpty())
             .toList();
     return databases.subList(0, Math.max(0, databases.size() - 1));
   }
@@ -131,12 +131,30 @@ public final class RocksDbDirectory implements EngineDirectory {
   @Override
   public synchronized void deletePredecessors() {
     for (int number : listGenerations(directory)) {
-      Path database = path.resolve(formatName(number));
-      if (number < generation && Files.exists(database)) {
-        LOGGER.info("Deleting the replaced database {}", database);
-        LocalDirectory.deleteTree(database);
+      if (number < generation) {
+        deleteDatabase(path.resolve(formatName(number)));
       }
     }
+  }
+
+  /** Its directory may be a link or a mount point, with a {@code lost+found}. */
+  private static void deleteDatabase(Path database) {
+    List<Path> files = listRegularFiles(database);
+    if (!files.isEmpty()) {
+      LOGGER.info("Deleting the replaced database {}", database);
+    }
+    files.forEach(LocalDirectory::deleteTree);
+    // A directory that stays has no effect.
+    var _ = database.toFile().delete();
+  }
+
+  private static List<Path> listRegularFiles(Path database) {
+    return !Files.isDirectory(database)
+        ? List.of()
+        : LocalDirectory.openDirectory(database).listFiles().stream()
+            .map(database::resolve)
+            .filter(Files::isRegularFile)
+            .toList();
   }
 
   private void advanceGeneration() {

@@ -178,6 +178,27 @@ class RocksDbDamageTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesOnlyTheFilesOfAPredecessorOnAnotherVolume(boolean isLink) throws IOException {
+    Path volume = directory.resolve(isLink ? "volume" : "state");
+    Path systemDirectory = Files.createDirectories(volume.resolve("lost+found"));
+    if (isLink) {
+      Files.createSymbolicLink(directory.resolve("state"), volume);
+    }
+    try (ReplaceableEngine engine = openEngine()) {
+      writeTables(engine);
+    }
+    Files.delete(volume.resolve("CURRENT"));
+
+    try (ReplaceableEngine engine = openEngine()) {
+      engine.deletePredecessors();
+    }
+
+    assertThat(volume.toFile().listFiles()).containsExactly(systemDirectory.toFile());
+    openEngine().close();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"While pread offset 0 len 9", "While reading file sequentially"})
   void unreadableSectorCountsAsDamage(String operation) {
     Status status =
