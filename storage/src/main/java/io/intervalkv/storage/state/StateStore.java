@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import java.util.Objects;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -261,6 +262,7 @@ public final class StateStore {
         () -> {
           List<Runnable> completions =
               replicas.values().stream().map(ReplicaState::prepareFlush).toList();
+          Map<Integer, ReplicaState> flushedReplicas = Map.copyOf(replicas);
           Map<Integer, AppliedPosition> positions = new TreeMap<>();
           replicas.forEach(
               (shardId, replica) ->
@@ -272,6 +274,10 @@ public final class StateStore {
               },
               _ -> {
                 readScheduler.refreshCachedCursor();
+                // The recorder has already forgotten a replica that was deleted meanwhile.
+                positions
+                    .keySet()
+                    .removeIf(id -> !Objects.equals(replicas.get(id), flushedReplicas.get(id)));
                 positionRecorder.recordPositions(
                     positions,
                     () -> {
