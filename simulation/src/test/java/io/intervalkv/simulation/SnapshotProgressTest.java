@@ -15,6 +15,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.storage.engine.DiskSpace;
+import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.wal.LogSettings;
 import java.time.Duration;
@@ -110,6 +111,20 @@ class SnapshotProgressTest {
     cluster.waitUntil("the deletion", () -> !engine.hasPredecessor());
 
     assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+  }
+
+  @Test
+  void storesNoChunkUntilTheSpaceOfDeletedRangesHasReturned() {
+    MemoryEngine engine = receiver.getDisk().engines().getFirst();
+    engine.setReclaimingRanges(true);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+    int rowCount = engine.listKeys(KeySpace.ROWS).size();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+    assertThat(engine.listKeys(KeySpace.ROWS)).hasSize(rowCount);
+
+    engine.setReclaimingRanges(false);
+
+    cluster.waitUntil("the recovery", receiver::isRecovered);
   }
 
   @Test

@@ -126,6 +126,10 @@ final class SnapshotReceiver {
       return;
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
+    if (state.isAwaitingSpace()) {
+      // The sender repeats the chunk.
+      return;
+    }
     if (!checkDiskSpace(current.offer)) {
       spaceBudget.delayCopies(
           current.lastFrameNanos

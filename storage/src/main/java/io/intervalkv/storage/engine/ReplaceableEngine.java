@@ -246,6 +246,11 @@ public final class ReplaceableEngine implements StorageEngine {
   }
 
   @Override
+  public boolean isReclaimingRanges() {
+    return callEngine(StorageEngine::isReclaimingRanges);
+  }
+
+  @Override
   public void close() {
     try (StorageEngine _ = current.engine;
         StorageEngine _ = replacement) {

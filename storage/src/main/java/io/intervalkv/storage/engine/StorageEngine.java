@@ -83,6 +83,14 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
   default void setReclamationUrgent(boolean isUrgent) {}
 
   /**
+   * Returns whether it is returning the space of deleted ranges, without which the disk could not
+   * take their replacements. It does not block.
+   */
+  default boolean isReclaimingRanges() {
+    return false;
+  }
+
+  /**
    * Releases all resources, including open snapshots. It does not flush. No other call may be in
    * progress, and no cursor may be open.
    */

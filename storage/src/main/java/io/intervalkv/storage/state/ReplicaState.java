@@ -362,6 +362,11 @@ public final class ReplicaState implements ShardState {
     return store.getDamage().isAffected(this);
   }
 
+  /** Returns whether the next snapshot chunk should wait for the space of discarded data. */
+  public boolean isAwaitingSpace() {
+    return store.getEngine().isReclaimingRanges();
+  }
+
   /** Returns false while the replica needs or installs a snapshot, and after {@link #delete}. */
   public boolean isComplete() {
     return phase == Phase.READY;

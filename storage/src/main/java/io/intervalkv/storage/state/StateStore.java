@@ -1,6 +1,5 @@
 package io.intervalkv.storage.state;
 
-import java.util.Objects;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -18,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**

@@ -1,9 +1,9 @@
 package io.intervalkv.storage.state;
 
-import io.intervalkv.protocol.runtime.BlockingExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.memory.MemoryEngine;
 import java.util.ArrayDeque;
 import java.util.HashSet;

@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -58,19 +59,29 @@ final class CompactionGuard {
     }
   }
 
+  /** Is {@link #compactRange} for all keys. */
+  boolean compactColumnFamily(ColumnFamilyHandle family, CompactRangeOptions options)
+      throws RocksDBException {
+    return compactRange(family, null, null, options);
+  }
+
   /**
-   * Flushes the database and compacts all of {@code family}. It also does so while the automatic
-   * compactions pause, because only a compaction returns the space of deleted rows.
+   * Flushes the database and compacts a range of {@code family}. It also does so while the
+   * automatic compactions pause, because only a compaction returns the space of deleted rows.
    *
    * @return false if the free space does not suffice, or if {@code options} were cancelled
    */
-  boolean compactColumnFamily(ColumnFamilyHandle family, CompactRangeOptions options)
+  boolean compactRange(
+      ColumnFamilyHandle family,
+      byte @Nullable [] startKey,
+      byte @Nullable [] endKey,
+      CompactRangeOptions options)
       throws RocksDBException {
     if (!admitManualCompaction(engine.measureFreeShareBytes())) {
       return false;
     }
     try {
-      database.compactRange(family, null, null, options);
+      database.compactRange(family, startKey, endKey, options);
       return true;
     } catch (RocksDBException exception) {
       if (RocksDbEngine.isIncomplete(exception)) {

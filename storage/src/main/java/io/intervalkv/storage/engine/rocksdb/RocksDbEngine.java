@@ -78,6 +78,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final RocksDB database;
   final BlobCollector blobCollector;
   final RowCollector rowCollector;
+  final RangeCollector rangeCollector;
   final CompactionGuard compactionGuard;
   private final LongSupplier usableBytes;
   private final RocksDbCursor cachedCursor;
@@ -85,6 +86,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final ScheduledExecutorService errorChecker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
+  private volatile boolean isReclamationUrgent;
   private final FileScrubber scrubber;
   private final BitFlipCorrector corrector = new BitFlipCorrector();
 
@@ -123,6 +125,7 @@ public final class RocksDbEngine implements StorageEngine {
     cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
     blobCollector = new BlobCollector(this, database);
     rowCollector = new RowCollector(this, database);
+    rangeCollector = new RangeCollector(this, database);
     compactionGuard = new CompactionGuard(this, database, columnFamilies);
     scrubber = new FileScrubber(this, database, directory);
   }
@@ -212,7 +215,8 @@ public final class RocksDbEngine implements StorageEngine {
         delayWrite(writeBatch.getDataSize(), updateCompactionRate());
         database.write(writeOptions, writeBatch);
         rowCollector.reportWrite(writeBatch.getDataSize());
-        rowCollector.reportDeletions(writer.getDeletedRowCount(), writer.getDeletedRangeBytes());
+        rowCollector.reportDeletions(writer.getDeletedRowCount());
+        rangeCollector.reportRanges(writer.getDeletedRanges());
       }
       if (writer.hasLargeDeletions()) {
         blobCollector.reportDeletions();
@@ -234,13 +238,18 @@ public final class RocksDbEngine implements StorageEngine {
   @Override
   public void setReclamationUrgent(boolean isUrgent) {
     blobCollector.setUrgent(isUrgent);
-    throttle.setDisabled(isUrgent);
+    isReclamationUrgent = isUrgent;
     try {
       updateCompactionRate();
       setOptions(getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
     }
+  }
+
+  @Override
+  public boolean isReclaimingRanges() {
+    return rangeCollector.isCollecting();
   }
 
   private void delayWrite(long batchBytes, Backlog backlog) {
@@ -266,6 +275,7 @@ public final class RocksDbEngine implements StorageEngine {
       int triggerCount = descriptors.get(index).getOptions().level0FileNumCompactionTrigger();
       excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
     }
+    throttle.setDisabled(isReclamationUrgent || rangeCollector.isCollecting());
     throttle.updateRate(backlogBytes, excessTableCount, blobCollector.getGarbageBytes());
     return new Backlog(backlogBytes, excessTableCount);
   }
@@ -390,6 +400,7 @@ public final class RocksDbEngine implements StorageEngine {
     errorChecker.close();
     blobCollector.close();
     rowCollector.close();
+    rangeCollector.close();
     cachedCursor.close();
     openSnapshots.forEach(RocksDbSnapshot::close);
     columnFamilies.forEach(ColumnFamilyHandle::close);

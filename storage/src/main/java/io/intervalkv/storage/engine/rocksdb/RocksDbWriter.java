@@ -5,6 +5,8 @@ import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -20,9 +22,9 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
 
   private final RocksDbEngine engine;
   private final WriteBatch batch;
+  private final List<RangeCollector.DeletedRange> deletedRanges = new ArrayList<>();
   private boolean hasLargeDeletions;
   private long deletedRowCount;
-  private long deletedRangeBytes;
 
   RocksDbWriter(RocksDbEngine engine, WriteBatch batch) {
     this.engine = engine;
@@ -37,8 +39,8 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
     return deletedRowCount;
   }
 
-  long getDeletedRangeBytes() {
-    return deletedRangeBytes;
+  List<RangeCollector.DeletedRange> getDeletedRanges() {
+    return deletedRanges;
   }
 
   private void recordDeletion(KeySpace keySpace) {
@@ -103,7 +105,7 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
     recordDeletion(keySpace);
     if (keySpace == KeySpace.ROWS) {
-      deletedRangeBytes += engine.rowCollector.measureRangeBytes(startKey, endKey);
+      deletedRanges.add(engine.rangeCollector.measureRange(startKey, endKey));
     }
     try {
       batch.deleteRange(engine.getColumnFamily(keySpace), startKey, endKey);

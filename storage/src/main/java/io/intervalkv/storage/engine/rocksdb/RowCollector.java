@@ -11,11 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +56,6 @@ final class RowCollector implements AutoCloseable {
           Thread.ofPlatform().daemon().name("row-collector").factory());
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicLong deletedRowCount = new AtomicLong();
-  private final AtomicLong deletedRangeBytes = new AtomicLong();
 
   /** Whether an earlier process may have left range deletions, whose size is unknown. */
   private boolean mayHaveUnmeasuredRanges = true;
@@ -82,21 +78,8 @@ final class RowCollector implements AutoCloseable {
   }
 
   /** Must follow the write of the deletions. */
-  void reportDeletions(long rowCount, long rangeBytes) {
+  void reportDeletions(long rowCount) {
     deletedRowCount.addAndGet(rowCount);
-    deletedRangeBytes.addAndGet(rangeBytes);
-  }
-
-  /** One tombstone covers all rows of a range, so their size is measured. */
-  long measureRangeBytes(byte[] startKey, byte[] endKey) {
-    try (Slice start = new Slice(startKey);
-        Slice end = new Slice(endKey)) {
-      return database
-          .getApproximateSizes(
-              engine.getColumnFamily(KeySpace.ROWS),
-              List.of(new Range(start, end)),
-              SizeApproximationFlag.INCLUDE_FILES)[0];
-    }
   }
 
   synchronized void runCheck() {
@@ -107,9 +90,9 @@ final class RowCollector implements AutoCloseable {
       }
       speculativeOptions.setCanceled(false);
       mayHaveUnmeasuredRanges = mayHaveUnmeasuredRanges && hasRangeDeletions();
-      long rangeBytes = deletedRangeBytes.get();
+      long rangeBytes = engine.rangeCollector.getDeletedBytes();
       if (collectGarbage(KeySpace.ROWS, rangeBytes, haveDeletionsEnded)) {
-        deletedRangeBytes.addAndGet(-rangeBytes);
+        engine.rangeCollector.reportFullCompaction(rangeBytes);
         mayHaveUnmeasuredRanges = false;
       }
       collectGarbage(KeySpace.METADATA, 0, haveDeletionsEnded);

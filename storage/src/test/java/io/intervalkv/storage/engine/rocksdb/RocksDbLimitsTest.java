@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,6 +130,28 @@ class RocksDbLimitsTest {
         var _ = engine.refreshCachedCursor();
         Thread.sleep(20);
       }
+    }
+  }
+
+  /** The replacement of the range and a compaction need 2 times 23 MiB, beside the minimum. */
+  @ParameterizedTest
+  @CsvSource({"64,true", "128,false"})
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void reclaimsADeletedRangeAtOnceOnlyIfItsReplacementLacksSpace(
+      long freeMebibytes, boolean isReclaimed) throws InterruptedException {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(directory, resources, () -> freeMebibytes << 20)) {
+      writeTable(engine, 0, 1, 8000);
+
+      engine.write(batch -> batch.deleteRange(KeySpace.ROWS, createKey(1), createKey(8000)));
+
+      assertThat(engine.isReclaimingRanges()).isEqualTo(isReclaimed);
+      while (engine.isReclaimingRanges()) {
+        Thread.sleep(20);
+      }
+      assertThat(engine.getLiveFileBytes() < 1 << 20).isEqualTo(isReclaimed);
+      assertThat(engine.get(KeySpace.ROWS, createKey(0))).isNotNull();
     }
   }
 
