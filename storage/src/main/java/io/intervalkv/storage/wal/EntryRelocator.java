@@ -4,14 +4,14 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Copies the unflushed entries of a stalled group, such as one without a majority, to the end of
  * the log. They would otherwise keep all later segments on disk. The copy is written in bounded
- * steps, and one record then replaces the originals with it. Confined to the loop.
+ * steps until it reaches the group's last entry, and one record then replaces the originals with
+ * it. Confined to the loop.
  */
 final class EntryRelocator {
   private static final int MAX_STEP_BYTES = 1 << 20;
@@ -54,9 +54,7 @@ final class EntryRelocator {
     }
     for (Map.Entry<Integer, GroupLog> entry : state.groups.entrySet()) {
       GroupLog group = entry.getValue();
-      if (group.getRequiredAddress() == requiredAddress
-          && group.getAddress(group.getLastIndex())
-              < segments.getDurableAddress() - settings.segmentBytes()) {
+      if (group.getRequiredAddress() == requiredAddress) {
         isRunning = true;
         new Relocation(entry.getKey(), group).readNextEntries();
       }
@@ -75,14 +73,12 @@ final class EntryRelocator {
     private final int groupId;
     private final GroupLog group;
     private final long requiredAddress;
-    private final LogPosition lastPosition;
     private final GroupLog copy = new GroupLog();
 
     Relocation(int groupId, GroupLog group) {
       this.groupId = groupId;
       this.group = group;
       requiredAddress = group.getRequiredAddress();
-      lastPosition = group.getLastPosition();
       long baseIndex = group.getFirstUnflushedIndex() - 1;
       copy.resetTo(new LogPosition(baseIndex, group.getTerm(baseIndex)));
     }
@@ -92,52 +88,52 @@ final class EntryRelocator {
         isRunning = false;
         return;
       }
+      if (group.getAddress(copy.getLastIndex() + 1) >= segments.getDurableAddress()) {
+        committer.runAfterDurable(this::readNextEntries);
+        return;
+      }
       EntryRead read =
           new EntryRead(
               segments,
               groupId,
               group,
               copy.getLastIndex() + 1,
-              lastPosition.index(),
+              group.getLastIndex(),
               getStepBytes());
       backgroundExecutor.submit(
           read::loadEntries, entries -> copyEntries(read.finishRead(entries)));
     }
 
-    /** Returns the next entries as far as the replica has them in memory, for a damaged one. */
-    private List<LogEntry> listCachedEntries() {
-      List<LogEntry> entries = new ArrayList<>();
-      long sizeBytes = 0;
-      for (long index = copy.getLastIndex() + 1;
-          sizeBytes < getStepBytes() && index <= lastPosition.index() && group.containsEntry(index);
-          index++) {
+    /**
+     * Also copies the following entries that the replica has in memory. They may be damaged on
+     * disk, or too new for a read to ever reach the end of a growing group.
+     */
+    private void copyEntries(List<LogEntry> storedEntries) {
+      if (hasGroupChanged()) {
+        isRunning = false;
+        return;
+      }
+      long previousIndex = copy.getLastIndex();
+      storedEntries.forEach(this::copyEntry);
+      long cachedBytes = 0;
+      while (cachedBytes < getStepBytes() && copy.getLastIndex() < group.getLastIndex()) {
+        long index = copy.getLastIndex() + 1;
         LogEntry entry = group.entryCache.apply(index);
         if (entry == null || entry.term() != group.getTerm(index)) {
           break;
         }
-        entries.add(entry);
-        sizeBytes += group.getRecordSize(index);
+        copyEntry(entry);
+        cachedBytes += group.getRecordSize(index);
       }
-      return entries;
-    }
-
-    private void copyEntries(List<LogEntry> storedEntries) {
-      List<LogEntry> entries = storedEntries.isEmpty() ? listCachedEntries() : storedEntries;
-      if (entries.isEmpty() || hasGroupChanged()) {
+      if (copy.getLastIndex() == previousIndex) {
         isRunning = false;
         return;
       }
-      BinaryWriter writer = committer.startGroupRecord(groupId);
-      for (LogEntry entry : entries) {
-        long address = committer.getNextRecordAddress();
-        int start = writer.getSize();
-        LogRecords.writeCopiedEntry(writer, groupId, entry, copy.getTerm(entry.index() - 1));
-        copy.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
-      }
-      if (copy.getLastIndex() < lastPosition.index()) {
+      if (copy.getLastIndex() < group.getLastIndex()) {
         committer.runAfterDurable(this::readNextEntries);
         return;
       }
+      BinaryWriter writer = committer.startGroupRecord(groupId);
       LogRecords.writeAdoption(writer, groupId, group);
       group.adoptEntries(copy);
       committer.runAfterDurable(
@@ -147,11 +143,22 @@ final class EntryRelocator {
           });
     }
 
-    /** While it has not, its originals keep the segments of the copy on disk. */
+    private void copyEntry(LogEntry entry) {
+      BinaryWriter writer = committer.startGroupRecord(groupId);
+      long address = committer.getNextRecordAddress();
+      int start = writer.getSize();
+      LogRecords.writeCopiedEntry(writer, groupId, entry, copy.getTerm(entry.index() - 1));
+      copy.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
+    }
+
+    /**
+     * Appends are no change. While it has not, its originals keep the segments of the copy on disk.
+     */
     private boolean hasGroupChanged() {
       return !group.equals(state.groups.get(groupId))
           || group.getRequiredAddress() != requiredAddress
-          || !group.getLastPosition().equals(lastPosition);
+          || !group.canAppendAt(copy.getLastIndex() + 1, copy.getLastPosition().term())
+          || !group.containsEntry(copy.getLastIndex() + 1);
     }
   }
 }

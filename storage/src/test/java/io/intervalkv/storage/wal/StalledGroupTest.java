@@ -44,9 +44,7 @@ class StalledGroupTest {
   @Test
   void boundsTheLogAlthoughTheStalledEntriesAreDamaged() {
     createStalledGroups(0);
-    stalledEntries.forEach(
-        (groupId, entries) ->
-            log.getLogStore(groupId).setEntryCache(index -> entries.get((int) index - 1)));
+    offerEntryCaches();
     for (String name : directory.listFiles()) {
       if (name.endsWith(".log")) {
         directory.corruptByte(name, PAYLOAD_BYTES);
@@ -59,6 +57,49 @@ class StalledGroupTest {
     }
     verifyReads();
     restartAndVerify();
+  }
+
+  /** A replica that waits for a snapshot stores entries, but applies none. */
+  @Test
+  void boundsTheLogAlthoughAStalledGroupKeepsAppending() {
+    createStalledGroups(0);
+    offerEntryCaches();
+    SplittableRandom random = new SplittableRandom(0);
+    for (int index = 0; index < 300; index++) {
+      appendStalledEntry(1);
+      for (int count = 0; count < 4; count++) {
+        appendActiveEntry();
+        runRandomTasks(random, 60);
+      }
+      assertThat(directory.listFiles()).hasSizeLessThan(60);
+    }
+    verifyReads();
+    restartAndVerify();
+  }
+
+  @Test
+  void keepsAllEntriesThroughCrashesWhileTheGroupsGrow() {
+    for (int seed = 0; seed < 50; seed++) {
+      createStalledGroups(seed);
+      SplittableRandom random = new SplittableRandom(seed);
+      for (int step = 0; step < 400; step++) {
+        offerEntryCaches();
+        appendActiveEntry();
+        runRandomTasks(random, random.nextInt(30));
+        switch (random.nextInt(50)) {
+          case 0 -> {
+            scheduler.runSyncs();
+            restartAndVerify();
+          }
+          case 1, 2 -> replaceLastEntry(random.nextInt(1, 3));
+          case 3 -> flushFirstEntry(random.nextInt(1, 3));
+          case 4, 5, 6, 7, 8, 9, 10, 11 -> appendStalledEntry(random.nextInt(1, 3));
+          default -> {}
+        }
+      }
+      verifyReads();
+      restartAndVerify();
+    }
   }
 
   @Test
@@ -107,6 +148,25 @@ class StalledGroupTest {
     appliedPositions.put(ACTIVE_GROUP_ID, entry.getPosition());
     log.reportFlushedIndex(ACTIVE_GROUP_ID, entry.index());
     log.relocateStalledEntries();
+  }
+
+  private void runRandomTasks(SplittableRandom random, int taskCount) {
+    for (int index = 0; index < taskCount; index++) {
+      scheduler.runRandomTask(random);
+    }
+  }
+
+  private void offerEntryCaches() {
+    stalledEntries.forEach(
+        (groupId, entries) ->
+            log.getLogStore(groupId)
+                .setEntryCache(index -> entries.get((int) (index - entries.getFirst().index()))));
+  }
+
+  private void appendStalledEntry(int groupId) {
+    List<LogEntry> entries = stalledEntries.get(groupId);
+    entries.add(createEntry(entries.getLast().index() + 1, entries.getLast().term(), 1));
+    log.getLogStore(groupId).appendEntry(entries.getLast());
   }
 
   private void replaceLastEntry(int groupId) {
