@@ -87,6 +87,12 @@ public interface RaftHost {
   default void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
+   * Precedes the removal of a log that ends before an installed snapshot. That is normal, and
+   * nothing shows whether the snapshot includes the entries from {@code firstIndex}.
+   */
+  default void reportSupersededEntries(long firstIndex, LogPosition lastPosition) {}
+
+  /**
    * Starts to stream the state machine to {@code memberId}, or continues a transfer of an earlier
    * term. The host must answer, during this call or later, with {@link
    * RaftReplica#finishSnapshotTransfer} or {@link RaftReplica#failSnapshotTransfer}, unless the

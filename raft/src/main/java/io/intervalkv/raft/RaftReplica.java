@@ -214,7 +214,11 @@ public final class RaftReplica {
     AppliedPosition snapshot = endSnapshotInstall(StateMachineStatus.USABLE);
     context.isStateDiscarded = false;
     LogPosition position = snapshot.position();
-    if (!log.getEntries().containsPosition(position.index(), position.term())) {
+    if (position.index() > log.getLastIndex()) {
+      if (log.getCommitIndex() < log.getLastIndex()) {
+        context.host.reportSupersededEntries(log.getCommitIndex() + 1, log.getLastPosition());
+      }
+    } else if (!log.getEntries().containsPosition(position.index(), position.term())) {
       context.reportDiscardedEntries(log.getCommitIndex() + 1);
     }
     log.restoreSnapshot(snapshot);

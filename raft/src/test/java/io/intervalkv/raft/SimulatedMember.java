@@ -15,6 +15,7 @@ final class SimulatedMember implements RaftHost {
   final RaftReplica replica;
   final List<String> notifications = new ArrayList<>();
   long stateHash;
+  int discardCount;
   boolean isAlive = true;
   boolean isApplyBlocked;
   boolean isConnectionFull;
@@ -70,6 +71,11 @@ final class SimulatedMember implements RaftHost {
       disk.applied = replica.getAppliedPosition();
       disk.stateHash = stateHash;
     }
+  }
+
+  @Override
+  public void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {
+    discardCount++;
   }
 
   @Override

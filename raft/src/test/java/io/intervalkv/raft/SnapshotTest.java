@@ -19,6 +19,19 @@ class SnapshotTest {
   }
 
   @Test
+  void reportsNoConflictForALogThatEndsBeforeTheSnapshot() {
+    cluster.waitUntilApplied(follower, cluster.proposeCommands(leader, 3, 4));
+    cluster.runFor(20);
+    long index = compactBeyondFollower();
+    SimulatedMember restarted = cluster.restartMember(follower);
+    assertThat(restarted.replica.getCommitIndex()).isLessThan(restarted.replica.getLastIndex());
+
+    cluster.waitUntilApplied(restarted, index);
+    assertThat(cluster.installCount).isOne();
+    assertThat(restarted.discardCount).isZero();
+  }
+
+  @Test
   void sendsSecondSnapshotThatIsNeededDuringTheRetryDelay() {
     cluster.waitUntilApplied(follower, compactBeyondFollower());
     cluster.runFor(2);
