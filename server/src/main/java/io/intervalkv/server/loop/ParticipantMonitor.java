@@ -23,10 +23,11 @@ public final class ParticipantMonitor {
   private static final class Participant {
     int pendingCount;
 
-    /** Since when requests have had no reply. A timeout does not end the silence. */
+    /** Since when requests have had no reply. Only a pause in the requests ends it without one. */
     @Nullable Long silenceStartNanos;
 
     long nextProbeNanos = Long.MIN_VALUE;
+    long lastTimeoutNanos;
   }
 
   private final EventLoop loop;
@@ -103,10 +104,13 @@ public final class ParticipantMonitor {
 
   public void recordRequest(int shardId) {
     Participant participant = getParticipant(shardId);
-    participant.pendingCount++;
-    if (participant.silenceStartNanos == null) {
-      participant.silenceStartNanos = loop.getMonotonicNanos();
+    long nowNanos = loop.getMonotonicNanos();
+    if (participant.silenceStartNanos == null
+        || (participant.pendingCount == 0
+            && nowNanos - participant.lastTimeoutNanos > SILENCE_NANOS)) {
+      participant.silenceStartNanos = nowNanos;
     }
+    participant.pendingCount++;
   }
 
   public void recordReply(int shardId) {
@@ -117,7 +121,9 @@ public final class ParticipantMonitor {
   }
 
   public void recordTimeout(int shardId) {
-    getParticipant(shardId).pendingCount--;
+    Participant participant = getParticipant(shardId);
+    participant.pendingCount--;
+    participant.lastTimeoutNanos = loop.getMonotonicNanos();
   }
 
   private Participant getParticipant(int shardId) {

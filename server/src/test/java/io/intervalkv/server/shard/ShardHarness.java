@@ -76,12 +76,14 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** A request's reply, which is null until it is sent. */
   static final class Call implements Responder {
     Reply reply;
+    int keyWaitCount;
     int reservedValueBytes;
     final Map<Phase, Blocker> blockersByPhase = new EnumMap<>(Phase.class);
 
     @Override
     public void endPhase(Phase phase, Blocker blocker) {
       blockersByPhase.put(phase, blocker);
+      keyWaitCount += phase == Phase.KEY_WAIT ? 1 : 0;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Vote;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
@@ -141,6 +142,65 @@ class UnavailableParticipantTest {
     assertThat(commitLocally(createIncrement(key)).getState()).isInstanceOf(Vote.class);
     assertThat(TaggedValues.decodeCounter(shard.readLatest(key).getResult().value()))
         .isEqualTo(commitCount + 1);
+  }
+
+  @Test
+  void waitsForOneOfManyStalledWriters() {
+    Key counter = shard.createKey();
+    shard.commitWrite(counter, TaggedValues.encodeCounter(0));
+    Key partition = shard.createKey();
+    shard.commitWrite(partition.withSort(new byte[] {1}), VALUE);
+    List<AttemptId> ids = Stream.generate(shard::createHomeId).limit(20).toList();
+    long version = 0;
+    for (int index = 0; index < ids.size(); index++) {
+      Key key = partition.withSort(new byte[] {(byte) (100 - index)});
+      version =
+          shard
+              .sendPrepare(ids.get(index), createIncrement(counter), createWrite(key, VALUE))
+              .getVote()
+              .lower();
+    }
+    shard.advanceMillis(1000);
+
+    ScanRange range = new ScanRange(partition, new byte[0], null);
+    Call shortScan =
+        shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));
+    List<Call> reads =
+        List.of(
+            shard.readLatest(counter),
+            shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 2, false, null)),
+            shard.sendRequest(new Request.Enumerate(version, partition, true, 100, true)));
+    shard.advanceMillis(1100);
+    assertThat(shortScan.getPage().rows()).hasSize(1);
+    for (Call read : reads) {
+      assertThat(read.getErrorCode()).isEqualTo(ErrorCode.WAIT_EXPIRED);
+      assertThat(read.keyWaitCount).isOne();
+    }
+
+    Call read = shard.readLatest(counter);
+    for (AttemptId id : ids) {
+      shard.sendDecision(id, new Committed(version));
+    }
+    assertThat(read.getErrorCode())
+        .as("a read that has skipped writers")
+        .isEqualTo(ErrorCode.WAIT_EXPIRED);
+    assertThat(TaggedValues.decodeCounter(shard.readLatest(counter).getResult().value()))
+        .isEqualTo(ids.size());
+  }
+
+  @Test
+  void forgetsTheSilenceOfAParticipantThatIsNoLongerAsked() {
+    ParticipantMonitor monitor = shard.participantMonitor;
+    monitor.addUndecidedBytes(2 * BUDGET_BYTES);
+    int[] shardIds = {OTHER_SHARD_ID};
+    monitor.recordRequest(OTHER_SHARD_ID);
+    shard.advanceMillis(2000);
+    monitor.recordTimeout(OTHER_SHARD_ID);
+    assertThat(monitor.canWaitFor(shardIds, 1, monitor::recordRequest)).isFalse();
+    monitor.recordTimeout(OTHER_SHARD_ID);
+
+    shard.advanceMillis(1000);
+    assertThat(monitor.canWaitFor(shardIds, 1, monitor::recordRequest)).isTrue();
   }
 
   @Test

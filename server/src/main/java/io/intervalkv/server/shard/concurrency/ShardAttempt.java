@@ -111,7 +111,7 @@ public final class ShardAttempt extends KeyHolder {
    * Returns whether this voted attempt writes or adds in {@code range}. One validation asks this
    * for up to 10,000 ranges, so a linear search of as many keys would stall the event loop.
    */
-  boolean modifiesRange(ScanRange range) {
+  public boolean modifiesRange(ScanRange range) {
     if (sortedModifiedKeys == null) {
       sortedModifiedKeys = getAccept().getModifiedKeys().sorted().toArray(Key[]::new);
     }

@@ -29,6 +29,7 @@ abstract class ReadOperation implements Runnable {
   private long maxAwaitedCommitVersion;
   private int pendingStepCount;
   private boolean isStarting;
+  private boolean isAwaitingStalledWriter;
   private Reply.@Nullable Failure blockedFailure;
 
   ReadOperation(
@@ -61,9 +62,9 @@ abstract class ReadOperation implements Runnable {
 
   /**
    * Returns whether the read continues without the keys of {@code writer}, whose wait has expired.
-   * It then sends {@code failure} itself if its result needs them.
+   * It then fails itself if its result needs them.
    */
-  boolean tryExcludeWriter(KeyHolder writer, Reply.Failure failure) {
+  boolean tryExcludeWriter(KeyHolder writer) {
     return false;
   }
 
@@ -86,6 +87,7 @@ abstract class ReadOperation implements Runnable {
   private void runRound(@Nullable ReadBarrier loggedBarrier) {
     pendingStepCount = 1;
     isStarting = true;
+    isAwaitingStalledWriter = false;
     promiseVersion();
     if (loggedBarrier != null) {
       pendingStepCount++;
@@ -117,23 +119,41 @@ abstract class ReadOperation implements Runnable {
     finishStep();
   }
 
-  final void waitForWriter(KeyHolder writer) {
-    waitForWriter(writer, null);
+  /** Returns whether the read will fail, so that it need not visit further writers. */
+  final boolean hasFailed() {
+    return blockedFailure != null;
   }
 
+  /**
+   * Waits for at most one stalled writer, and treats the waits for other ones as expired. An outage
+   * would otherwise cost the product of its reads and its writers.
+   */
   final void waitForWriter(KeyHolder writer, @Nullable Key key) {
     // A latest read waits for any writer, because its commit may be acknowledged already.
     if (!(isLatest && isFirstRound) && writer.getLower() > version) {
       return;
     }
-    if (coordinator.isStalled(writer)) {
+    boolean isStalled = coordinator.isStalled(writer);
+    if (isStalled) {
       handleStalledWriter();
     }
-    if (coordinator.isOverdue(writer) && !responder.tryMarkBlocked()) {
+    if (hasFailed()) {
+      return;
+    }
+    if (isStalled && isAwaitingStalledWriter) {
+      expireWait(writer);
+    } else if (coordinator.isOverdue(writer) && !responder.tryMarkBlocked()) {
       recordBlockedFailure(ErrorCode.QUEUE_FULL, writer);
     } else {
+      isAwaitingStalledWriter |= isStalled;
       pendingStepCount++;
       coordinator.waitForDecision(writer, new WriterWait(writer.createBlocker(key)));
+    }
+  }
+
+  private void expireWait(KeyHolder writer) {
+    if (!tryExcludeWriter(writer)) {
+      recordBlockedFailure(ErrorCode.WAIT_EXPIRED, writer);
     }
   }
 
@@ -143,7 +163,7 @@ abstract class ReadOperation implements Runnable {
     }
   }
 
-  private Reply.Failure createBlockedFailure(ErrorCode code, KeyHolder writer) {
+  final Reply.Failure createBlockedFailure(ErrorCode code, KeyHolder writer) {
     return new Reply.Failure(
         code, describeHeldKeys(writer) + " is held by the undecided attempt " + writer.getId());
   }
@@ -172,9 +192,7 @@ abstract class ReadOperation implements Runnable {
     @Override
     public void handleTimeout(KeyHolder writer) {
       responder.endPhase(Phase.KEY_WAIT, blocker);
-      if (!tryExcludeWriter(writer, createBlockedFailure(ErrorCode.WAIT_EXPIRED, writer))) {
-        recordBlockedFailure(ErrorCode.WAIT_EXPIRED, writer);
-      }
+      expireWait(writer);
       finishStep();
     }
   }
