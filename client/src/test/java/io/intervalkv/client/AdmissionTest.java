@@ -14,6 +14,7 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -259,6 +260,24 @@ class AdmissionTest extends ScriptedSessionFixture {
     Request.Reserve reserve = (Request.Reserve) takeCall(Request.Reserve.class, 2).getRequest();
     assertThat(reserve.sizeBytes()).isGreaterThan(256 << 10);
     assertThat(cluster.getCalls(Request.Prepare.class)).isEmpty();
+  }
+
+  @Test
+  void reservesCommitWithLongScanBounds() {
+    Transaction transaction = database.beginTransaction();
+    for (int index = 0; index < 40; index++) {
+      byte[] prefix = new byte[3900];
+      Arrays.fill(prefix, (byte) (index + 1));
+      CompletableFuture<?> page = transaction.scanAsync(ScanQuery.of(KEY_2).withPrefix(prefix));
+      takeCall(Request.Scan.class, 2).sendReply(new Reply.ScanReply(List.of(), null, 1, 9));
+      getResult(page);
+    }
+    transaction.put(KEY_2, VALUE);
+    CompletableFuture<CommitResult> commit = transaction.commitAsync();
+
+    Request.Reserve reserve = (Request.Reserve) takeCall(Request.Reserve.class, 2).getRequest();
+    assertThat(reserve.sizeBytes()).isGreaterThan(40 * 2 * 3900);
+    assertThat(commit).isNotDone();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
@@ -49,7 +50,7 @@ final class CommitReservation {
   /** Runs {@code commit}, now or later. After a refusal, the attempt's reader has failed before. */
   static void runAfterReservation(
       Attempt attempt, Admission admission, long deadlineNanos, Runnable commit) {
-    Map<Integer, Integer> bytesByShardId = findReservedBytes(attempt.session, attempt.accesses);
+    Map<Integer, Integer> bytesByShardId = findReservedBytes(attempt);
     if (bytesByShardId.isEmpty()) {
       commit.run();
     } else if (attempt.session.getLoop().getMonotonicNanos() >= attempt.context.getRefusalNanos()) {
@@ -69,7 +70,9 @@ final class CommitReservation {
         accesses.getSizeBytes(), accesses.getEntries().size());
   }
 
-  private static Map<Integer, Integer> findReservedBytes(Session session, AccessSet accesses) {
+  private static Map<Integer, Integer> findReservedBytes(Attempt attempt) {
+    Session session = attempt.session;
+    AccessSet accesses = attempt.accesses;
     int attemptBytes = computeWeightedBytes(accesses);
     // After a violation, the commit aborts without a request, and an add has no value.
     if (attemptBytes < MIN_PREPARE_BYTES
@@ -84,6 +87,14 @@ final class CommitReservation {
         bytesByShardId.merge(
             session.findShardId(entry.key.getHashPosition()),
             FlowControlSettings.computeWeightedBytes(access.getSizeBytes(), 1),
+            Integer::sum);
+      }
+    }
+    for (ScanCall scan : attempt.reader.getScans()) {
+      for (ScanAccess access : scan.createAccesses()) {
+        bytesByShardId.merge(
+            session.findShardId(access.range().partition().getHashPosition()),
+            access.range().getSizeBytes(),
             Integer::sum);
       }
     }
