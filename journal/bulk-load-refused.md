@@ -19,6 +19,6 @@ of an attempt that had to wait.
 Those refusals remain. These cores commit 9 to 13 such transactions per second, so 256 writers wait 20 s on average, and no call outlasts its timeout of 10 s.
 
 **Tests.** `AdmissionTest`: `reservesCommitOfManySmallKeys`, `refusesNothingWhileTheWritersOfABulkLoadStartGradually`,
-`refusesRetryOfLargeCommitThatWaitedForMostOfItsTimeout`.
+`refusesRetryOfLargeCommitThatWaitedForMostOfItsTimeout`. `RequestDispatcherTest.queuesPrepareOfManySmallKeysLikeALargeOne`. Each fails without the fix.
 
 **Cost.** A commit of about 900 keys or more takes one more round trip. An open-loop flood of large commits can hold 256 MiB of values in its session.

@@ -14,7 +14,7 @@ shards of three, and the goodput fell to between a quarter and two thirds.
 and reports a peak delay of at least 6 ms.
 
 **Tests.** `OverloadTest` runs each case on eight seeds, and requires that these bursts cause no election. 64 runs of each of the three had none.
-`AdmissionTest.doublesBurstOfBlindWritesWithEachRoundOfResults`.
+`AdmissionTest.doublesBurstOfBlindWritesWithEachRoundOfResults` fails without the slow start.
 
 **Cost.** After an idle time, 1,000 simultaneous blind writes of one session take six rounds of commits. While the followers are overloaded too, a leader with a
 slow link is replaced later: by its own transfer above a round trip of 72 ms, and otherwise by the comparison of health.

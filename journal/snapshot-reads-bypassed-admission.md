@@ -7,6 +7,6 @@
 **Fix.** Each call of a snapshot is admitted like the first read of a transaction. A page of an enumeration waits for the threshold too.
 
 **Tests.** `AdmissionTest`: `sendsNoSnapshotReadToOverloadedLeader`, `refusesSnapshotScanWithoutSendingIt`, `repeatsSnapshotReadAfterRefusalByNode`,
-`delaysEnumerationPageUntilTheThresholdHasDecayed`.
+`delaysEnumerationPageUntilTheThresholdHasDecayed`. Each fails without the fix.
 
 **Cost.** Under overload these calls can fail with `DatabaseOverloadedException`, which is a `DatabaseUnavailableException`.

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,25 @@ class RequestDispatcherTest {
     servedRequests.getFirst().sendReply(REPLY);
     loop.advanceTime(Duration.ZERO);
     assertThat(servedRequests).hasSize(3);
+  }
+
+  @Test
+  void queuesPrepareOfManySmallKeysLikeALargeOne() {
+    dispatcher.startServing(new SingleShardHost());
+    isStorageCongested = true;
+    List<KeyAccess> accesses =
+        IntStream.range(0, 200)
+            .mapToObj(index -> new KeyAccess(Key.of("k" + index), KeyAccess.NOT_READ, true, null))
+            .toList();
+
+    sendRequest(
+        SHARD_ID,
+        new Request.Prepare(ID, 1, new int[] {SHARD_ID}, 0, 1, 1, 1, accesses, List.of(), 0));
+    assertThat(servedRequests).isEmpty();
+
+    isStorageCongested = false;
+    loop.advanceTime(Duration.ofMillis(2));
+    assertThat(servedRequests).hasSize(1);
   }
 
   @Test
