@@ -171,7 +171,7 @@ class OverloadTest {
 
   @Test
   void refusesOnlyExcessOfOneSaturatedEndpoint() {
-    cluster = SimulatedCluster.startCluster(seed, ClusterConfiguration.DEFAULT.withSize(12, 12));
+    cluster = startCluster(seed, ClusterConfiguration.DEFAULT.withSize(12, 12));
     OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT);
     load.runPhase(PEAK_RATE, 1);
 

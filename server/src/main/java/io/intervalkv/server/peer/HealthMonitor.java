@@ -22,7 +22,7 @@ public final class HealthMonitor {
   public record View(long number, Map<Integer, NodeHealth> healthByNodeId) {}
 
   /** See {@link LoopSampler}. */
-  record LoopSample(long storageNanos, long roundTripNanos) {}
+  record LoopSample(long storageNanos, long roundTripNanos, boolean isOverloaded) {}
 
   private final FailureDetectionSettings settings;
   private final SchedulingProbe probe;
@@ -74,7 +74,8 @@ public final class HealthMonitor {
         new NodeHealth(
             toMicros((long) schedulingNanos),
             toMicros(samples.stream().mapToLong(LoopSample::storageNanos).max().orElseThrow()),
-            toMicros(samples.stream().mapToLong(LoopSample::roundTripNanos).max().orElseThrow()));
+            toMicros(samples.stream().mapToLong(LoopSample::roundTripNanos).max().orElseThrow()),
+            samples.stream().anyMatch(LoopSample::isOverloaded));
     for (Peer peer : peers) {
       if (peer.isResponsive()) {
         healthByNodeId.put(Endpoints.getNodeId(peer.getEndpoint()), peer.getNodeHealth());

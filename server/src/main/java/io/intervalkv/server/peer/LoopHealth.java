@@ -26,6 +26,9 @@ public final class LoopHealth {
 
   private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
 
+  /** Bridges the gaps in which a saturated loop has no admission threshold. */
+  private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final FailureDetectionSettings settings;
   private final long tickNanos;
   private long storageDelayNanos;
@@ -34,6 +37,7 @@ public final class LoopHealth {
   private double meanStallNanos;
   private long delayNanos;
   private long peakDelayNanos;
+  private long overloadRemainingNanos;
   private boolean isDraining;
 
   LoopHealth(FailureDetectionSettings settings) {
@@ -50,6 +54,7 @@ public final class LoopHealth {
    * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
    */
   public void recordOverload() {
+    overloadRemainingNanos = OVERLOAD_MEMORY_NANOS;
     peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
   }
 
@@ -62,6 +67,7 @@ public final class LoopHealth {
    * @param stallNanos the part of {@code latenessNanos} in which the thread did not run
    */
   void recordTick(long elapsedNanos, long latenessNanos, long stallNanos, long bestRoundTripNanos) {
+    overloadRemainingNanos = Math.max(0, overloadRemainingNanos - elapsedNanos);
     double weight =
         computeWeight(Math.min(elapsedNanos, tickNanos + latenessNanos), MEAN_TIME_CONSTANT_NANOS);
     // A stall of the loop also delays the completion of disk tasks.
@@ -90,6 +96,10 @@ public final class LoopHealth {
 
   private static double computeWeight(long durationNanos, double timeConstantNanos) {
     return -StrictMath.expm1(-durationNanos / timeConstantNanos);
+  }
+
+  boolean wasOverloaded() {
+    return overloadRemainingNanos > 0;
   }
 
   public boolean isDraining() {

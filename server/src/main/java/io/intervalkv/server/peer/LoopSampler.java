@@ -43,7 +43,8 @@ public final class LoopSampler {
     }
     monitor.recordLoop(
         endpoint,
-        new HealthMonitor.LoopSample((long) storageNanos, (long) roundTripNanos),
+        new HealthMonitor.LoopSample(
+            (long) storageNanos, (long) roundTripNanos, peerMonitor.getHealth().wasOverloaded()),
         peerMonitor.getActivePeers(),
         nowNanos);
 

@@ -11,13 +11,15 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param schedulingMicros the mean delay with which a sleeping thread wakes up
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
+ * @param isOverloaded whether a loop has recently throttled its requests
  */
-public record NodeHealth(int schedulingMicros, int storageMicros, int roundTripMicros)
+public record NodeHealth(
+    int schedulingMicros, int storageMicros, int roundTripMicros, boolean isOverloaded)
     implements Encodable {
   /** A request needs its leader's thread at its arrival, its round, the sync and the commit. */
   private static final int WAKEUPS_PER_REQUEST = 4;
 
-  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0);
+  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, false);
 
   /** Returns the delay that the node would add to a request as its leader. */
   public long getDelayMicros() {
@@ -29,10 +31,12 @@ public record NodeHealth(int schedulingMicros, int storageMicros, int roundTripM
     writer.writeVarLong(schedulingMicros);
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
+    writer.writeBoolean(isOverloaded);
   }
 
   static NodeHealth decode(BinaryReader reader) {
-    return new NodeHealth(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
+    return new NodeHealth(
+        reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readBoolean());
   }
 
   @Override

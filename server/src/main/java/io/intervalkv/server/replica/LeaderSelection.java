@@ -52,7 +52,8 @@ final class LeaderSelection {
       return leaderId;
     }
     NodeHealth best = healthByEndpoint.apply(bestId);
-    // The nodes that are about as healthy as the best one. A successor has half the margin.
+    // The nodes that are about as healthy as the best one. A successor has half the margin, and is
+    // not overloaded unless the shard belongs to its share.
     List<Integer> healthyIds =
         candidateIds.stream()
             .filter(id -> rankOrder.compare(id, bestId) == 0)
@@ -61,12 +62,18 @@ final class LeaderSelection {
                     healthByEndpoint.apply(id).getDelayMicros()
                         <= best.getDelayMicros()
                             + computeMarginMicros(best, settings) / (id == leaderId ? 1 : 2))
+            .filter(
+                id ->
+                    id == leaderId
+                        || id == preferredId
+                        || isRankTooHigh
+                        || !healthByEndpoint.apply(id).isOverloaded())
             .sorted()
             .toList();
     if (healthyIds.contains(preferredId)) {
       return preferredId;
     }
-    return healthyIds.contains(leaderId)
+    return healthyIds.isEmpty() || healthyIds.contains(leaderId)
         ? leaderId
         : healthyIds.get(shard.shardId() % healthyIds.size());
   }

@@ -80,7 +80,7 @@ class PeerFrameTest {
             6,
             7,
             true,
-            new NodeHealth(8, 9, 10),
+            new NodeHealth(8, 9, 10, true),
             new PeerFrame.PingCounts(12, 13, 14)));
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
     frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));

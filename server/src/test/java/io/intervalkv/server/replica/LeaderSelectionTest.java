@@ -62,13 +62,25 @@ class LeaderSelectionTest {
   }
 
   @Test
+  void skipsOverloadedNodeUnlessItIsPreferredOrTheOnlyOneToLead() {
+    health[2] = new NodeHealth(0, 0, 1000, true);
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
+
+    health[0] = health[2];
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(1);
+
+    avoidingNodeId = 2;
+    assertThat(selectNodeId(2, 3)).isEqualTo(3);
+  }
+
+  @Test
   void keepsLeaderThatSendsSnapshot() {
     isSendingSnapshot = true;
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
   }
 
   private static NodeHealth createHealth(int delayMicros) {
-    return new NodeHealth(0, 0, delayMicros);
+    return new NodeHealth(0, 0, delayMicros, false);
   }
 
   private int selectNodeId(int... candidateNodeIds) {

@@ -1,0 +1,14 @@
+# Planned transfers added shards to an overloaded node
+
+**Found by** `OverloadTest`, once it ran on more seeds of a settled cluster.
+
+**Symptom.** One node of 12 was saturated, and all network delays varied. In 4 of 32 runs it received a second leadership, and the goodput fell below 85%.
+
+**Cause.** A node's health deliberately ignores its load, so a saturated node could be the healthiest successor.
+
+**Fix.** `NodeHealth` reports whether a loop has throttled within 2 s. Such a node receives only the shards that prefer it, and those of nodes that must not lead.
+The goodput was then missed in 1 of 48 runs, whose second leadership arrived in the first second of the saturation.
+
+**Tests.** `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint`, `LeaderSelectionTest.skipsOverloadedNodeUnlessItIsPreferredOrTheOnlyOneToLead`. The latter fails without the fix.
+
+**Cost.** A ping has one more byte. While all nodes are overloaded, an unhealthy preferred leader keeps its shards unless it is slow enough for an immediate transfer.
