@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes files.tar.gz. Usage: write-fixture.sh PATH_OF_THE_LAUNCHER_OF_COMMIT_54dd0cf3
+# Writes files.tar.gz. Usage: write-fixture.sh PATH_OF_THE_LAUNCHER [OUTPUT_DIRECTORY]
 set -euo pipefail
 
 source_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
@@ -8,4 +8,4 @@ trap 'rm -rf "$work_directory"' EXIT
 cp "$source_directory"/../release-0.1.0/{write-fixture.sh,WriteFixture.java.txt} "$work_directory"
 patch --directory "$work_directory" --strip 1 <"$source_directory/fixture.patch"
 "$work_directory/write-fixture.sh" "$1"
-mv "$work_directory/files.tar.gz" "$source_directory"
+mv "$work_directory/files.tar.gz" "${2:-$source_directory}"

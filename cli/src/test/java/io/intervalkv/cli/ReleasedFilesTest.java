@@ -36,9 +36,9 @@ import java.io.Reader;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -53,7 +53,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what earlier releases have stored. The README beside each archive describes it. */
 @ParameterizedClass
-@CsvSource({"release-0.1.0,8290,0", "state-format-4,2290,1"})
+@CsvSource({
+  "release-0.1.0,8290,0",
+  "state-format-4,2290,1",
+  "node-format-3,2290,1",
+  "node-format-4,2290,1"
+})
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> PHASES = List.of("flushed", "logged");
@@ -111,19 +116,21 @@ class ReleasedFilesTest {
     }
   }
 
-  /** Both earlier releases read the node record first, and accept only its version 2. */
+  /** All earlier builds read the node record first, and accept at most its versions 2 and 3. */
   @Test
   void makesEarlierReleasesRefuseTheDirectoryBeforeItWritesItsLog() throws Exception {
     StorageDirectory nodeDirectory = LocalDirectory.openDirectory(directory.resolve("node2"));
     Path logManifest = directory.resolve("node2/loop-0/log/manifest");
-    byte[] oldLogManifest = Files.readAllBytes(logManifest);
+    // Recovery replaces the manifest first, possibly with equal content.
+    FileTime oldTime = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(logManifest, oldTime);
 
     servers.add(startNode(2, 1));
-    Conditions.waitUntil(
-        TIMEOUT, () -> !Arrays.equals(oldLogManifest, Files.readAllBytes(logManifest)));
+    Conditions.waitUntil(TIMEOUT, () -> !Files.getLastModifiedTime(logManifest).equals(oldTime));
 
     for (String name : List.of(NodeRecordFile.FILE_NAME, NodeRecordFile.COPY_NAME)) {
-      AtomicFile file = new AtomicFile(nodeDirectory, name, new FileFormat(NODE_RECORD_MAGIC, 2));
+      AtomicFile file =
+          new AtomicFile(nodeDirectory, name, new FileFormat(NODE_RECORD_MAGIC, 2, 3));
       assertThatThrownBy(() -> file.readContent(reader -> reader), name)
           .isInstanceOf(UnknownFormatVersionException.class);
     }
