@@ -129,7 +129,7 @@ class OutageIsolationTest extends ScriptedSessionFixture {
     Thread caller = new Thread(call);
     caller.start();
     // The simulated time must not pass before the call has reached the loop.
-    while (caller.isAlive() && caller.getState() != Thread.State.WAITING) {
+    while (caller.isAlive() && caller.getState() != Thread.State.TIMED_WAITING) {
       Thread.onSpinWait();
     }
     loop.advanceMillis(5000);
