@@ -1,5 +1,6 @@
 package io.intervalkv.cli;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,12 +95,15 @@ class TransactionApiTest {
   @ValueSource(booleans = {false, true})
   void all120ClientsOnOneKeyProgress(boolean isForUpdate) {
     Key hotKey = Key.of("hot" + isForUpdate);
+    // The 360 commits are sequential. ContentionTest checks the default timeout in simulated time.
+    TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(2));
     runClients(
         120,
         (index, session) -> {
           List<Key> updateKeys = isForUpdate ? List.of(Key.of("own" + index), hotKey) : List.of();
           for (int round = 0; round < 3; round++) {
             session.runTransaction(
+                options,
                 transaction -> {
                   transaction.getAllVersionedForUpdate(updateKeys, List.of());
                   return incrementKey(transaction, hotKey);

@@ -88,13 +88,18 @@ class ThreeNodeClusterTest {
   }
 
   @Test
-  void catchesUpBySnapshotAndServesFromIt() throws InterruptedException {
+  void catchesUpBySnapshotAndServesFromIt() throws IOException, InterruptedException {
     cluster.stopNodes(3);
-    // Each round lets the other nodes flush and truncate their logs.
-    for (int round = 0; round < 4; round++) {
-      commitTransactions(15, 16 << 10);
-      Thread.sleep(300);
-    }
+    commitTransactions(15, 16 << 10);
+    // These segments hold the first entries that node 3 lacks. Later ones cause their truncation.
+    List<Path> segments = new ArrayList<>(listLogSegments(cluster.getDirectory(1)));
+    segments.addAll(listLogSegments(cluster.getDirectory(2)));
+    commitTransactions(45, 16 << 10);
+    waitUntil(
+        () -> {
+          commitTransactions(1, 16 << 10);
+          return segments.stream().noneMatch(Files::exists);
+        });
     cluster.startNodes(3);
 
     waitUntil(this::hasPreferredLeaders);
@@ -266,21 +271,27 @@ class ThreeNodeClusterTest {
   /** Changes the first byte of {@code content} in each log segment, and returns their count. */
   private static int corruptLogFiles(Path dataDirectory, String content) throws IOException {
     int fileCount = 0;
-    for (int loopIndex = 0; loopIndex < TestCluster.LOOP_COUNT; loopIndex++) {
-      try (DirectoryStream<Path> segments =
-          Files.newDirectoryStream(
-              dataDirectory.resolve("loop-" + loopIndex, "log"), "segment-*")) {
-        for (Path segment : segments) {
-          int offset = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(content);
-          if (offset >= 0) {
-            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-              fileCount += file.write(ByteBuffer.allocate(1), offset);
-            }
-          }
+    for (Path segment : listLogSegments(dataDirectory)) {
+      int offset = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(content);
+      if (offset >= 0) {
+        try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+          fileCount += file.write(ByteBuffer.allocate(1), offset);
         }
       }
     }
     return fileCount;
+  }
+
+  private static List<Path> listLogSegments(Path dataDirectory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < TestCluster.LOOP_COUNT; loopIndex++) {
+      try (DirectoryStream<Path> segments =
+          Files.newDirectoryStream(
+              dataDirectory.resolve("loop-" + loopIndex, "log"), "segment-*")) {
+        segments.forEach(files::add);
+      }
+    }
+    return files;
   }
 
   private void commitTransactions(int transactionCount, int valueBytes) {

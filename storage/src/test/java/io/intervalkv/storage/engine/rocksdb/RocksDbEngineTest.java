@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -244,10 +245,20 @@ class RocksDbEngineTest {
       }
       // The lowest numbers exclude the output of the compaction.
       inputTables = listFiles(".sst").stream().sorted().limit(8).toList();
-      var _ = engine.blobCollector.submitCollection();
-      Thread.sleep(200);
+      Future<?> collection = engine.blobCollector.submitCollection();
+      while (!isCollectorCompacting()) {
+        assertThat(collection).isNotDone();
+        Thread.sleep(5);
+      }
     }
     assertThat(inputTables).hasSize(8).allMatch(Files::exists);
+  }
+
+  private static boolean isCollectorCompacting() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(entry -> entry.getKey().getName().equals("blob-collector"))
+        .flatMap(entry -> Arrays.stream(entry.getValue()))
+        .anyMatch(frame -> frame.getMethodName().equals("compactRange"));
   }
 
   @Test
