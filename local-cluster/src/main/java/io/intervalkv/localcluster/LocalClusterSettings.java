@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
  * @param loopCount the event loops of each node
  * @param extraServerFlags for all nodes; not stored
  * @param hasTls whether all connections use mutual TLS, with {@link LocalCertificates}
+ * @param hasDistinctHosts whether the nodes count as separate machines, so that their leaders
+ *     follow health; not stored, and not for TLS
  */
 public record LocalClusterSettings(
     int nodeCount,
@@ -33,7 +35,8 @@ public record LocalClusterSettings(
     int basePort,
     int loopCount,
     List<String> extraServerFlags,
-    boolean hasTls) {
+    boolean hasTls,
+    boolean hasDistinctHosts) {
   public static final int DEFAULT_NODE_COUNT = 3;
 
   private static final String FILE_NAME = "cluster.properties";
@@ -61,7 +64,8 @@ public record LocalClusterSettings(
         basePort,
         Math.clamp(loopCount, 1, MAX_DEFAULT_LOOP_COUNT),
         List.of(),
-        false);
+        /* hasTls= */ false,
+        /* hasDistinctHosts= */ false);
   }
 
   /** Returns default settings with ports that are free now. */
@@ -82,12 +86,17 @@ public record LocalClusterSettings(
 
   public LocalClusterSettings withLoopCount(int newLoopCount) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, newLoopCount, extraServerFlags, hasTls);
+        nodeCount, initialNodeCount, shardCount, basePort, newLoopCount, extraServerFlags, hasTls, hasDistinctHosts);
   }
 
   public LocalClusterSettings withTls(boolean newHasTls) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, newHasTls);
+        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, newHasTls, hasDistinctHosts);
+  }
+
+  public LocalClusterSettings withDistinctHosts(boolean newHasDistinctHosts) {
+    return new LocalClusterSettings(
+        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, hasTls, newHasDistinctHosts);
   }
 
   public LocalClusterSettings withNodeCounts(int newNodeCount, int newInitialNodeCount) {
@@ -98,12 +107,12 @@ public record LocalClusterSettings(
         basePort,
         loopCount,
         extraServerFlags,
-        hasTls);
+        hasTls, hasDistinctHosts);
   }
 
   public LocalClusterSettings withExtraServerFlags(List<String> flags) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, loopCount, List.copyOf(flags), hasTls);
+        nodeCount, initialNodeCount, shardCount, basePort, loopCount, List.copyOf(flags), hasTls, hasDistinctHosts);
   }
 
   /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
@@ -123,7 +132,7 @@ public record LocalClusterSettings(
               Integer.parseInt(properties.getProperty("base-port")),
               Integer.parseInt(properties.getProperty("loops")),
               List.of(),
-              Boolean.parseBoolean(properties.getProperty("tls"))));
+              Boolean.parseBoolean(properties.getProperty("tls")), /* hasDistinctHosts= */ false));
     } catch (IOException | IllegalArgumentException exception) {
       throw new LocalClusterException("cannot read " + file + ": " + exception, exception);
     }
@@ -145,7 +154,9 @@ public record LocalClusterSettings(
 
   /** Returns the address of the node with this number, which starts at 1. */
   NodeAddress getAddress(int nodeNumber) {
-    return new NodeAddress(LoopbackPorts.HOST, basePort + nodeNumber - 1);
+    // Nodes compare hosts as text. An IPv4-mapped address needs no name service, and no IPv6.
+    String host = hasDistinctHosts ? "::ffff:127.0.0." + nodeNumber : LoopbackPorts.HOST;
+    return new NodeAddress(host, basePort + nodeNumber - 1);
   }
 
   String getConnectString() {

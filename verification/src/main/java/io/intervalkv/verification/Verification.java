@@ -76,6 +76,7 @@ public record Verification(
         InstrumentedCluster.startTemporary(
             LocalClusterSettings.createWithFreePorts(totalNodeCount, shardCount)
                 .withNodeCounts(totalNodeCount, nodeCount)
+                .withDistinctHosts(seed % 2 == 0)
                 .withExtraServerFlags(
                     List.of("--rebuild-delay", Long.toString(REBUILD_DELAY.toSeconds()))),
             Set.of(ClusterFeature.NETWORK_FAULTS, ClusterFeature.DISK_FAULTS))) {
