@@ -86,17 +86,38 @@ public record LocalClusterSettings(
 
   public LocalClusterSettings withLoopCount(int newLoopCount) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, newLoopCount, extraServerFlags, hasTls, hasDistinctHosts);
+        nodeCount,
+        initialNodeCount,
+        shardCount,
+        basePort,
+        newLoopCount,
+        extraServerFlags,
+        hasTls,
+        hasDistinctHosts);
   }
 
   public LocalClusterSettings withTls(boolean newHasTls) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, newHasTls, hasDistinctHosts);
+        nodeCount,
+        initialNodeCount,
+        shardCount,
+        basePort,
+        loopCount,
+        extraServerFlags,
+        newHasTls,
+        hasDistinctHosts);
   }
 
   public LocalClusterSettings withDistinctHosts(boolean newHasDistinctHosts) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, loopCount, extraServerFlags, hasTls, newHasDistinctHosts);
+        nodeCount,
+        initialNodeCount,
+        shardCount,
+        basePort,
+        loopCount,
+        extraServerFlags,
+        hasTls,
+        newHasDistinctHosts);
   }
 
   public LocalClusterSettings withNodeCounts(int newNodeCount, int newInitialNodeCount) {
@@ -107,12 +128,20 @@ public record LocalClusterSettings(
         basePort,
         loopCount,
         extraServerFlags,
-        hasTls, hasDistinctHosts);
+        hasTls,
+        hasDistinctHosts);
   }
 
   public LocalClusterSettings withExtraServerFlags(List<String> flags) {
     return new LocalClusterSettings(
-        nodeCount, initialNodeCount, shardCount, basePort, loopCount, List.copyOf(flags), hasTls, hasDistinctHosts);
+        nodeCount,
+        initialNodeCount,
+        shardCount,
+        basePort,
+        loopCount,
+        List.copyOf(flags),
+        hasTls,
+        hasDistinctHosts);
   }
 
   /** Returns the settings of the cluster in {@code directory}, or empty if there is none. */
@@ -132,7 +161,8 @@ public record LocalClusterSettings(
               Integer.parseInt(properties.getProperty("base-port")),
               Integer.parseInt(properties.getProperty("loops")),
               List.of(),
-              Boolean.parseBoolean(properties.getProperty("tls")), /* hasDistinctHosts= */ false));
+              Boolean.parseBoolean(properties.getProperty("tls")),
+              /* hasDistinctHosts= */ false));
     } catch (IOException | IllegalArgumentException exception) {
       throw new LocalClusterException("cannot read " + file + ": " + exception, exception);
     }

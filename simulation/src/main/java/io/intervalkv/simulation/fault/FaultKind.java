@@ -11,6 +11,8 @@ enum FaultKind {
   /** Files keep their unsynced writes, and connections close. */
   KILL,
   KILL_OF_SEVERAL,
+  /** As on SIGTERM, a node transfers its leaderships for at most 1 s, and then exits. */
+  GRACEFUL_STOP,
   /** One node or all restart on machines with other core counts. */
   CHANGED_CORE_COUNT,
   /** A node restarts with an empty disk. */
@@ -36,6 +38,10 @@ enum FaultKind {
   PAUSE,
   PAUSE_OF_ONE_LOOP,
   CLIENT_PAUSE,
+  /** Each received frame keeps the loops of one node or of all busy, up to an overload. */
+  SLOW_CPU,
+  /** One node measures less free space than its reserve. Its writes still succeed. */
+  LOW_DISK_SPACE,
   SLOW_DISK,
   SLOW_LINK,
   /** One node receives the frames of the other nodes late, or they receive its frames late. */
