@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open loads on contended keys, with a round trip of 2 ms. All times are simulated. */
 class ContentionTest {
@@ -150,8 +152,10 @@ class ContentionTest {
     assertThat(results.latenciesMillis).hasSize(360).anyMatch(millis -> millis > 6000);
   }
 
-  @Test
-  void refusesNoneOf120ClientsOfOneKeyAfterStall() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNoneOf120ClientsOfOneKeyAfterStall(boolean isForUpdate) {
+    hasHints = isForUpdate;
     Results results = startClosedLoad(120, 3);
     cluster.waitUntil("the first commits", () -> results.latenciesMillis.size() >= 5);
     cluster.getNodes().forEach(node -> node.getLoops().getFirst().pause(Duration.ofSeconds(1)));

@@ -210,9 +210,14 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void keepsLeadersIfAllDisksAreSlow() {
-    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLeadersIfAllDisksAreSlow(boolean hasPreferredLeaders) {
+    ClusterConfiguration configuration =
+        hasPreferredLeaders
+            ? ClusterConfiguration.DEFAULT.withPreferredLeaders()
+            : ClusterConfiguration.DEFAULT;
+    FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP, configuration.tuning());
     long electionCount = run.getElectionCount();
     run.cluster.getNodes().forEach(node -> injectFault(run.cluster, node, Fault.SLOW_DISK));
     assertThat(run.measureMaxLatencyMillis(Duration.ofSeconds(20))).isLessThan(4000);

@@ -67,6 +67,7 @@ class SimulationTest {
                 "client.runTransaction.replays",
                 "reply.Enumerate.partial",
                 "reply.Scan.partial",
+                "request.Reserve",
                 "fault.GRACEFUL_STOP",
                 "server.disk_space_reports",
                 "server.requests_not_admitted",

@@ -50,7 +50,14 @@ class SnapshotProgressTest {
             defaults.stateStore(),
             defaults.failureDetection(),
             defaults.shard(),
-            new SnapshotSettings(2, 4 << 10, 4, Duration.ofMillis(500), TIMEOUT, TIMEOUT),
+            new SnapshotSettings(
+                2,
+                4 << 10,
+                4,
+                Duration.ofMillis(500),
+                TIMEOUT,
+                TIMEOUT,
+                SnapshotSettings.DEFAULT.spaceRetryDelay()),
             defaults.requestLimits(),
             /* maxReplayBytes= */ 16 << 10);
     return new ClusterConfiguration(

@@ -12,7 +12,6 @@ import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.SnapshotChunk;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,9 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
-
-  /** Follows a copy that did not fit, whose deletion makes room for the same failure. */
-  private static final long SPACE_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /**
    * RECEIVING becomes FINISHING with the last chunk, and then COMPLETE. It becomes ABORTED on a
@@ -131,10 +127,9 @@ final class SnapshotReceiver {
       return;
     }
     if (!checkDiskSpace(current.offer)) {
+      long delayNanos = settings.spaceRetryDelay().toNanos();
       spaceBudget.delayCopies(
-          current.lastFrameNanos
-              + SPACE_RETRY_DELAY_NANOS
-              + loop.getRandom().nextLong(SPACE_RETRY_DELAY_NANOS));
+          current.lastFrameNanos + delayNanos + loop.getRandom().nextLong(delayNanos));
       abortTransfer();
       // Deletes the partial copy.
       state.beginInstall();

@@ -11,6 +11,8 @@ import java.time.Duration;
  * @param resendTimeout how long a transfer makes no progress before its window is sent again
  * @param silenceTimeout how long a receiver may not answer before its transfer is abandoned
  * @param progressTimeout the same for a receiver that answers, but whose disk makes no progress
+ * @param spaceRetryDelay the minimum delay after a copy that did not fit, whose deletion makes room
+ *     for the same failure
  */
 public record SnapshotSettings(
     int maxTransferCount,
@@ -18,12 +20,19 @@ public record SnapshotSettings(
     int windowChunkCount,
     Duration resendTimeout,
     Duration silenceTimeout,
-    Duration progressTimeout) {
+    Duration progressTimeout,
+    Duration spaceRetryDelay) {
   static final int MAX_WINDOW_CHUNK_COUNT = 16;
 
   public static final SnapshotSettings DEFAULT =
       new SnapshotSettings(
-          2, 128 << 10, 4, Duration.ofMillis(500), Duration.ofSeconds(5), Duration.ofMinutes(2));
+          2,
+          128 << 10,
+          4,
+          Duration.ofMillis(500),
+          Duration.ofSeconds(5),
+          Duration.ofMinutes(2),
+          Duration.ofMinutes(5));
 
   public SnapshotSettings {
     if (maxTransferCount < 1

@@ -130,6 +130,7 @@ public final class ProtocolObserver {
   private void observeRequest(Request request, Machine source) {
     switch (request) {
       case Request.Prepare prepare -> getAttempt(prepare.id()).addPrepare(prepare);
+      case Request.Reserve _ -> trace.addCount("request.Reserve", 1);
       case Request.Resolve resolve -> getAttempt(resolve.id()).markResolutionPossible();
       case Request.Decide decide when decide.isFromResolver() ->
           getAttempt(decide.id()).addDecision(decide.decision(), source.toString());

@@ -6,6 +6,7 @@ import io.intervalkv.history.TransactionRecord;
 import io.intervalkv.history.TransactionRecord.Add;
 import io.intervalkv.history.TransactionRecord.Write;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.nio.ByteBuffer;
@@ -38,6 +39,10 @@ final class DataSet {
   private final List<Key> counterKeys;
   private final long counterBase;
   private final int maxCachedValueBytes;
+
+  /** The id of the one value whose commit reserves capacity, or one that no value has. */
+  private final long reservedValueId;
+
   private long lastValueId;
 
   DataSet(int keyCount, int maxCachedValueBytes, RandomGenerator random) {
@@ -54,6 +59,7 @@ final class DataSet {
     this.counterBase =
         Draws.drawElement(
             random, List.of(0L, 0L, -5L, Long.MIN_VALUE, Long.MAX_VALUE - COUNTER_SPAN));
+    this.reservedValueId = random.nextInt(8) == 0 ? random.nextLong(1, 200) : Long.MAX_VALUE;
   }
 
   List<Key> getKeys() {
@@ -103,16 +109,19 @@ final class DataSet {
     if (valueId == EMPTY_VALUE_ID) {
       return new byte[0];
     }
-    byte[] value =
-        new byte
-            [Long.BYTES
-                + (valueId % LARGE_VALUE_INTERVAL == 0
-                    ? (valueId % SEPARATED_VALUE_INTERVAL == 0
-                        ? SEPARATED_VALUE_BYTES
-                        : maxCachedValueBytes)
-                    : (int) (valueId % Long.BYTES))];
+    byte[] value = new byte[Long.BYTES + computePaddingBytes(valueId)];
     new SplittableRandom(valueId).nextBytes(value);
     return ByteBuffer.wrap(value).putLong(valueId).array();
+  }
+
+  private int computePaddingBytes(long valueId) {
+    if (valueId == reservedValueId) {
+      return FlowControlSettings.DEFAULT.minReservedBytes();
+    }
+    if (valueId % LARGE_VALUE_INTERVAL != 0) {
+      return (int) (valueId % Long.BYTES);
+    }
+    return valueId % SEPARATED_VALUE_INTERVAL == 0 ? SEPARATED_VALUE_BYTES : maxCachedValueBytes;
   }
 
   /** Returns the write that results in {@code value}. */
