@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.status.PinDetails;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +47,28 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
     assertTooOld(oldSnapshot.getAsync(keys.getFirst()), "the disk of node 3 was almost full");
     assertThat(listPinIds()).containsExactly(newSnapshot.getToken().pinId());
     assertThat(cluster.waitForResult(newSnapshot.getAsync(keys.getFirst()))).contains(VALUE);
+  }
+
+  @Test
+  void namesTheNodeForAPinThatReachedTheShardsAtDifferentTimes() {
+    FrameRule requests =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isRequest(Request.Pin.class) && frame.hasShard(2));
+    CompletableFuture<PinnedSnapshot> creation = database.pinSnapshotAsync(DAY);
+    advanceTime(Duration.ofSeconds(8));
+    requests.releaseFrames();
+    PinnedSnapshot snapshot = cluster.waitForResult(creation);
+
+    // The shortage ends while the part of shard 1 is older than 40 s, but the token is not.
+    advanceTime(Duration.ofSeconds(29));
+    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES / 5);
+    advanceTime(Duration.ofSeconds(3));
+    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES);
+    advanceTime(BEYOND_RETENTION);
+
+    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
+    assertTooOld(snapshot.renewAsync(DAY), "the disk of node 1 was almost full");
   }
 
   @Test

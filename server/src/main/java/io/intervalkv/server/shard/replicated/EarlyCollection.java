@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.replicated;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The last time that a shard ignored a pin or its version retention, for error messages.
@@ -13,9 +14,12 @@ import io.intervalkv.protocol.codec.Encodable;
 public record EarlyCollection(long version, int nodeId) implements Encodable {
   static final EarlyCollection NONE = new EarlyCollection(0, 0);
 
+  /** Each shard pins its own current version, and the pin's token has the highest of these. */
+  private static final long MAX_PIN_SPREAD_MICROS = TimeUnit.SECONDS.toMicros(10);
+
   /** Returns the end of a message that says that {@code lostVersion} is unreadable. */
   public String describeCause(long lostVersion) {
-    return lostVersion >= version
+    return version == 0 || lostVersion >= version + MAX_PIN_SPREAD_MICROS
         ? ""
         : "; the shard dropped pins and old versions because the disk of node "
             + nodeId
