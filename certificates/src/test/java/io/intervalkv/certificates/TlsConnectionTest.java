@@ -39,7 +39,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the transport on loopback sockets, with certificates from this module. */
 class TlsConnectionTest {
@@ -96,7 +95,6 @@ class TlsConnectionTest {
   }
 
   @Test
-  @ExpectedToFail("Stalled handshakes keep their permits until their timeout")
   void acceptsANodeBesideStalledHandshakes() throws Exception {
     NodeAddress address = startServer(node);
     NettyEventLoop loop = startLoop(node);
@@ -108,6 +106,19 @@ class TlsConnectionTest {
         socket.getOutputStream().write(0x16); // The type of a TLS handshake record.
       }
     }
+  }
+
+  @Test
+  void acceptsANodeBesideHandshakesThatStallAfterTheirFirstMessage() throws Exception {
+    NodeAddress address = startServer(node);
+    byte[] clientHello = captureFirstBytes(client);
+    for (int index = 0; index < 300; index++) {
+      Socket socket = new Socket(InetAddress.ofLiteral(HOST), address.port());
+      resources.push(socket);
+      socket.getOutputStream().write(clientHello);
+      assertThat(socket.getInputStream().read()).isEqualTo(0x16);
+    }
+    assertThat(exchangeFrame(node, address, "a")).isEqualTo("a");
   }
 
   @Test
@@ -213,7 +224,7 @@ class TlsConnectionTest {
   void endsOpenConnectionsAndRefusesResumedSessionsAfterAnExpiry() throws Exception {
     NodeAddress address = startServer(node);
     assertThat(exchangeFrame(client, address, "a")).isEqualTo("a");
-    byte[] handshake = captureHandshake();
+    byte[] handshake = captureFirstBytes(null);
     record Holder(TlsDirectory tls, List<BlockingQueue<String>> eventsByConnection) {}
     ExpiringSetup<Holder> setup =
         ExpiringSetup.runBeforeExpiry(
@@ -246,11 +257,11 @@ class TlsConnectionTest {
   }
 
   /** Returns the bytes with which a connection begins. */
-  private byte[] captureHandshake() throws IOException {
+  private byte[] captureFirstBytes(TlsDirectory tls) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      sendFrame(startLoop(null), new NodeAddress(HOST, server.getLocalPort()), "a");
+      sendFrame(startLoop(tls), new NodeAddress(HOST, server.getLocalPort()), "a");
       try (Socket socket = server.accept()) {
-        byte[] bytes = new byte[1024];
+        byte[] bytes = new byte[8192];
         return Arrays.copyOf(bytes, socket.getInputStream().read(bytes));
       }
     }

@@ -17,7 +17,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,15 +124,12 @@ public final class NettyServer implements AutoCloseable {
   private static final class ChannelDistributor extends ChannelInboundHandlerAdapter {
     private final List<NettyEventLoop> loops;
     private final ListenerContext listener;
-    private final Semaphore handshakePermits;
     private final RateLimitedLog refusalLog = new RateLimitedLog(LOGGER);
     private int loopIndex;
 
     ChannelDistributor(ListenerContext listener) {
       this.listener = listener;
       this.loops = listener.loops();
-      this.handshakePermits =
-          new Semaphore(TlsDetector.MAX_HANDSHAKE_COUNT_PER_THREAD * loops.size());
     }
 
     @Override
@@ -154,7 +150,7 @@ public final class NettyServer implements AutoCloseable {
         context.fireChannelRead(message);
         return;
       }
-      channel.pipeline().addLast(new TlsDetector(handshaker, handshakePermits));
+      channel.pipeline().addLast(new TlsDetector(handshaker));
       handshaker.registerChannel(channel, createInitializer());
     }
 

@@ -3,26 +3,23 @@ package io.intervalkv.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
- * Starts the TLS handshake of an accepted channel when its first byte arrives. Any other input
+ * Queues the TLS handshake of an accepted channel when its first byte arrives. Any other input
  * passes unchanged to the next handler, which refuses it with a plaintext reason.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A close cannot fail in a way that matters.
 final class TlsDetector extends ChannelInboundHandlerAdapter {
-  /** Further handshakes would wait until their timeout, and then waste the CPU that they got. */
-  static final int MAX_HANDSHAKE_COUNT_PER_THREAD = 128;
-
   private static final byte HANDSHAKE_RECORD_TYPE = 0x16;
 
   private final TlsHandshaker handshaker;
-  private final Semaphore handshakePermits;
 
-  TlsDetector(TlsHandshaker handshaker, Semaphore handshakePermits) {
+  /** More than one buffer only if the other side closes, after which epoll reads all input. */
+  private final Queue<ByteBuf> queuedInput = new ArrayDeque<>(1);
+
+  TlsDetector(TlsHandshaker handshaker) {
     this.handshaker = handshaker;
-    this.handshakePermits = handshakePermits;
   }
 
   static boolean isTlsHandshake(byte firstByte) {
@@ -32,17 +29,38 @@ final class TlsDetector extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
-    if (isTlsHandshake(input.getByte(input.readerIndex()))) {
-      if (!handshakePermits.tryAcquire()) {
-        input.release();
-        context.close();
-        return;
-      }
-      SslHandler handler = handshaker.createServerHandler();
-      handler.handshakeFuture().addListener(ignored -> handshakePermits.release());
-      context.pipeline().addAfter(context.name(), null, handler);
+    if (!queuedInput.isEmpty()) {
+      queuedInput.add(input);
+    } else if (isTlsHandshake(input.getByte(input.readerIndex()))) {
+      queuedInput.add(input);
+      context.channel().config().setAutoRead(false);
+      handshaker.queueHandshake(context.channel(), () -> startHandshake(context));
+    } else {
+      context.pipeline().remove(this);
+      context.fireChannelRead(input);
     }
-    context.pipeline().remove(this);
-    context.fireChannelRead(input);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    queuedInput.forEach(ByteBuf::release);
+    queuedInput.clear();
+  }
+
+  private void startHandshake(ChannelHandlerContext context) {
+    try {
+      context.pipeline().addAfter(context.name(), null, handshaker.createServerHandler());
+    } catch (RuntimeException failure) {
+      context.fireExceptionCaught(failure);
+      return;
+    }
+    context.channel().config().setAutoRead(true);
+    while (!queuedInput.isEmpty()) {
+      context.fireChannelRead(queuedInput.remove());
+    }
+    context.fireChannelReadComplete();
+    if (!context.isRemoved()) {
+      context.pipeline().remove(this);
+    }
   }
 }

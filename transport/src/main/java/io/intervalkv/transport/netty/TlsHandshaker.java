@@ -3,6 +3,7 @@ package io.intervalkv.transport.netty;
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.intervalkv.transport.tls.TlsIdentity;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -38,6 +39,7 @@ final class TlsHandshaker {
 
   private final TlsDirectory directory;
   private final SingleThreadIoEventLoop ioLoop;
+  private final HandshakeQueue queue;
 
   TlsHandshaker(String threadName, TlsDirectory directory) {
     this.directory = directory;
@@ -46,6 +48,7 @@ final class TlsHandshaker {
             null,
             new DefaultThreadFactory(threadName, /* daemon= */ true),
             Sockets.createIoHandlerFactory());
+    this.queue = new HandshakeQueue(ioLoop);
   }
 
   /** Runs {@code handler} on this thread for the unregistered {@code channel}. */
@@ -55,6 +58,11 @@ final class TlsHandshaker {
     }
     channel.pipeline().addLast(handler);
     ioLoop.register(channel);
+  }
+
+  /** See {@link HandshakeQueue#addHandshake}. Must be called on this thread. */
+  void queueHandshake(Channel channel, Runnable starter) {
+    queue.addHandshake(channel, starter);
   }
 
   /** Reads the disk, so it must be called on this thread. */
