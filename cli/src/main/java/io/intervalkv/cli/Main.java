@@ -22,6 +22,7 @@ import io.intervalkv.cli.transfer.ExportCommand;
 import io.intervalkv.cli.transfer.ImportCommand;
 import io.intervalkv.cli.transfer.RestoreCommand;
 import java.security.Security;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;
@@ -64,7 +65,21 @@ public final class Main {
 
   /** Commands whose result is their output. For the others, a failure would deny their effect. */
   private static final Set<String> QUERY_NAMES =
-      Set.of("status", "locate", "undecided", "outcome", "list", "class-path");
+      Set.of(
+          "status",
+          "locate",
+          "undecided",
+          "outcome",
+          "list",
+          "wait",
+          "check",
+          "class-path",
+          "verify",
+          "simulate");
+
+  /** Flags that make any command a query. */
+  private static final Set<String> QUERY_FLAGS =
+      Set.of("--check", "--verify-only", "--help", "-h", "--version");
 
   @Option(
       names = {"-h", "--help"},
@@ -85,7 +100,7 @@ public final class Main {
   /** Runs the member of {@code subcommands} that {@code arguments} name, and ends the process. */
   public static void runAndExit(List<Class<?>> subcommands, String[] arguments) {
     limitNameCache();
-    if (arguments.length > 0 && List.of("server", "proxy", "gateway").contains(arguments[0])) {
+    if (isService(arguments)) {
       ForegroundService.beginStartup();
       ServiceOutput.replaceStandardStreams();
     }
@@ -97,6 +112,15 @@ public final class Main {
         exitCode == ExitCode.KEY_ABSENT
             ? Integer.getInteger("intervalkv.absentExitCode", exitCode)
             : exitCode);
+  }
+
+  /** Decides before the arguments are parsed, because a signal can arrive at any time. */
+  private static boolean isService(String[] arguments) {
+    return arguments.length > 0
+        && List.of("server", "proxy", "gateway").contains(arguments[0])
+        && Arrays.stream(arguments)
+            .map(argument -> argument.replaceFirst("(?i)=true$", ""))
+            .noneMatch(QUERY_FLAGS::contains);
   }
 
   /** By default, the JVM keeps the old address of a host for 30 s, and a failed lookup for 10 s. */
@@ -133,7 +157,13 @@ public final class Main {
 
   private static boolean isQuery(CommandLine commandLine) {
     CommandLine command = commandLine.getParseResult().asCommandLineList().getLast();
-    return QUERY_NAMES.contains(command.getCommandName());
+    return QUERY_NAMES.contains(command.getCommandName())
+        || commandLine.getParseResult().asCommandLineList().stream()
+            .flatMap(level -> level.getParseResult().matchedOptions().stream())
+            .anyMatch(
+                option ->
+                    QUERY_FLAGS.contains(option.longestName())
+                        && Boolean.TRUE.equals(option.getValue()));
   }
 
   private static CommandLine configureCommandLine(CommandLine commandLine) {

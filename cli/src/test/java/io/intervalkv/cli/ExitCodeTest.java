@@ -43,9 +43,37 @@ class ExitCodeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"status --json", "locate key", "node list"})
+  @ValueSource(
+      strings = {"status --json", "locate key", "node list", "node wait --json", "put --help"})
   void failsAQueryWhoseOutputCannotBeWritten(String arguments) {
     runWithFullOutput(arguments).assertError(ExitCode.FAILURE, "stdout");
+  }
+
+  @Test
+  void failsACheckWhoseOutputCannotBeWritten() throws IOException {
+    Path rows = directory.resolve("rows.jsonl");
+    Files.writeString(rows, "{\"partition\":\"key\",\"value\":\"value\"}\n");
+    for (ProcessBuilder builder :
+        List.of(
+            Commands.createCommand("server", "--check", "--data-directory=" + directory),
+            Commands.createCommand("import", "--verify-only", rows.toString()))) {
+      CommandResult result = runWithFullOutput(builder);
+      assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+      assertThat(result.stderr()).contains("cannot write the output to stdout");
+    }
+  }
+
+  @Test
+  void reportsNoSuccessAfterASignalDuringACheck() throws Exception {
+    Path config = directory.resolve("config");
+    Commands.runProcess(new ProcessBuilder("mkfifo", config.toString())).assertSuccess();
+    Process check = startProcess(Commands.createCommand("server", "--check", "--config=" + config));
+    // A named pipe opens once the command reads it.
+    try (var _ = Files.newOutputStream(config)) {
+      check.destroy();
+
+      assertThat(awaitExit(check)).isEqualTo(128 + 15);
+    }
   }
 
   @Test
@@ -116,6 +144,10 @@ class ExitCodeTest {
   private static CommandResult runWithFullOutput(String arguments) {
     ProcessBuilder builder = Commands.createCommand(arguments.split(" ", -1));
     builder.command().add("--connect=" + CLUSTER.getConnectString());
+    return runWithFullOutput(builder);
+  }
+
+  private static CommandResult runWithFullOutput(ProcessBuilder builder) {
     builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
     return Commands.runProcess(builder);
   }
