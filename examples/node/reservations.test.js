@@ -81,6 +81,17 @@ test('main.js prints the documented output', async () => {
   assert.equal(stdout, 'A: true\nB: false\nC: true\n');
 });
 
+test('a counter is not read as an absent key', async (context) => {
+  const { session } = openSession(context, standby.address);
+  const keys = createNames(3);
+  for (const [index, amount] of ['0', '9007199254740993'].entries()) {
+    const flags = ['--counter', `--connect=${CONNECT_STRING}`, '--timeout=60'];
+    await promisify(execFile)(LAUNCHER, ['put', keys[index], amount, ...flags]);
+  }
+  const values = await session.runTransaction((transaction) => transaction.getAllForUpdate(keys));
+  assert.deepEqual(values, [0n, 9007199254740993n, undefined]);
+});
+
 test('a conflict runs the body again', async (context) => {
   const { session } = openSession(context, standby.address);
   const [resource] = createNames(1);

@@ -52,10 +52,10 @@ class Transaction {
     this.#sendRequest = sendRequest;
   }
 
-  /** Returns a Buffer for each key, or undefined for an absent key. */
+  /** Returns for each key a Buffer, a BigInt if it is a counter, or undefined if it is absent. */
   async getAllForUpdate(keys) {
     const response = await this.#sendOperation({ read: { updateKeys: keys.map(encodeKey) } });
-    return response.rows.rows.map((row) => row.data);
+    return response.rows.rows.map((row) => (row.value === 'counter' ? BigInt(row.counter) : row.data));
   }
 
   /** Sent with the next read or with the commit. */
