@@ -4,6 +4,7 @@ import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmptinessCheck {
   private static final Duration PIN_DURATION = Duration.ofMinutes(10);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(1);
   private static final int PAGE_ROW_COUNT = 100;
 
   /**
@@ -24,11 +26,15 @@ final class EmptinessCheck {
    */
   record Result(long version, @Nullable String namespace) {}
 
+  private final EventLoop loop;
   private final PinnedSnapshot snapshot;
   private final Queue<EnumerationCursor> cursors;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private long renewalNanos;
 
-  private EmptinessCheck(PinnedSnapshot snapshot) {
+  private EmptinessCheck(EventLoop loop, PinnedSnapshot snapshot) {
+    this.loop = loop;
+    this.renewalNanos = loop.getMonotonicNanos();
     this.snapshot = snapshot;
     this.cursors = new ArrayDeque<>(snapshot.createCursorsForAllNamespaces());
   }
@@ -36,7 +42,7 @@ final class EmptinessCheck {
   static CompletableFuture<Result> findAnyRow(Session session) {
     return PinCall.createPin(session, PIN_DURATION)
         .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true))
-        .thenCompose(snapshot -> new EmptinessCheck(snapshot).searchSnapshot());
+        .thenCompose(snapshot -> new EmptinessCheck(session.getLoop(), snapshot).searchSnapshot());
   }
 
   private CompletableFuture<Result> searchSnapshot() {
@@ -51,14 +57,29 @@ final class EmptinessCheck {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach result.
   private void readNextPage() {
-    snapshot
-        .readPageAsync(cursors.remove(), PAGE_ROW_COUNT)
+    renewPinIfDue()
+        .thenCompose(ignored -> snapshot.readPageAsync(cursors.remove(), PAGE_ROW_COUNT))
         .thenAccept(this::handlePage)
         .whenComplete(
             (ignored, error) -> {
               if (error != null) {
                 result.completeExceptionally(error);
               }
+            });
+  }
+
+  /** A failed renewal is repeated before the next page. A read below an expired pin fails. */
+  private CompletableFuture<Boolean> renewPinIfDue() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos - renewalNanos < RENEWAL_INTERVAL.toNanos()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return snapshot
+        .renewAsync(PIN_DURATION)
+        .handle(
+            (ignored, error) -> {
+              renewalNanos = error == null ? nowNanos : renewalNanos;
+              return true;
             });
   }
 
