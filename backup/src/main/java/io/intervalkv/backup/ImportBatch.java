@@ -1,6 +1,9 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.Key;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The lines of one sequence of an import whose numbers are in {@code (start, end]}. */
 record ImportBatch(int sequenceIndex, long start, long end, List<ImportBatch.Line> lines) {
@@ -8,6 +11,14 @@ record ImportBatch(int sequenceIndex, long start, long end, List<ImportBatch.Lin
 
   Batch createBatch() {
     return new Batch(sequenceIndex, start, end, lines.stream().map(Line::row).toList());
+  }
+
+  /** Returns this batch without the lines whose key has a later line in it. */
+  ImportBatch removeRepeatedKeys() {
+    Set<Key> seenKeys = new HashSet<>();
+    List<Line> lastLines =
+        lines.reversed().stream().filter(line -> seenKeys.add(line.row().key())).toList();
+    return new ImportBatch(sequenceIndex, start, end, lastLines.reversed());
   }
 
   /** Returns the first {@code maxLineCount} lines, or this batch if it has no more. */

@@ -30,6 +30,8 @@ final class ImportBatchRunner {
         handler.handleBatch(prefix.createBatch());
         remainder = remainder.removePrefix(prefix);
       } catch (ReadMeter.ReadLimitException _) {
+        // Otherwise each part with a line of a key would read its existing value again.
+        remainder = remainder.removeRepeatedKeys();
         maxLineCount = Math.ceilDiv(prefix.lines().size(), SPLIT_FACTOR);
       } catch (ImportWriter.ConflictException conflict) {
         ImportBatch lastLines = supersededLines.removeSupersededLines(remainder);
