@@ -29,12 +29,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code Transact} stream, as gateway.proto specifies it. Its calls go to the last attempt. */
 final class GatewayStream implements TransactionCalls, AutoCloseable {
+  private static final long CLOSE_TIMEOUT_SECONDS = 1;
   private static final Set<Code> TRANSIENT_ERROR_CODES =
       Set.of(Code.ABORTED, Code.UNAVAILABLE, Code.OVERLOADED, Code.KEY_OVERLOADED);
 
@@ -266,8 +269,24 @@ final class GatewayStream implements TransactionCalls, AutoCloseable {
         .build();
   }
 
+  /**
+   * gRPC runs the callbacks of a blocking call only within its methods. So the buffer of a response
+   * that no request has awaited, such as a timeout, is released only by a further read.
+   */
   @Override
   public void close() {
     call.cancel("the transaction has ended", null);
+    boolean isInterrupted = Thread.interrupted();
+    try {
+      while (call.read(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS) != null) {}
+    } catch (StatusException | TimeoutException expected) {
+      // The status of the cancellation follows all responses.
+    } catch (InterruptedException _) {
+      isInterrupted = true;
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 }
