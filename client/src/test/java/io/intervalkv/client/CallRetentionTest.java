@@ -2,8 +2,13 @@ package io.intervalkv.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.message.Request;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +32,28 @@ class CallRetentionTest extends ScriptedSessionFixture {
     loop.advanceMillis(500);
 
     assertCollected(writtenKey);
+  }
+
+  @Test
+  void releasesTheKeysOfAnAbortedAttemptDuringTheRetry() {
+    List<WeakReference<Key>> writtenKeys = new ArrayList<>();
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              Key key = KEY_1.withSort(VALUE);
+              writtenKeys.add(new WeakReference<>(key));
+              transaction.put(key, VALUE);
+              return writtenKeys.size() == 1
+                  ? CompletableFuture.completedFuture(true)
+                  : new CompletableFuture<Boolean>();
+            });
+    answerState(
+        Request.Prepare.class, 1, new ParticipantState.Aborted(AbortReason.STALE_READ, KEY_1));
+    loop.advanceMillis(500);
+
+    assertThat(writtenKeys).hasSize(2);
+    assertCollected(writtenKeys.get(0));
+    assertThat(result).isNotDone();
   }
 
   private WeakReference<Key> cancelCallDuringRead(Key writtenKey) {

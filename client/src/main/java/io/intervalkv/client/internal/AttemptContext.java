@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,10 @@ final class AttemptContext {
   private long startMicros;
   private int conflictCount;
   private long refusalNanos = Long.MAX_VALUE;
-  private Set<Key> writtenKeys = Set.of();
+
+  /** Sorted. The keys could take megabytes, and a collision only claims a key exclusively. */
+  private int[] writtenKeyHashes = {};
+
   private @Nullable Key rejectedCounterKey;
 
   /**
@@ -68,7 +72,7 @@ final class AttemptContext {
     conflictCount++;
     // An attempt that aborts in a read may not have reached its writes.
     if (!attemptKeys.isEmpty()) {
-      writtenKeys = attemptKeys;
+      writtenKeyHashes = attemptKeys.stream().mapToInt(Key::hashCode).sorted().toArray();
     }
     if (aborted.reason() == AbortReason.COUNTER_CHECK_FAILED) {
       rejectedCounterKey = aborted.key();
@@ -99,7 +103,7 @@ final class AttemptContext {
   }
 
   boolean wasWritten(Key key) {
-    return conflictCount > 0 && writtenKeys.contains(key);
+    return conflictCount > 0 && Arrays.binarySearch(writtenKeyHashes, key.hashCode()) >= 0;
   }
 
   /**
