@@ -1,9 +1,15 @@
-# Calls for an unavailable shard fill the gateway (open)
+# Calls for an unavailable shard filled the gateway
 
-**Found by** an independent tester. Calls for healthy shards get `OVERLOADED`.
+**Found by** an independent tester. Calls for healthy shards got `OVERLOADED`.
 
-**Cause.** A call that waits for an unavailable shard counts toward `--max-calls` until its `timeout_ms`. With the defaults, 1,000 such calls per second reach the limit.
+**Cause.** A call that waited for an unavailable shard counted toward `--max-calls` until its `timeout_ms`. With the defaults, 1,000 such calls per second reached the limit.
 
-**Not fixed,** and not attempted. A shorter `timeout_ms` or a higher `--max-calls` raises that rate.
+**Fix.** `OutageTracker` records the shards of each call, and marks it as stalled while its session considers one of them unavailable. Up to `--max-calls`
+stalled calls do not count. Beyond that, or once half of the bytes are in use, an access to an unavailable shard is refused before it starts.
+Ending the waiting calls instead would free nothing: commits, idempotent requests and snapshot reads cannot be cancelled.
 
-**Test.** `GatewayIsolationTest`, expected to fail.
+**Cost and limits.** Up to twice `--max-calls` calls are open, and each access looks up its shard (not measured). A session detects an outage after about 1 s, and
+until then the calls count. So do calls that wait on a healthy shard for a key of an undecided transaction.
+
+**Test.** `GatewayIsolationTest` and `CallBudgetTest`; both fail if stalled calls count. The former now waits for the detection of the outage, which its
+expected-failure form did not. It also covers a blind write, a snapshot, the refusal and the recovery.

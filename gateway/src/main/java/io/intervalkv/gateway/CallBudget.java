@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the calls in progress and the bytes that they retain. It is a stream tracer, because only
  * a tracer sees the bytes of a message that is still arriving.
+ *
+ * <p>Up to {@code maxCallCount} calls that an {@link OutageTracker} has marked as stalled do not
+ * count toward that limit, and neither do the calls that the limit has refused.
  */
 final class CallBudget extends ServerStreamTracer.Factory {
   /** Charged for each request and row besides its bytes, for the objects that represent it. */
@@ -33,6 +36,8 @@ final class CallBudget extends ServerStreamTracer.Factory {
   private final long maxRefusedBytes;
   private final AtomicLong refusedBytes = new AtomicLong();
   private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger admittedCount = new AtomicInteger();
+  private final AtomicInteger stalledCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   CallBudget(GatewaySettings settings) {
@@ -50,6 +55,15 @@ final class CallBudget extends ServerStreamTracer.Factory {
     return callCount.get();
   }
 
+  int getStalledCount() {
+    return stalledCount.get();
+  }
+
+  private boolean tryAdmitCall() {
+    long maxCount = (long) maxCallCount + Math.min(stalledCount.get(), maxCallCount);
+    return admittedCount.getAndUpdate(count -> count < maxCount ? count + 1 : count) < maxCount;
+  }
+
   long getBufferedBytes() {
     return bufferedBytes.get();
   }
@@ -61,6 +75,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
   /** The share of one call. It is released when the stream and all retainers have finished. */
   final class Account extends ServerStreamTracer {
+    private final boolean isCounted = tryAdmitCall();
+    private boolean isStalled;
+    private Runnable releaseHandler = () -> {};
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
     private long messageBytes;
@@ -72,7 +89,8 @@ final class CallBudget extends ServerStreamTracer.Factory {
     private Consumer<RequestException> refusalHandler = _ -> {};
 
     private Account() {
-      if (callCount.incrementAndGet() > maxCallCount) {
+      callCount.incrementAndGet();
+      if (!isCounted) {
         refuseCall(
             Code.OVERLOADED,
             "the gateway has reached its limit of " + maxCallCount + " calls in progress");
@@ -93,6 +111,32 @@ final class CallBudget extends ServerStreamTracer.Factory {
     /** Like {@link #setRefusalHandler}, for a request that has exceeded the message limit. */
     synchronized void setOversizeHandler(Runnable handler) {
       oversizeHandler = handler;
+    }
+
+    /** Runs {@code handler} on any thread when the share is released, or now if it has been. */
+    synchronized void setReleaseHandler(Runnable handler) {
+      releaseHandler = handler;
+      if (referenceCount == 0) {
+        handler.run();
+      }
+    }
+
+    /** Returns whether the call may begin to wait for an unavailable shard, and then marks it. */
+    synchronized boolean tryStall() {
+      boolean isAllowed =
+          (isStalled || stalledCount.get() < maxCallCount)
+              && bufferedBytes.get() <= maxBufferedBytes / 2;
+      if (isAllowed) {
+        setStalled(true);
+      }
+      return isAllowed;
+    }
+
+    synchronized void setStalled(boolean isNowStalled) {
+      if (isStalled != (isNowStalled && referenceCount > 0)) {
+        isStalled = !isStalled;
+        stalledCount.addAndGet(isStalled ? 1 : -1);
+      }
     }
 
     /** Returns whether the call is refused for overload, but may receive its first request. */
@@ -133,6 +177,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
     synchronized void addReference() {
       if (referenceCount++ == 0) {
         callCount.incrementAndGet();
+        admittedCount.addAndGet(isCounted ? 1 : 0);
       }
     }
 
@@ -141,6 +186,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
         releaseBytes(chargedBytes);
         refusedBytes.addAndGet(-chargedRefusedBytes);
         chargedRefusedBytes = 0;
+        admittedCount.addAndGet(isCounted ? -1 : 0);
+        setStalled(false);
+        releaseHandler.run();
         callCount.decrementAndGet();
       }
     }

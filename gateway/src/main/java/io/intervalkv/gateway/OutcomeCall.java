@@ -91,9 +91,11 @@ final class OutcomeCall implements GatewayCall {
 
   private CompletableFuture<CommitResult> queryOutcome(EncodedRequest request) {
     account.checkAdmitted();
-    return session
-        .database()
-        .getOutcomeAsync(TransactionId.parse(request.parseOutcomeQuery().getTransactionId()));
+    TransactionId id = TransactionId.parse(request.parseOutcomeQuery().getTransactionId());
+    if (!id.isPlaceholder()) {
+      session.outages().createCallShards(account).addPosition(id.attemptId().homePosition());
+    }
+    return session.database().getOutcomeAsync(id);
   }
 
   private GetOutcomeResponse.Builder encodeOutcome(CommitResult outcome) {

@@ -11,7 +11,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client session and its event loop. Each call of the gateway is confined to one such loop. */
-record SessionLoop(NettyEventLoop loop, Database database) implements AutoCloseable {
+record SessionLoop(NettyEventLoop loop, Database database, OutageTracker outages)
+    implements AutoCloseable {
+  SessionLoop(NettyEventLoop loop, Database database) {
+    this(loop, database, new OutageTracker(loop, database));
+  }
+
   /** Blocks until a node has answered, or throws like {@link Database#connect}. */
   static SessionLoop connect(
       String threadName,

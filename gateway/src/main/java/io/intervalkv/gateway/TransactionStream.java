@@ -8,6 +8,7 @@ import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
@@ -72,6 +73,7 @@ final class TransactionStream implements GatewayCall {
   private final CallBudget.Account account;
   private final CallTimer timer;
   private final AttemptMemory memory;
+  private final OutageTracker.CallShards shards;
   private final ServerCallStreamObserver<TransactResponse> observer;
   private final ArrayDeque<EncodedRequest> requests = new ArrayDeque<>();
   private State state = State.NEW;
@@ -101,6 +103,7 @@ final class TransactionStream implements GatewayCall {
     this.account = account;
     this.timer = new CallTimer(session.loop());
     this.memory = new AttemptMemory(account);
+    this.shards = session.outages().createCallShards(account);
     this.observer = observer;
   }
 
@@ -227,9 +230,12 @@ final class TransactionStream implements GatewayCall {
       state = State.IDLE;
       return;
     }
+    IdempotencyKey idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey != null) {
+      shards.addKey(idempotencyKey.getRowKey());
+    }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
-    IdempotencyKey idempotencyKey = options.idempotencyKey();
     String tokenText = message.getSessionToken();
     CompletableFuture<TransactionResult<byte[]>> result =
         database.runTransactionForResultAsync(
@@ -326,14 +332,12 @@ final class TransactionStream implements GatewayCall {
       sendRetry(FENCE_ABORT);
       return;
     }
-    request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
+    request
+        .getWritesList()
+        .forEach(write -> shards.addKey(Requests.applyWrite(write, getWriter("writes"))));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
-      case SCAN ->
-          awaitRows(
-              Objects.requireNonNull(view)
-                  .scanAsync(Requests.decodeScan(request.getScan()))
-                  .thenApply(Responses::encodePage));
+      case SCAN -> awaitRows(scanRange(Requests.decodeScan(request.getScan())));
       case COMMIT -> commitAttempt(request.getCommit().getResult().toByteArray());
       case ROLLBACK ->
           rollBackStream(
@@ -352,6 +356,7 @@ final class TransactionStream implements GatewayCall {
     Set<Key> seenKeys = new HashSet<>();
     List<Key> distinctUpdateKeys = updateKeys.stream().filter(seenKeys::add).toList();
     List<Key> distinctPlainKeys = plainKeys.stream().filter(seenKeys::add).toList();
+    seenKeys.forEach(shards::addKey);
     return (updateKeys.isEmpty()
             ? Objects.requireNonNull(view).getAllVersionedAsync(distinctPlainKeys)
             : getWriter("update_keys")
@@ -360,6 +365,11 @@ final class TransactionStream implements GatewayCall {
             values ->
                 Responses.encodeValues(
                     Stream.concat(updateKeys.stream(), plainKeys.stream()), values));
+  }
+
+  private CompletableFuture<Rows> scanRange(ScanQuery query) {
+    shards.addPosition(query.range().partition().getHashPosition());
+    return Objects.requireNonNull(view).scanAsync(query).thenApply(Responses::encodePage);
   }
 
   private void awaitRows(CompletableFuture<Rows> rows) {

@@ -75,6 +75,11 @@ final class SessionAdministration implements Administration, ToolAccess {
   }
 
   @Override
+  public boolean isShardUnavailable(int shardId) {
+    return session.getRouter().isShardUnavailable(shardId);
+  }
+
+  @Override
   public PinnedSnapshot pinSnapshot(long pinId, Duration duration) {
     session.checkBlockingAllowed();
     SnapshotToken token = session.awaitCall(PinCall.createPin(session, duration, () -> pinId));

@@ -18,6 +18,12 @@ public interface ToolAccess {
   /** Sends no request. */
   RestoreRun createRestoreRun();
 
+  /**
+   * Returns whether no leader of the data shard has answered this session for about a second. Must
+   * be called on the session's loop.
+   */
+  boolean isShardUnavailable(int shardId);
+
   /** Like {@link Database#pinSnapshot}, with a random, unused id that the caller has recorded. */
   PinnedSnapshot pinSnapshot(long pinId, Duration duration);
 }

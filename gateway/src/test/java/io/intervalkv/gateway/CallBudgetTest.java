@@ -1,0 +1,67 @@
+package io.intervalkv.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Metadata;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
+import org.junit.jupiter.api.Test;
+
+class CallBudgetTest {
+  private static final long MAX_BUFFERED_BYTES = 32 << 20;
+
+  private final CallBudget budget =
+      new CallBudget(
+          new GatewaySettings(
+              new NodeAddress("127.0.0.1", 0),
+              ConnectString.parse("127.0.0.1:1"),
+              /* isListenerPlaintext= */ false,
+              /* isInsecure= */ false,
+              /* loopCount= */ 1,
+              /* maxCallCount= */ 1,
+              MAX_BUFFERED_BYTES));
+
+  @Test
+  void admitsACallWhileRefusedOnesAreOpen() {
+    CallBudget.Account admitted = openAccount();
+    CallBudget.Account refused = openAccount();
+    assertThatThrownBy(refused::checkAdmitted).hasMessageContaining("limit of 1 calls");
+
+    admitted.releaseReference();
+
+    openAccount().checkAdmitted();
+    refused.releaseReference();
+    assertThatThrownBy(openAccount()::checkAdmitted).hasMessageContaining("limit of 1 calls");
+  }
+
+  @Test
+  void boundsStalledAndOtherCallsTogether() {
+    CallBudget.Account first = openAccount();
+    assertThat(first.tryStall()).isTrue();
+    CallBudget.Account second = openAccount();
+    second.checkAdmitted();
+    assertThat(second.tryStall()).isFalse();
+
+    second.setStalled(true);
+
+    assertThatThrownBy(openAccount()::checkAdmitted).hasMessageContaining("limit of 1 calls");
+    first.releaseReference();
+    second.releaseReference();
+    second.setStalled(true);
+    assertThat(budget.getStalledCount()).isZero();
+  }
+
+  @Test
+  void keepsHalfOfTheBytesFromCallsForUnavailableShards() {
+    CallBudget.Account account = openAccount();
+    account.chargeBytes(MAX_BUFFERED_BYTES / 2 + 1);
+    assertThat(account.tryStall()).isFalse();
+    account.releaseBytes(1);
+    assertThat(account.tryStall()).isTrue();
+  }
+
+  private CallBudget.Account openAccount() {
+    return (CallBudget.Account) budget.newServerStreamTracer("method", new Metadata());
+  }
+}
