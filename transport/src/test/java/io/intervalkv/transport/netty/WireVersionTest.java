@@ -9,6 +9,8 @@ import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBuf;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WireVersionTest {
   /** The handshake of a client of release 0.1.0. */
@@ -24,25 +26,26 @@ class WireVersionTest {
         .hasMessageContaining("protocol versions 1 to 1 are not supported");
   }
 
-  @Test
-  void refusesHandshakeOfVersion2() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void refusesHandshakeOfVersions2And3(int version) {
     byte[] handshake =
-        HexFormat.of().parseHex("49564b56" + "00000002" + "00000002" + "00".repeat(17));
+        HexFormat.of().parseHex("49564b56" + "%08x".formatted(version).repeat(2) + "00".repeat(17));
     BinaryReader reader = new BinaryReader(handshake, 0, handshake.length);
 
     assertThatThrownBy(() -> WireFormat.decodeHandshake(reader))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("protocol versions 2 to 2 are not supported");
+        .hasMessageContaining("protocol versions %d to %d are not supported", version, version);
   }
 
   @Test
-  void sendsVersionRangeThatExcludesVersions1And2() {
+  void sendsVersionRangeThatExcludesEarlierVersions() {
     ByteBuf handshake =
         WireFormat.encodeHandshake(new Handshake(Handshake.Purpose.REQUESTS, 0, 0, 0));
 
     // A node of version 1 checks the range only after it has received a whole handshake.
     assertThat(handshake.readableBytes()).isGreaterThanOrEqualTo(VERSION_1_HANDSHAKE.length);
     assertThat(handshake.readInt()).isEqualTo(WireFormat.MAGIC);
-    assertThat(handshake.readInt()).isGreaterThan(2);
+    assertThat(handshake.readInt()).isGreaterThan(3);
   }
 }
