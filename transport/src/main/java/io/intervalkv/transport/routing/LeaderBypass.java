@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks a leader that its followers reach, but this client does not. A follower relays the
+ * Tracks a leader that its followers reach, but this client or node does not. A follower relays the
  * requests meanwhile. An election would let one client with a broken link disturb all others.
  */
 final class LeaderBypass {
@@ -18,18 +18,10 @@ final class LeaderBypass {
 
   private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final boolean isEnabled;
   private @Nullable RequestChannel unreachableLeader;
   private @Nullable RequestChannel probedLeader;
   private long firstProbeNanos;
   private long lastProbeNanos;
-
-  /**
-   * @param isEnabled false on nodes, whose relays could otherwise form a cycle
-   */
-  LeaderBypass(boolean isEnabled) {
-    this.isEnabled = isEnabled;
-  }
 
   /** Returns whether requests for {@code leader}, which a follower has named, must be relayed. */
   boolean startIfUnreachable(
@@ -38,7 +30,7 @@ final class LeaderBypass {
     long timeoutNanos =
         Math.max(MIN_SILENCE_NANOS, expectedDelayNanos)
             + Math.min(pendingCount * NANOS_PER_PENDING_REQUEST, MAX_BACKLOG_DELAY_NANOS);
-    if (!isEnabled || unansweredNanos <= timeoutNanos) {
+    if (unansweredNanos <= timeoutNanos) {
       return false;
     }
     // The leader may only be waiting for a held key. Then it answers the probe at once.

@@ -38,7 +38,7 @@ final class ShardRoute {
   private final LatencyEstimator latency;
   private final IntrusiveList<PendingRequest> requests = new IntrusiveList<>();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
-  private final LeaderBypass bypass;
+  private final LeaderBypass bypass = new LeaderBypass();
   private List<RequestChannel> mapReplicas;
 
   /** {@link #mapReplicas}, and at most one hinted leader that the map does not list yet. */
@@ -74,13 +74,7 @@ final class ShardRoute {
 
   private Reply.@Nullable Failure lastFailure;
 
-  ShardRoute(
-      int shardId,
-      List<RequestChannel> replicas,
-      long mapEpoch,
-      LatencyEstimator latency,
-      boolean mayRelay) {
-    this.bypass = new LeaderBypass(mayRelay);
+  ShardRoute(int shardId, List<RequestChannel> replicas, long mapEpoch, LatencyEstimator latency) {
     this.shardId = shardId;
     this.mapReplicas = replicas;
     this.replicas = replicas;
@@ -473,13 +467,15 @@ final class ShardRoute {
       return copy.resendNanos;
     }
     int closeCount = target.getCloseCount();
+    // A request is relayed at most once, so relays form no cycle.
+    boolean mayRelay = target == leader && request.assertedOrigin == null;
     if (!target.trySend(
         new RequestFrame(
             request.requestId,
             shardId,
             mapEpoch,
             request.request,
-            target == leader ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
+            mayRelay ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
             request.restoreRunId,
             Math.max(1, Math.min((request.deadlineNanos - nowNanos) / 1000, Integer.MAX_VALUE)),
             request.priority,

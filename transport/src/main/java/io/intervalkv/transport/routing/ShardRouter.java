@@ -417,13 +417,7 @@ public final class ShardRouter implements ShardRequester {
   private ShardRoute getRoute(int shardId) {
     ShardRoute route = shardId < routesByShardId.length ? routesByShardId[shardId] : null;
     if (route == null) {
-      route =
-          new ShardRoute(
-              shardId,
-              getReplicaChannels(shardId),
-              map.getEpoch(),
-              latency,
-              sourceEndpoint == Endpoints.NONE);
+      route = new ShardRoute(shardId, getReplicaChannels(shardId), map.getEpoch(), latency);
       if (shardId >= routesByShardId.length) {
         routesByShardId = Arrays.copyOf(routesByShardId, shardId * 2 + 1);
       }
@@ -436,8 +430,7 @@ public final class ShardRouter implements ShardRequester {
   private ShardRoute getNodeRoute(int nodeId) {
     ShardRoute route = routesByNodeId.get(nodeId);
     if (route == null) {
-      route =
-          new ShardRoute(0, getNodeChannels(nodeId), map.getEpoch(), new LatencyEstimator(), false);
+      route = new ShardRoute(0, getNodeChannels(nodeId), map.getEpoch(), new LatencyEstimator());
       routesByNodeId.put(nodeId, route);
       routes.add(route);
     }
