@@ -130,6 +130,22 @@ class LeadershipPolicyTest {
     assertThat(countShardsByLeader().values()).containsExactly(4L, 4L, 4L);
   }
 
+  /** An outlier would make one disk four times slower than the others, which moves its leaders. */
+  @ParameterizedTest
+  @ValueSource(ints = {25, 50})
+  void keepsLeadersOnEquallySlowDisks(int latencyMillis) {
+    startLoad(CONFIGURATION.withSize(3, 3), 30);
+    cluster.getScheduler().disableLatencyOutliers();
+    long electionCount = cluster.getServerEventCount(CounterNames.ELECTIONS_WON);
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getMachine().setDiskLatencyNanos(TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+    }
+
+    assertThat(load.measurePeriod(Duration.ofSeconds(30)).failedCount).isZero();
+    assertThat(cluster.getServerEventCount(CounterNames.ELECTIONS_WON)).isEqualTo(electionCount);
+  }
+
   @Test
   void usesAllNodesOfEachGroup() {
     startLoad(CONFIGURATION.withSize(9, SHARD_COUNT), 100);

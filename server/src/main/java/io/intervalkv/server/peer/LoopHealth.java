@@ -106,6 +106,11 @@ public final class LoopHealth {
     return isDraining;
   }
 
+  /** Returns whether the present delay of the disk exceeds an election timeout. */
+  public boolean isDiskStalled() {
+    return storageDelayNanos > settings.minElectionTimeout().toNanos();
+  }
+
   public long getDelayNanos() {
     return delayNanos;
   }

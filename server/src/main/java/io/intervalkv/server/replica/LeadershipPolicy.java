@@ -143,6 +143,7 @@ final class LeadershipPolicy {
   private int findUrgentSuccessor(int successionOffset, long minMatchIndex) {
     List<FollowerStatus> followers = new ArrayList<>(raft.getFollowerStatuses());
     Collections.rotate(followers, -successionOffset - urgentTransferCount);
+    int maxRank = findMaxSuccessorRank(followers);
     return followers.stream()
         .filter(follower -> follower.matchIndex() >= minMatchIndex)
         .map(follower -> peers.getPeer(follower.memberId()))
@@ -153,8 +154,28 @@ final class LeadershipPolicy {
                     && loopHealth.isMuchSlower(peer.getPeakDelayNanos()))
         .map(Peer::getEndpoint)
         .filter(raft::canTransferLeadership)
-        .min(Comparator.comparingInt(id -> environment.getClusterMap().getHost(id).getLeaderRank()))
+        .filter(id -> getLeaderRank(id) <= maxRank)
+        .min(Comparator.comparingInt(this::getLeaderRank))
         .orElse(Endpoints.NONE);
+  }
+
+  /**
+   * A follower that is only slow can still lead, so it excludes those that drain or avoid
+   * leadership. A leader with a stalled disk accepts any successor.
+   */
+  private int findMaxSuccessorRank(List<FollowerStatus> followers) {
+    return loopHealth.isDiskStalled()
+        ? Integer.MAX_VALUE
+        : followers.stream()
+            .mapToInt(FollowerStatus::memberId)
+            .filter(id -> peers.getPeer(id).isResponsive() && raft.canTransferLeadership(id))
+            .map(this::getLeaderRank)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+  }
+
+  private int getLeaderRank(int memberId) {
+    return environment.getClusterMap().getHost(memberId).getLeaderRank();
   }
 
   private void transferUrgently(ShardInfo shard, int successorId, long nowNanos) {
