@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages a log whose batches each hold the entries of several groups. */
 class LogDamageTest {
@@ -323,6 +324,49 @@ class LogDamageTest {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The summary of the first batch is in the second",
+      withExceptions = AssertionError.class)
+  void losesNoOtherGroupToConsecutiveErasedBatches() {
+    eraseBatchesOfOtherGroups(/* batchCount= */ 2, /* groupCount= */ 1);
+    assertThat(lostGroupIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A summary lists at most MAX_GROUP_COUNT groups",
+      withExceptions = AssertionError.class)
+  void losesNoOtherGroupToAnErasedBatchOfManyGroups() {
+    eraseBatchesOfOtherGroups(/* batchCount= */ 1, BatchSummary.MAX_GROUP_COUNT + 1);
+    assertThat(lostGroupIds).isEmpty();
+  }
+
+  @Test
+  void losesNoOtherGroupToAnErasedBatchOfTheMaximumGroupCount() {
+    eraseBatchesOfOtherGroups(/* batchCount= */ 1, BatchSummary.MAX_GROUP_COUNT);
+    assertThat(lostGroupIds).isEmpty();
+  }
+
+  private void eraseBatchesOfOtherGroups(int batchCount, int groupCount) {
+    InMemoryDirectory target = new InMemoryDirectory(1);
+    LogSettings settings = new LogSettings(1 << 20, 1 << 20);
+    log = scheduler.openLog(target, settings, Map.of());
+    GROUP_IDS.forEach(id -> log.getLogStore(id).appendEntry(createEntry(1, 1, 8)));
+    scheduler.runUntilIdle();
+    for (int count = 0; count < batchCount; count++) {
+      IntStream.range(100, 100 + groupCount)
+          .forEach(groupId -> log.getLogStore(groupId).saveHardState(HARD_STATE));
+      scheduler.runUntilIdle();
+    }
+    appendUnrelatedBatch();
+    byte[] zeros = new byte[batchCount * settings.sectorBytes()];
+    try (StorageFile file = target.openFile(listSegmentNames().getFirst())) {
+      file.writeBytes(2L * settings.sectorBytes(), zeros, 0, zeros.length);
+    }
+    reopenLog(target, 0);
   }
 
   @Test

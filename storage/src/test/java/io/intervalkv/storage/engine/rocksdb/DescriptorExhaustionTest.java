@@ -8,6 +8,7 @@ import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,12 +19,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the file operations of a running node in a process that has no free descriptor. */
 @EnabledOnOs(OS.LINUX)
 class DescriptorExhaustionTest {
   @Test
   void finishesEachOperationOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
+    assertThat(runProcess(directory, "files")).as(readOutput(directory)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RocksDB stops after a table that it cannot create, so the node restarts",
+      withExceptions = AssertionError.class)
+  void finishesAFlushOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
+    runProcess(directory, "flush");
+    assertThat(readOutput(directory)).doesNotContain("Too many open files");
+  }
+
+  private static String readOutput(Path directory) throws IOException {
+    return Files.readString(directory.resolve("output"));
+  }
+
+  /** Returns the exit code. */
+  private int runProcess(Path directory, String scenario) throws Exception {
     Path output = directory.resolve("output");
     Process process =
         new ProcessBuilder(
@@ -37,13 +57,14 @@ class DescriptorExhaustionTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 getClass().getName(),
-                directory.toString())
+                directory.toString(),
+                scenario)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
     try {
       assertThat(process.waitFor(3, TimeUnit.MINUTES)).as("has exited").isTrue();
-      assertThat(process.exitValue()).as(Files.readString(output)).isZero();
+      return process.exitValue();
     } finally {
       process.destroyForcibly().waitFor();
     }
@@ -51,6 +72,26 @@ class DescriptorExhaustionTest {
 
   public static void main(String[] arguments) throws Exception {
     Path root = Path.of(arguments[0]);
+    if (arguments[1].equals("flush")) {
+      runFlush(root);
+    } else {
+      runFileOperations(root);
+    }
+  }
+
+  private static void runFlush(Path root) throws Exception {
+    try (RocksDbResources resources =
+            new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+        StorageEngine engine = RocksDbEngine.openEngine(root.resolve("state"), resources)) {
+      runWithoutDescriptors(
+          () -> {
+            engine.write(writer -> writer.put(KeySpace.ROWS, new byte[20], new byte[20]));
+            engine.flush();
+          });
+    }
+  }
+
+  private static void runFileOperations(Path root) throws Exception {
     LocalDirectory directory = LocalDirectory.openDirectory(root);
     runWithoutDescriptors(directory::listFiles);
     runWithoutDescriptors(() -> directory.createFile("file").close());
