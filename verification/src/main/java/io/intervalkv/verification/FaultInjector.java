@@ -28,6 +28,7 @@ final class FaultInjector {
   private static final Duration SIGNAL_DELAY = Duration.ofMillis(20);
 
   private static final int FAULTS_PER_REPLACEMENT = 5;
+  private static final Duration MAX_EXTENSION = Duration.ofMinutes(1);
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(300);
   private static final Duration ASYMMETRIC_DELAY = Duration.ofMillis(8);
 
@@ -84,7 +85,8 @@ final class FaultInjector {
   }
 
   /**
-   * Injects faults until {@code endNanos}. Every kind occurs once before any is repeated.
+   * Injects faults until {@code endNanos}, or longer while a slow machine has too few successful
+   * attempts. Every kind occurs once before any is repeated.
    *
    * @return false if a node exited or did not recover, which is recorded as a violation
    */
@@ -92,7 +94,9 @@ final class FaultInjector {
     return runRecordingFailure(
         () -> {
           for (Threads.sleepRandomMillis(random, 1000, 2000);
-              recorder.getNanos() < endNanos;
+              recorder.getNanos() < endNanos
+                  || (recorder.hasCoverageGap()
+                      && recorder.getNanos() < endNanos + MAX_EXTENSION.toNanos());
               Threads.sleepRandomMillis(random, 1000, 2000)) {
             if (remainingKinds.isEmpty()) {
               remainingKinds.addAll(List.of(FaultKind.values()));

@@ -2,20 +2,16 @@ package io.intervalkv.verification.check;
 
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Attempt.Status;
+import io.intervalkv.verification.history.Coverage;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.ViolationKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Checks a record against all guarantees, in O(n log n) time for n reads and writes. */
 public final class HistoryChecker {
-  /** The warm-up, which has no faults and no concurrency, contributes up to half of these. */
-  private static final int MIN_COMMIT_COUNT = 200;
-
   private static final Set<String> COPY_WORKLOADS =
       Set.of(Attempt.BACKUP, Attempt.RESTORE, Attempt.EXPORT, Attempt.IMPORT);
 
@@ -51,7 +47,7 @@ public final class HistoryChecker {
   private static void checkCoverage(History history, Findings findings) {
     Set<String> writtenKeys = new HashSet<>();
     Set<String> finalKeys = new HashSet<>();
-    Map<String, Boolean> hasSuccessByWorkload = new TreeMap<>();
+    Coverage coverage = new Coverage();
     long unresolvedCount = 0;
     long warmUpEndNanos =
         history.getEvents(Event.WarmUpEnd.class).stream()
@@ -62,11 +58,7 @@ public final class HistoryChecker {
       Attempt attempt = resolved.attempt;
       findings.addCount(attempt.status().name().toLowerCase(Locale.ROOT) + "_count", 1);
       findings.addCount("read_count", attempt.reads().size());
-      hasSuccessByWorkload.merge(
-          attempt.workload().startsWith(Attempt.GATEWAY_PREFIX) ? "gateway" : attempt.workload(),
-          attempt.beginNanos() >= warmUpEndNanos
-              && (resolved.isCommitted() || !attempt.reads().isEmpty()),
-          Boolean::logicalOr);
+      coverage.addAttempt(attempt, resolved.isCommitted(), warmUpEndNanos);
       attempt.writes().forEach(write -> writtenKeys.add(write.key()));
       if (attempt.workload().equals(Attempt.FINAL_READ)) {
         attempt.reads().forEach(read -> finalKeys.add(read.key()));
@@ -89,10 +81,6 @@ public final class HistoryChecker {
     if (history.getEvents(Event.RunEnd.class).isEmpty()) {
       findings.addGap("the record is truncated, so its violations may be due to missing events");
     }
-    long commitCount = findings.getStatistic("committed_count");
-    if (commitCount < MIN_COMMIT_COUNT) {
-      findings.addGap("committed_count=" + commitCount + " is below " + MIN_COMMIT_COUNT);
-    }
     if (unresolvedCount > 0) {
       findings.addGap(unresolvedCount + " outcomes are still unknown");
     }
@@ -100,11 +88,6 @@ public final class HistoryChecker {
     if (!writtenKeys.isEmpty()) {
       findings.addGap(writtenKeys.size() + " written keys have no final read");
     }
-    hasSuccessByWorkload.forEach(
-        (workload, hasSuccess) -> {
-          if (!hasSuccess && !workload.endsWith(Attempt.PROBE_SUFFIX)) {
-            findings.addGap("no read or commit of the workload " + workload + " succeeded");
-          }
-        });
+    coverage.listGaps().forEach(findings::addGap);
   }
 }

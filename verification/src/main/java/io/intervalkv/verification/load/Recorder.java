@@ -1,6 +1,7 @@
 package io.intervalkv.verification.load;
 
 import io.intervalkv.verification.history.Attempt;
+import io.intervalkv.verification.history.Coverage;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.RecordFormat;
 import io.intervalkv.verification.history.ViolationKind;
@@ -32,6 +33,8 @@ public final class Recorder implements AutoCloseable {
   private final Set<String> writtenKeys = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray statusCounts = new AtomicLongArray(Attempt.Status.values().length);
   private final Map<Thread, Event.LateCall> pendingCalls = new ConcurrentHashMap<>();
+  private final Coverage coverage = new Coverage();
+  private volatile long warmUpEndNanos = Long.MAX_VALUE;
   private volatile boolean isClosed;
   private @Nullable IOException writeFailure;
 
@@ -56,6 +59,9 @@ public final class Recorder implements AutoCloseable {
     if (event instanceof Attempt attempt) {
       statusCounts.incrementAndGet(attempt.status().ordinal());
       attempt.writes().forEach(write -> writtenKeys.add(write.key()));
+      coverage.addAttempt(attempt, attempt.status() == Attempt.Status.COMMITTED, warmUpEndNanos);
+    } else if (event instanceof Event.WarmUpEnd end) {
+      warmUpEndNanos = end.timeNanos();
     }
     pendingLines.add(RecordFormat.formatEvent(event) + "\n");
   }
@@ -131,6 +137,11 @@ public final class Recorder implements AutoCloseable {
   @SuppressWarnings("EnumOrdinal")
   public long getAttemptCount(Attempt.Status status) {
     return statusCounts.get(status.ordinal());
+  }
+
+  /** Returns whether the attempts so far are too few to pass. */
+  public boolean hasCoverageGap() {
+    return !coverage.listGaps().isEmpty();
   }
 
   public synchronized void flush() throws IOException {
