@@ -279,6 +279,61 @@ class ComposedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The test observes the prepare requests.
+  void letsACleanupInsideAnAbandonedFunctionCommit() {
+    var stage =
+        startLookup(true)
+            .thenCompose(value -> startBooking().whenComplete((result, error) -> startHold()))
+            .copy();
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+    assertThat(cluster.getCalls(Prepare.class)).hasSize(1);
+  }
+
+  @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The test observes the prepare requests.
+  void rollsBackABranchThatAnEarlierFunctionHasReturned() {
+    serviceReply.complete(true);
+    var stage =
+        startLookup(true)
+            .thenApply(value -> startLookup(true).thenCompose(row -> startBooking()))
+            .thenCompose(CompletableFuture::allOf);
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void namesNoCommitWhileItsFunctionIsStillRunning() {
+    List<Runnable> tasks = new ArrayList<>();
+    List<CompletableFuture<Boolean>> stages = new ArrayList<>();
+    stages.add(
+        startLookup(true)
+            .thenApplyAsync(
+                value -> {
+                  var hold = startHold();
+                  answerState(Prepare.class, 1, createVote(5));
+                  assertThat(getResult(hold)).isTrue();
+                  assertPlaceholderAfterTimeout(stages.get(0));
+                  return serviceReply.complete(true);
+                },
+                tasks::add));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    tasks.get(0).run();
+
+    assertThat(serviceReply).as("the assertions of the function have passed").isCompleted();
+  }
+
+  @Test
   void leavesASharedReadRunningAfterTheTimeoutOfACopy() {
     SnapshotTransaction snapshot =
         database.beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);

@@ -76,7 +76,10 @@ final class Attempt implements Transaction {
             attemptNumber,
             expiryNanos,
             context.getOptions());
-    this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
+    this.gate =
+        runnerGate != null
+            ? runnerGate
+            : CommitGate.createForOwner(this, Attempt::handleCancellation);
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.protocol.AbortReason;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,19 @@ final class CommitGate {
       new CommitResult.Aborted(
           AbortReason.UNSPECIFIED, null, "a future of the transaction was cancelled or timed out");
 
+  /** The states that a gate never leaves. */
+  enum FinalState {
+    ENDED_WITH_ID,
+    ENDED_WITHOUT_ID,
+    /** Not ended, but no attempt has committed or can begin to. */
+    DISCARDED
+  }
+
   /** Of an idempotent request, the gate of this call's own attempts. */
   private final @Nullable CommitGate attemptGate;
+
+  /** Of a transaction that the application commits itself, the object that can do so. */
+  private @Nullable WeakReference<?> owner;
 
   private Runnable cancellationHandler;
   private boolean isCancelled;
@@ -45,6 +58,35 @@ final class CommitGate {
     this.cancellationHandler = attemptGate::runCancellationHandler;
     this.attemptGate = attemptGate;
     this.committingId = TransactionId.createPlaceholder(clusterId);
+  }
+
+  /** The gate does not retain {@code owner}, which the application may drop without a rollback. */
+  static <T> CommitGate createForOwner(T owner, Consumer<T> cancellationHandler) {
+    WeakReference<T> reference = new WeakReference<>(owner);
+    CommitGate gate =
+        new CommitGate(
+            () -> {
+              T liveOwner = reference.get();
+              if (liveOwner != null) {
+                cancellationHandler.accept(liveOwner);
+              }
+            });
+    gate.owner = reference;
+    return gate;
+  }
+
+  /** Like {@link #runCall}, for a call that has ended when it returns. */
+  <T extends @Nullable Object> T runBlockingCall(Supplier<T> call) {
+    try {
+      T result = runCall(call);
+      recordEnd();
+      return result;
+    } finally {
+      // A definite failure stays cancellable, so that its stage can report a rollback.
+      if (getCommittingId() != null) {
+        recordEnd();
+      }
+    }
   }
 
   /** Runs the caller's part of a call, whose exceptions pass {@link #abandonCall}. */
@@ -75,9 +117,20 @@ final class CommitGate {
     return !isCancelled;
   }
 
-  /** Records that the last attempt will never commit. */
+  /** Records that the last attempt will never commit. An ended call keeps its unknown outcome. */
   synchronized void recordAbort() {
-    committingId = null;
+    if (!isEnded) {
+      committingId = null;
+    }
+  }
+
+  /** Returns null while the call may still begin a commit, or learn of an abort. */
+  synchronized @Nullable FinalState findFinalState() {
+    if (isEnded) {
+      return committingId == null ? FinalState.ENDED_WITHOUT_ID : FinalState.ENDED_WITH_ID;
+    }
+    boolean isDiscarded = isCancelled || (owner != null && owner.get() == null);
+    return isDiscarded && committingId == null ? FinalState.DISCARDED : null;
   }
 
   synchronized @Nullable TransactionId getCommittingId() {

@@ -82,7 +82,7 @@ final class IdempotentCall<T extends @Nullable Object> {
 
   TransactionResult<T> runBlocking(Function<Transaction, T> body) {
     CompletableFuture<TransactionResult<ResultBuilder<T>>> result =
-        gate.runCall(
+        gate.runBlockingCall(
             () -> {
               var settledResult =
                   runner

@@ -57,10 +57,9 @@ final class SessionDatabase implements Database {
     }
     session.checkBlockingAllowed();
     TransactionRunner<T> runner = new TransactionRunner<>(session, options);
-    CommitGate gate = runner.getCommitGate();
-    TransactionResult<T> result = gate.runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
-    gate.recordEnd();
-    return result;
+    return runner
+        .getCommitGate()
+        .runBlockingCall(() -> Futures.awaitResult(runner.runBlocking(body)));
   }
 
   @Override

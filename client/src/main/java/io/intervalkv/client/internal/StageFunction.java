@@ -20,34 +20,41 @@ final class StageFunction {
   private static final ThreadLocal<@Nullable StageScope> RUNNING_SCOPE = new ThreadLocal<>();
 
   private static final Set<String> RUN_METHODS = Set.of("runInScope");
+
+  /** {@code uniWhenComplete} runs the action of each form of {@code whenComplete}. */
   private static final Set<String> COMPLETION_METHODS =
-      Set.of("complete", "completeExceptionally", "cancel");
+      Set.of("complete", "completeExceptionally", "cancel", "uniWhenComplete");
 
   /** Has the transactions that the function starts, and the functions of stages that it creates. */
-  private final StageScope functionScope = StageScope.createForFunction();
+  private final StageScope functionScope;
 
   private final StageScope stageScope;
 
   StageFunction(StageScope source, boolean isComposition) {
+    StageScope parentScope = findRunningScope();
+    functionScope = StageScope.createForFunction(parentScope);
     stageScope = StageScope.createForStage(source, functionScope, isComposition);
-    addToRunningFunction(functionScope);
+    if (parentScope != null) {
+      parentScope.addToFunction(functionScope);
+    }
   }
 
   /** Must precede a call that can commit, which the function of a stage may be making. */
   static void registerGate(CommitGate gate) {
-    addToRunningFunction(StageScope.createForCall(gate));
+    StageScope runningScope = findRunningScope();
+    if (runningScope != null) {
+      runningScope.addToFunction(StageScope.createForCall(gate));
+    }
   }
 
-  private static void addToRunningFunction(StageScope scope) {
+  private static @Nullable StageScope findRunningScope() {
     StageScope runningScope = RUNNING_SCOPE.get();
-    if (runningScope != null && !isInCallbackOfOtherFuture()) {
-      runningScope.addSource(scope);
-    }
+    return runningScope == null || isInCallbackOfOtherFuture() ? null : runningScope;
   }
 
   /**
    * Returns whether the running function is completing a future, such as a permit. The callbacks of
-   * that future belong to other requests.
+   * that future belong to other requests. A cleanup belongs to no scope either.
    */
   private static boolean isInCallbackOfOtherFuture() {
     return StackWalker.getInstance()
@@ -135,8 +142,9 @@ final class StageFunction {
 
   private <U extends @Nullable Object> U runInScope(Supplier<U> action) {
     StageScope outerScope = RUNNING_SCOPE.get();
-    RUNNING_SCOPE.set(functionScope);
     try {
+      RUNNING_SCOPE.set(functionScope);
+      functionScope.startFunction();
       return action.get();
     } finally {
       RUNNING_SCOPE.set(outerScope);

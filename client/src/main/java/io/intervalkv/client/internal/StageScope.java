@@ -4,6 +4,7 @@ import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageScope {
   static final StageScope EMPTY = new StageScope(null, List.of());
+
+  private static final int MIN_COMPACTION_SIZE = 8;
+
+  /** A power of two. Functions at the multiples of this {@link #depth} are checkpoints. */
+  private static final int CHECKPOINT_INTERVAL = 16;
 
   /** Null unless this is the scope of one call. */
   private final @Nullable CommitGate gate;
@@ -39,6 +46,21 @@ final class StageScope {
   private boolean isCallbackStage;
 
   private boolean isFunctionUnfinished;
+  private boolean isFunctionRunning;
+
+  /** The state of a function at its abandonment, since it may finish before the caller's check. */
+  private volatile boolean wasAbandonedWhilePending;
+
+  private volatile boolean wasAbandonedWhileRunning;
+
+  /** How many more sources a running function may add before they are compacted. */
+  private int remainingSourceCount = MIN_COMPACTION_SIZE;
+
+  /** The number of functions in the chain that created this function, including itself. */
+  private long depth;
+
+  /** The nearest checkpoint of that chain that {@link #compactCheckpoints} has yet to compact. */
+  private volatile @Nullable StageScope checkpoint;
 
   /** The stage of an unfinished function. */
   private @Nullable Future<?> functionStage;
@@ -56,10 +78,18 @@ final class StageScope {
     return new StageScope(null, List.of(sources));
   }
 
-  /** Returns the scope of what a {@link StageFunction} starts. */
-  static StageScope createForFunction() {
+  /**
+   * Returns the scope of what a {@link StageFunction} starts.
+   *
+   * @param parent the scope of the function that is creating the stage
+   */
+  static StageScope createForFunction(@Nullable StageScope parent) {
     StageScope scope = combineScopes();
     scope.isFunctionUnfinished = true;
+    scope.depth = parent == null ? 1 : parent.depth + 1;
+    if (parent != null) {
+      scope.checkpoint = parent.isCheckpoint() ? parent : parent.checkpoint;
+    }
     return scope;
   }
 
@@ -75,14 +105,43 @@ final class StageScope {
     functionStage = isFunctionUnfinished ? stage : null;
   }
 
+  void startFunction() {
+    synchronized (this) {
+      isFunctionRunning = true;
+    }
+    if (isCheckpoint()) {
+      compactCheckpoints();
+    }
+  }
+
+  private boolean isCheckpoint() {
+    return depth % CHECKPOINT_INTERVAL == 0;
+  }
+
+  /**
+   * In an asynchronous loop each function creates the next, and the application may retain any of
+   * their stages. As in a Fenwick tree, the checkpoint at depth n comes to reference that at n +
+   * lowestOneBit(n), so a stage retains a logarithmic number of finished functions.
+   */
+  private void compactCheckpoints() {
+    StageScope ancestor = checkpoint;
+    while (ancestor != null && ancestor.depth + Long.lowestOneBit(ancestor.depth) <= depth) {
+      ancestor.compactSources();
+      ancestor = ancestor.checkpoint;
+    }
+    checkpoint = ancestor;
+  }
+
   synchronized void finishFunction() {
+    isFunctionRunning = false;
     isFunctionUnfinished = false;
     functionStage = null;
   }
 
   /** Returns whether this is the scope of a function that may still start a transaction. */
   private synchronized boolean isFunctionPending() {
-    return isFunctionUnfinished && (functionStage == null || !functionStage.isDone());
+    return isFunctionRunning
+        || (isFunctionUnfinished && (functionStage == null || !functionStage.isDone()));
   }
 
   /** Adds the scope of the stage that a function of {@code thenCompose} has returned. */
@@ -97,13 +156,8 @@ final class StageScope {
   void finishCallback() {
     List<StageScope> parts = getSources(/* shouldAbandon= */ false);
     StageScope functionScope = parts.get(1);
-    // The stage does not wait for the stages that its function has created.
-    List<CommitGate> gates =
-        functionScope.getSources(/* shouldAbandon= */ false).isEmpty()
-            ? List.of()
-            : functionScope.collectGates(/* shouldAbandon= */ false);
-    functionScope.setSources(gates.stream().map(StageScope::createForCall).toList());
-    if (gates.isEmpty()) {
+    if (functionScope.getSources(/* shouldAbandon= */ false).isEmpty()
+        || functionScope.compactSources() == 0) {
       setSources(List.of(parts.get(0).skipCallbacks(), functionScope));
     } else {
       summarizeSources();
@@ -141,29 +195,81 @@ final class StageScope {
   void summarizeSources() {
     List<StageScope> runningSources = new ArrayList<>();
     Map<Boolean, CommitGate> endedGatesByCommit = new TreeMap<>();
-    List<StageScope> scopes = collectScopes(/* shouldAbandon= */ false);
-    // A function that finishes on another thread after this check is kept, with its gates.
-    List<StageScope> pendingScopes = scopes.stream().filter(StageScope::isFunctionPending).toList();
-    for (CommitGate source : collectGates(/* shouldAbandon= */ false)) {
-      if (source.isEnded()) {
-        endedGatesByCommit.put(source.getCommittingId() != null, source);
+    for (StageScope source : flattenScopes(List.of(this))) {
+      if (source.gate != null && source.gate.isEnded()) {
+        endedGatesByCommit.put(source.gate.getCommittingId() != null, source.gate);
       } else {
-        runningSources.add(createForCall(source));
+        runningSources.add(source);
       }
     }
     predecessors = List.copyOf(endedGatesByCommit.values());
-    runningSources.addAll(pendingScopes);
     synchronized (this) {
       isCallbackStage = false;
       sources = runningSources;
     }
   }
 
+  /** Flattens the sources of a function, on any thread, and returns their number. */
+  @SuppressWarnings("ReferenceEquality") // Each change replaces the list.
+  private int compactSources() {
+    List<StageScope> oldSources = getSources(/* shouldAbandon= */ false);
+    List<StageScope> newSources = flattenScopes(oldSources);
+    synchronized (this) {
+      if (sources == oldSources) {
+        sources = newSources;
+      }
+      remainingSourceCount = Math.max(MIN_COMPACTION_SIZE, newSources.size());
+    }
+    return newSources.size();
+  }
+
+  /**
+   * Returns scopes with the same effect as {@code roots}: all pending functions, whose stages a
+   * later stage may wait for, all calls that may still change, and two calls of each final state.
+   */
+  private static List<StageScope> flattenScopes(List<StageScope> roots) {
+    List<StageScope> pendingScopes = new ArrayList<>();
+    List<StageScope> finishedScopes = new ArrayList<>();
+    visitScopes(
+        roots,
+        scope -> {
+          // This check comes first, because only a pending function gets further sources.
+          if (scope.isFunctionPending()) {
+            pendingScopes.add(scope);
+            return List.of();
+          }
+          finishedScopes.add(scope);
+          return scope.getSources(/* shouldAbandon= */ false);
+        });
+    List<StageScope> scopes = new ArrayList<>();
+    Map<CommitGate.FinalState, Integer> countsByState = new EnumMap<>(CommitGate.FinalState.class);
+    for (CommitGate source : listGates(finishedScopes)) {
+      CommitGate.FinalState state = source.findFinalState();
+      if (state == null || countsByState.merge(state, 1, Integer::sum) <= 2) {
+        scopes.add(createForCall(source));
+      }
+    }
+    scopes.addAll(pendingScopes);
+    return scopes;
+  }
+
   private synchronized void setSources(List<StageScope> newSources) {
     sources = newSources;
   }
 
-  void addSource(StageScope source) {
+  /** Adds a call or a function that this running function has created. */
+  void addToFunction(StageScope source) {
+    boolean isFull;
+    synchronized (this) {
+      isFull = --remainingSourceCount < 0;
+    }
+    if (isFull) {
+      compactSources();
+    }
+    addSource(source);
+  }
+
+  private void addSource(StageScope source) {
     boolean isLate;
     synchronized (this) {
       isLate = isAbandoned;
@@ -222,8 +328,11 @@ final class StageScope {
     List<CommitGate> gates =
         scopes.stream().map(scope -> scope.gate).filter(Objects::nonNull).distinct().toList();
     if (gates.size() != 1
+        || scopes.stream().anyMatch(scope -> scope.wasAbandonedWhileRunning)
         || (gates.get(0).isEnded()
-            && scopes.stream().anyMatch(scope -> scope.isAwaitingApplication))) {
+            && scopes.stream()
+                .anyMatch(
+                    scope -> scope.isAwaitingApplication || scope.wasAbandonedWhilePending))) {
       return null;
     }
     return gates.get(0).getCommittingId();
@@ -244,14 +353,19 @@ final class StageScope {
     return List.copyOf(gates);
   }
 
-  /** Returns the calls in the order of their start. Not recursive, because chains can be long. */
   private List<StageScope> collectScopes(boolean shouldAbandon) {
+    return visitScopes(List.of(this), scope -> scope.getSources(shouldAbandon));
+  }
+
+  /** Returns the calls in the order of their start. Not recursive, because chains can be long. */
+  private static List<StageScope> visitScopes(
+      List<StageScope> roots, Function<StageScope, List<StageScope>> sourceGetter) {
     Set<StageScope> scopes = new LinkedHashSet<>();
-    ArrayDeque<StageScope> stack = new ArrayDeque<>(List.of(this));
+    ArrayDeque<StageScope> stack = new ArrayDeque<>(roots);
     while (!stack.isEmpty()) {
       StageScope scope = stack.pop();
       if (!scope.equals(EMPTY) && scopes.add(scope)) {
-        List<StageScope> nextScopes = scope.getSources(shouldAbandon);
+        List<StageScope> nextScopes = sourceGetter.apply(scope);
         for (int index = nextScopes.size() - 1; index >= 0; index--) {
           stack.push(nextScopes.get(index));
         }
@@ -261,7 +375,11 @@ final class StageScope {
   }
 
   private synchronized List<StageScope> getSources(boolean shouldAbandon) {
-    isAbandoned |= shouldAbandon;
+    if (shouldAbandon && !isAbandoned) {
+      isAbandoned = true;
+      wasAbandonedWhilePending = isFunctionPending();
+      wasAbandonedWhileRunning = isFunctionRunning;
+    }
     return sources;
   }
 }
