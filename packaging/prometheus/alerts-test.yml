@@ -317,3 +317,17 @@ tests:
           - exp_labels: {job: intervalkv, severity: critical}
             exp_annotations:
               summary: "Shards wait for a missing member, or for 'intervalkv node confirm-disk'. Run 'intervalkv status'."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_unresponsive_peers{job="intervalkv", instance="a"}', values: 0x9}
+      - {series: 'intervalkv_unresponsive_peers{job="intervalkv", instance="b"}', values: 1x9}
+      - {series: 'intervalkv_unresponsive_peers{job="intervalkv", instance="c"}', values: 1x9}
+      - {series: 'intervalkv_unresponsive_peers{job="intervalkv-ok"}', values: 1x4 0x4}
+    alert_rule_test:
+      - {alertname: IntervalKvPeersUnresponsive, eval_time: 4m}
+      - alertname: IntervalKvPeersUnresponsive
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "2 nodes cannot reach a node with which they share a shard. Run 'intervalkv status'."

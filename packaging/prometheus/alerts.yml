@@ -29,6 +29,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards lack a healthy replica. Run 'intervalkv status'."
+      - alert: IntervalKvPeersUnresponsive
+        # Two followers with a broken link between them are healthy, but cannot elect each other.
+        expr: count by (job) (intervalkv_unresponsive_peers > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes cannot reach a node with which they share a shard. Run 'intervalkv status'."
       - alert: IntervalKvNodeDown
         expr: up{job=~"intervalkv.*"} == 0 or intervalkv_node_healthy == 0
         for: 1m
