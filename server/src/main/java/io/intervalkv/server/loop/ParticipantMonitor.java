@@ -31,13 +31,20 @@ public final class ParticipantMonitor {
   }
 
   private final EventLoop loop;
-  private final long maxUndecidedBytes;
+  private final long localBudgetBytes;
   private final Map<Integer, Participant> participantsByShardId = new HashMap<>();
+  private long maxUndecidedBytes;
   private long undecidedBytes;
 
   public ParticipantMonitor(EventLoop loop, long maxUndecidedBytes) {
     this.loop = loop;
+    this.localBudgetBytes = maxUndecidedBytes;
     this.maxUndecidedBytes = maxUndecidedBytes;
+  }
+
+  /** Limits the budget to what each follower can hold for this loop. */
+  public void setFollowerBudgetBytes(long followerBudgetBytes) {
+    maxUndecidedBytes = Math.min(localBudgetBytes, followerBudgetBytes);
   }
 
   /** {@code bytes} is negative for a release. */

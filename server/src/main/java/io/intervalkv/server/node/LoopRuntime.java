@@ -109,9 +109,10 @@ final class LoopRuntime
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
-    // A leader has two copies of each vote, and the loop follows about twice as many shards.
+    // A leader has two copies of each vote. As a follower, the loop accepts four such budgets.
     this.participantMonitor =
         new ParticipantMonitor(loop, tuning.requestLimits().maxUnansweredBytes() / 4);
+    peerMonitor.setVoteBudgetBytes(tuning.requestLimits().maxUnansweredBytes());
     this.snapshotScheduler =
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
@@ -159,9 +160,12 @@ final class LoopRuntime
     if (isOverloaded) {
       peerMonitor.getHealth().recordOverload();
     }
+    long followerBudgetBytes = Long.MAX_VALUE;
     for (Peer peer : peerMonitor.getActivePeers()) {
       peer.getDetector().setLocalOverload(isOverloaded);
+      followerBudgetBytes = Math.min(followerBudgetBytes, peer.getVoteBudgetBytes());
     }
+    participantMonitor.setFollowerBudgetBytes(followerBudgetBytes);
     peerMonitor.tick(nowNanos);
 
     restartCheck.tick(nowNanos);

@@ -48,6 +48,7 @@ public final class Peer {
   private long lastReplicationPingSentNanos;
   private long nextKeepaliveNanos;
   private long peakDelayNanos;
+  private long voteBudgetBytes = Long.MAX_VALUE;
   private boolean isReachable;
   private String lastRefusal = "";
 
@@ -210,6 +211,13 @@ public final class Peer {
     return nodeHealth;
   }
 
+  /**
+   * Returns that of the last ping, also while the peer is down: it gets the votes on its return.
+   */
+  public long getVoteBudgetBytes() {
+    return voteBudgetBytes;
+  }
+
   /** Returns the probation after this peer was last unreachable, stopping or much slower. */
   public Probation getProbation() {
     return probation;
@@ -291,7 +299,8 @@ public final class Peer {
         monitor.getTickTimer().getActivityNumber(),
         detector.isTimedOut() || monitor.isReplicationThrottled(),
         monitor.getHealthMonitor().getLocalHealth(),
-        rollbackDetector.createCounts());
+        rollbackDetector.createCounts(),
+        monitor.getVoteBudgetBytesPerPeer());
   }
 
   private void handlePing(PeerFrame.Ping ping) {
@@ -309,6 +318,7 @@ public final class Peer {
     lastPingArrivalNanos = nowNanos;
     peakDelayNanos = ping.peakDelayNanos();
     nodeHealth = ping.nodeHealth();
+    voteBudgetBytes = ping.voteBudgetBytes();
     monitor.getTickTimer().observeActivityNumber(ping.activityNumber());
     if (!isReachable) {
       monitor.getTickTimer().recordActivity();

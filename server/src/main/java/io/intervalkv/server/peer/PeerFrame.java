@@ -54,6 +54,7 @@ public sealed interface PeerFrame extends Encodable {
    * @param activityNumber see {@link TickTimer}
    * @param isSenderImpaired whether the receiver's pings have stopped arriving at the sender, or
    *     the sender's replication connections are throttled
+   * @param voteBudgetBytes the undecided votes that the sender can hold for the receiver's leaders
    */
   record Ping(
       long incarnation,
@@ -65,7 +66,8 @@ public sealed interface PeerFrame extends Encodable {
       long activityNumber,
       boolean isSenderImpaired,
       NodeHealth nodeHealth,
-      PingCounts counts)
+      PingCounts counts,
+      long voteBudgetBytes)
       implements PeerFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -80,6 +82,7 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeBoolean(isSenderImpaired);
       nodeHealth.encode(writer);
       counts.encode(writer);
+      writer.writeVarLong(voteBudgetBytes);
     }
   }
 
@@ -260,7 +263,8 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarLong(),
                   reader.readBoolean(),
                   NodeHealth.decode(reader),
-                  PingCounts.decode(reader));
+                  PingCounts.decode(reader),
+                  reader.readVarLong());
           case 1 ->
               new RaftFrame(
                   reader.readVarInt(),

@@ -47,6 +47,8 @@ public final class PeerMonitor {
   /** The other members of this loop's shards, by its map. Only these have connections. */
   private List<Peer> activePeers = List.of();
 
+  private long voteBudgetBytes = Long.MAX_VALUE;
+
   private long lastTickNanos;
   private long lastTickCpuNanos;
   private long runningNanosAtTick;
@@ -94,6 +96,15 @@ public final class PeerMonitor {
 
   public List<Peer> getActivePeers() {
     return activePeers;
+  }
+
+  /** Sets the memory of this loop for the undecided votes of all leaders that it follows. */
+  public void setVoteBudgetBytes(long budgetBytes) {
+    voteBudgetBytes = budgetBytes;
+  }
+
+  long getVoteBudgetBytesPerPeer() {
+    return voteBudgetBytes / Math.max(1, activePeers.size());
   }
 
   /**

@@ -81,7 +81,8 @@ class PeerFrameTest {
             7,
             true,
             new NodeHealth(8, 9, 10, true),
-            new PeerFrame.PingCounts(12, 13, 14)));
+            new PeerFrame.PingCounts(12, 13, 14),
+            15));
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
     frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
     frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));
