@@ -163,6 +163,11 @@ public final class ReplaceableEngine implements StorageEngine {
     return callEngine(engine -> engine.hasRowEntries(startKey, endKey, minCount));
   }
 
+  @Override
+  public long estimateRowBytes(byte[] startKey, byte[] endKey) {
+    return callEngine(engine -> engine.estimateRowBytes(startKey, endKey));
+  }
+
   /** Ends the use of {@code generation} if {@code opener} fails. */
   private static <T> T openResource(Generation generation, Function<StorageEngine, T> opener) {
     try {

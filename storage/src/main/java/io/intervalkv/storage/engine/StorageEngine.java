@@ -47,6 +47,15 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
    */
   boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount);
 
+  /**
+   * Returns about the size of the flushed entries of {@link KeySpace#ROWS} from {@code startKey} to
+   * {@code endKey}, with the deleted ones that a cursor would step over. It reads no rows. An
+   * engine that keeps no deleted entries may return 0.
+   */
+  default long estimateRowBytes(byte[] startKey, byte[] endKey) {
+    return 0;
+  }
+
   EngineSnapshot openSnapshot();
 
   /** Makes all batches durable that were written before the call. */

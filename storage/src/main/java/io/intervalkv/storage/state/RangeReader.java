@@ -8,9 +8,7 @@ import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class RangeReader implements AutoCloseable {
   /** The cost of visiting a row, in addition to its bytes, which bounds pages of tombstones. */
   private static final int ROW_OVERHEAD_BYTES = 32;
-
-  /** {@link #findKeyBetween} then needs at most about a million attempts. */
-  private static final long MIN_HASH_GAP = 4096;
 
   private final EngineReader engine;
   private final SkippingCursor cursor;
@@ -97,53 +92,90 @@ final class RangeReader implements AutoCloseable {
       // Namespaces whose hashes collide share a range.
       long position = Integer.toUnsignedLong(key.getHashPosition());
       startPosition = startPosition < 0 ? position : startPosition;
-      if (finishKey(key) && (lastKey != null || position - startPosition > MIN_HASH_GAP)) {
+      if (finishKey(key)
+          && (lastKey != null || position - startPosition > EnumerationPlanner.MIN_HASH_GAP)) {
         return createPage(
-            lastKey != null ? lastKey : findKeyBetween(namespace, startPosition, position));
+            lastKey != null
+                ? lastKey
+                : EnumerationPlanner.findKeyBetween(namespace, startPosition, position));
       }
       heads.skipToKey(RowFormat.encodePartitionEnd(key));
     }
     return createPage(null);
   }
 
-  /**
-   * Returns a key of {@code namespace} whose hash position is strictly between the given ones. A
-   * cursor is a key of its own namespace, also after a page that has met only another one.
-   */
-  private static Key findKeyBetween(String namespace, long startPosition, long endPosition) {
-    for (long number = 0; ; number++) {
-      Key key =
-          Key.of(namespace, ByteBuffer.allocate(Long.BYTES).putLong(number).array(), new byte[0]);
-      long position = Integer.toUnsignedLong(key.getHashPosition());
-      if (position > startPosition && position < endPosition) {
-        return key;
-      }
-    }
-  }
-
   private RowPage createPage(@Nullable Key lastKey) {
     return new RowPage(rows, lastKey, Math.max(maxVersion, cursor.getMaxSkippedVersion()));
   }
 
+  /** Reads the rows of {@code namespace} in {@code hashRange} after {@code afterKey}. */
+  RowPage readNamespace(
+      EnumerationPlanner planner, String namespace, HashRange hashRange, @Nullable Key afterKey) {
+    return readNamespaceHash(
+        planner, RowFormat.computeNamespaceHash(namespace), namespace, hashRange, afterKey);
+  }
+
   /** Reads the rows in {@code hashRange} after {@code afterKey}, by ascending namespace hash. */
-  RowPage readAllNamespaces(HashRange hashRange, @Nullable Key afterKey) {
-    byte[] position =
+  RowPage readAllNamespaces(
+      EnumerationPlanner planner, HashRange hashRange, @Nullable Key afterKey) {
+    Integer namespaceHash =
         afterKey == null
-            ? RowFormat.encodePrefix(0, 0)
-            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
-    while (cursor.seek(position, RowFormat.END_KEY)) {
-      int namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
-      KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);
-      if (Arrays.compareUnsigned(position, range.startKey()) > 0) {
-        range = new KeyRange(KeySpace.ROWS, position, range.endKey());
+            ? findNamespaceHash(planner, 0)
+            : Integer.valueOf(RowFormat.computeNamespaceHash(afterKey.getNamespace()));
+    for (Key startKey = afterKey; namespaceHash != null; startKey = null) {
+      RowPage page = readNamespaceHash(planner, namespaceHash, null, hashRange, startKey);
+      if (page.lastKey() != null) {
+        return page;
       }
-      readRange(range, null, false);
       if (limitKey != null || namespaceHash == -1) {
         break;
       }
-      position = RowFormat.encodePrefix(namespaceHash + 1, 0);
+      namespaceHash = findNamespaceHash(planner, namespaceHash + 1);
     }
     return createPage(limitKey);
+  }
+
+  /** Returns the first hash from {@code minHash} that may have rows, or null if none has. */
+  private @Nullable Integer findNamespaceHash(EnumerationPlanner planner, int minHash) {
+    Integer endHash = planner.findSeekEnd(minHash);
+    byte[] endKey = endHash == null ? RowFormat.END_KEY : RowFormat.encodePrefix(endHash, 0);
+    return cursor.seek(RowFormat.encodePrefix(minHash, 0), endKey)
+        ? Integer.valueOf(RowFormat.getNamespaceHash(cursor.getKey()))
+        : endHash;
+  }
+
+  /** Reads the rows of {@code namespace}, or of any with {@code namespaceHash} if it is null. */
+  private RowPage readNamespaceHash(
+      EnumerationPlanner planner,
+      int namespaceHash,
+      @Nullable String namespace,
+      HashRange hashRange,
+      @Nullable Key afterKey) {
+    KeyRange allKeys = RowFormat.createKeyRange(namespaceHash, hashRange);
+    byte[] startKey =
+        afterKey == null
+            ? allKeys.startKey()
+            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
+    EnumerationPlanner.PageEnd end =
+        namespace == null || EnumerationPlanner.canFindKey(namespace)
+            ? planner.findPageEnd(startKey, hashRange.end())
+            : null;
+    byte[] endKey =
+        end == null ? allKeys.endKey() : RowFormat.encodePrefix(namespaceHash, end.endPosition());
+    int previousRowCount = rows.size();
+    RowPage page = readRange(new KeyRange(KeySpace.ROWS, startKey, endKey), namespace, false);
+    if (end == null || page.lastKey() != null) {
+      return page;
+    }
+    if (rows.size() > previousRowCount
+        && Integer.toUnsignedLong(rows.getLast().key().getHashPosition()) >= end.position()) {
+      return createPage(rows.getLast().key());
+    }
+    return createPage(
+        EnumerationPlanner.findKeyBetween(
+            namespace == null ? EnumerationPlanner.findNamespace(namespaceHash) : namespace,
+            end.position(),
+            end.endPosition()));
   }
 
   /** Starts at the newest entry of a key, and returns null if it has no row at the version. */

@@ -7,7 +7,6 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
-import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -134,25 +133,22 @@ final class ReplicaReader {
       long version,
       PageLimits limits,
       Consumer<RowPage> callback) {
+    HashRange hashRange = replica.getKeys().hashRange();
+    EnumerationPlanner planner = new EnumerationPlanner(store.getEngine(), limits);
     if (namespace == null) {
-      HashRange hashRange = replica.getKeys().hashRange();
       scheduleRangeRead(
           rows -> rows.mayContainVersion(version),
-          createPageRead(version, limits, reader -> reader.readAllNamespaces(hashRange, afterKey)),
+          createPageRead(
+              version, limits, reader -> reader.readAllNamespaces(planner, hashRange, afterKey)),
           callback);
       return;
     }
-    KeyRange allKeys =
-        RowFormat.createKeyRange(
-            RowFormat.computeNamespaceHash(namespace), replica.getKeys().hashRange());
-    byte[] startKey =
-        afterKey == null
-            ? allKeys.startKey()
-            : RowFormat.encodeRowKey(RowFormat.encodeUserKey(afterKey), 0);
-    KeyRange rowKeys = new KeyRange(KeySpace.ROWS, startKey, allKeys.endKey());
     scheduleRangeRead(
         rows -> rows.mayContainNamespace(namespace, version),
-        createPageRead(version, limits, reader -> reader.readRange(rowKeys, namespace, false)),
+        createPageRead(
+            version,
+            limits,
+            reader -> reader.readNamespace(planner, namespace, hashRange, afterKey)),
         callback);
   }
 

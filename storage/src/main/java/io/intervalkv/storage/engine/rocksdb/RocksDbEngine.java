@@ -329,6 +329,11 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   @Override
+  public long estimateRowBytes(byte[] startKey, byte[] endKey) {
+    return rangeCollector.measureRange(startKey, endKey).sizeBytes();
+  }
+
+  @Override
   public EngineSnapshot openSnapshot() {
     RocksDbSnapshot snapshot = new RocksDbSnapshot(database.getSnapshot());
     openSnapshots.add(snapshot);
