@@ -266,6 +266,43 @@ class ComposedStageTest extends ScriptedSessionFixture {
     assertThat(booking).isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesTheNextRequestThatAHandlerStartsAfterTheTimeout(boolean isHandle) {
+    List<CompletableFuture<Boolean>> nextRequests = new ArrayList<>();
+    var stage =
+        isHandle
+            ? startBooking().handle((value, error) -> nextRequests.add(startHold()))
+            : startBooking().exceptionally(error -> nextRequests.add(startHold()));
+
+    assertThat(awaitTimeout(stage.thenApply(value -> value).whenComplete((value, error) -> {})))
+        .isExactlyInstanceOf(TimeoutException.class);
+
+    answerState(Prepare.class, 1, createVote(5));
+    assertThat(getResult(nextRequests.get(0))).isTrue();
+    assertNoPrepareFollows();
+  }
+
+  /** There the handler can block, so its stage may wait for the transaction. */
+  @Test
+  void rollsBackTheTransactionOfAHandlerOnAnotherThread() {
+    List<Runnable> tasks = new ArrayList<>();
+    List<CompletableFuture<Boolean>> holds = new ArrayList<>();
+    var stage =
+        startLookup(true)
+            .thenApplyAsync(value -> value, tasks::add)
+            .handle((value, error) -> holds.add(startHold()))
+            .copy();
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    CompletableFuture.runAsync(tasks.get(0), task -> new Thread(task).start()).join();
+    assertNoPrepareFollows();
+    assertThat(holds).singleElement().matches(CompletableFuture::isCompletedExceptionally);
+  }
+
   @Test
   void letsACleanupCommitAfterTheTimeout() {
     List<CompletableFuture<Boolean>> cleanups = new ArrayList<>();

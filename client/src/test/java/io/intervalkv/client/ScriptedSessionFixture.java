@@ -70,7 +70,10 @@ abstract class ScriptedSessionFixture {
   static Throwable awaitTimeout(CompletableFuture<?> future) {
     // This thread is the session's loop, so it cannot wait for the future directly.
     CompletableFuture<?> end = CompletableFuture.allOf(future.orTimeout(1, TimeUnit.MILLISECONDS));
-    return catchThrowable(end::join).getCause();
+    Throwable failure = catchThrowable(end::join).getCause();
+    // The JDK's one timer thread cancels the transactions after it has completed the future.
+    new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.MICROSECONDS).join();
+    return failure;
   }
 
   static ReadResult createRead(long writeVersion, long validThrough) {

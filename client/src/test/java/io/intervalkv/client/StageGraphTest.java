@@ -66,7 +66,12 @@ class StageGraphTest {
     }
   }
 
-  private record Stage(CompletableFuture<?> future, Coverage coverage) {}
+  /** Only a later stage can wait for the part of {@code coverage} outside {@code awaited}. */
+  private record Stage(CompletableFuture<?> future, Coverage coverage, Coverage awaited) {
+    Stage(CompletableFuture<?> future, Coverage coverage) {
+      this(future, coverage, coverage);
+    }
+  }
 
   private static final class Scenario extends ScriptedSessionFixture {
     private final SplittableRandom random;
@@ -102,7 +107,12 @@ class StageGraphTest {
         keys.retainAll(preparedIds.keySet());
         assertThat(keys).as("commits with the answer %s", answer).isEqualTo(allowedKeys);
       }
-      assertThat(preparedIds.keySet()).as("cleanups").containsAll(cleanups.keys);
+      Set<Coverage> otherCoverages = new LinkedHashSet<>(List.of(cleanups));
+      lastStage.coverage().collectCoverages(otherCoverages);
+      otherCoverages.removeAll(listCoverages());
+      assertThat(otherCoverages.stream().flatMap(coverage -> coverage.keys.stream()))
+          .as("cleanups and the calls of handlers")
+          .allMatch(preparedIds::containsKey);
       return answer;
     }
 
@@ -162,7 +172,7 @@ class StageGraphTest {
 
     private Set<Coverage> listCoverages() {
       Set<Coverage> coverages = new LinkedHashSet<>();
-      lastStage.coverage().collectCoverages(coverages);
+      lastStage.awaited().collectCoverages(coverages);
       return coverages;
     }
 
@@ -221,8 +231,9 @@ class StageGraphTest {
       coverage.addSource(source.coverage());
       Coverage function = creator.addSource(coverage.addSource(new Coverage()));
       CompletableFuture<?> future = source.future();
+      int operatorIndex = random.nextInt(10);
       CompletableFuture<?> stage =
-          switch (random.nextInt(10)) {
+          switch (operatorIndex) {
             case 0 -> future.handle((value, error) -> startBranches(function, depth));
             case 1 ->
                 future
@@ -245,7 +256,13 @@ class StageGraphTest {
                   : future.runAfterEither(other.future(), action);
             }
           };
-      return new Stage(stage, coverage);
+      if (operatorIndex == 7) {
+        Coverage awaited = new Coverage();
+        awaited.sources.addAll(List.of(source.awaited(), function));
+        return new Stage(stage, coverage, awaited);
+      }
+      boolean isHandler = operatorIndex == 0 || operatorIndex == 6;
+      return new Stage(stage, coverage, isHandler ? source.awaited() : coverage);
     }
 
     private CompletableFuture<?>[] startBranches(Coverage function, int depth) {

@@ -171,8 +171,13 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
         });
   }
 
+  @Override
+  boolean isLoopThread() {
+    return runtime.isLoopThread().getAsBoolean();
+  }
+
   private void checkWaitAllowed() {
-    if (!isDone() && runtime.isLoopThread().getAsBoolean()) {
+    if (!isDone() && isLoopThread()) {
       throw new IllegalStateException(
           "waiting for an incomplete future on the client's event loop would deadlock;"
               + " use thenCompose");
@@ -213,8 +218,8 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
     if (isDone()) {
       return false;
     }
-    boolean isCompleted = getScope().tryCancel() && completion.getAsBoolean();
-    getScope().runCancellationHandlers();
+    boolean isCompleted = getAwaitedScope().tryCancel() && completion.getAsBoolean();
+    getAwaitedScope().runCancellationHandlers();
     return isCompleted;
   }
 
@@ -243,11 +248,11 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   }
 
   private void abandonStage(Exception definiteFailure) {
-    Exception failure = getScope().abandonAfterTimeout(clusterId, definiteFailure);
+    Exception failure = getAwaitedScope().abandonAfterTimeout(clusterId, definiteFailure);
     // After the end of its own call, this future is about to get the true result.
     if (ownGate == null || !ownGate.isEnded()) {
       publishError(failure);
-      getScope().runCancellationHandlers();
+      getAwaitedScope().runCancellationHandlers();
     }
   }
 

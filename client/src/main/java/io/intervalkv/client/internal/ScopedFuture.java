@@ -11,15 +11,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A future whose dependent stages have the {@link StageScope} of all futures that they wait for,
- * and of the transactions that their functions start. {@code whenComplete} is not overridden: it is
+ * and of the transactions that their functions start. {@code whenComplete} is in no scope: it is
  * for cleanup, which must also run after a timeout.
  */
 abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   /** Constant once the application has the future. */
   private volatile StageScope scope;
 
+  /**
+   * {@link #scope} without what only a later stage can wait for: the calls that a function of
+   * {@code handle} or {@code exceptionally} starts on the event loop, where neither it nor the
+   * synchronous functions after it can block. Such a function runs because of a timeout, and may
+   * start a compensation or the next request of a queue.
+   */
+  private volatile StageScope awaitedScope;
+
   ScopedFuture(StageScope scope) {
     this.scope = scope;
+    this.awaitedScope = scope;
+  }
+
+  abstract boolean isLoopThread();
+
+  /** Returns what an early completion of this future cancels. */
+  final StageScope getAwaitedScope() {
+    return awaitedScope;
   }
 
   final StageScope getScope() {
@@ -31,6 +47,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
     CompletableFuture<U> stage = stageFactory.apply(function);
     if (stage instanceof ScopedFuture<U> future) {
       future.scope = function.getStageScope();
+      future.awaitedScope = function.getAwaitedScope();
     }
     function.watchStage(stage);
     return stage;
@@ -46,6 +63,25 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
     return createStage(new StageFunction(scope, /* isComposition= */ false), stageFactory);
   }
 
+  private <U extends @Nullable Object> CompletableFuture<U> createSynchronousStage(
+      Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    return awaitedScope.equals(scope)
+        ? createUnaryStage(stageFactory)
+        : createStage(new StageFunction(scope, awaitedScope, () -> true), stageFactory);
+  }
+
+  private <U extends @Nullable Object> CompletableFuture<U> createHandlerStage(
+      Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    return createStage(new StageFunction(scope, awaitedScope, () -> !isLoopThread()), stageFactory);
+  }
+
+  private CompletableFuture<T> shareAwaitedScope(CompletableFuture<T> stage) {
+    if (stage instanceof ScopedFuture<T> future) {
+      future.awaitedScope = awaitedScope;
+    }
+    return stage;
+  }
+
   private <U extends @Nullable Object> CompletableFuture<U> createBinaryStage(
       CompletionStage<?> other, Function<StageFunction, CompletableFuture<U>> stageFactory) {
     StageScope source =
@@ -53,6 +89,16 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
             ? StageScope.combineScopes(scope, future.scope)
             : scope;
     return createStage(new StageFunction(source, /* isComposition= */ false), stageFactory);
+  }
+
+  @Override
+  public CompletableFuture<T> copy() {
+    return shareAwaitedScope(super.copy());
+  }
+
+  @Override
+  public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
+    return shareAwaitedScope(super.whenComplete(action));
   }
 
   @Override
@@ -98,7 +144,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   @Override
   public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> action) {
-    return createUnaryStage(function -> super.thenApply(function.wrapFunction(action)));
+    return createSynchronousStage(function -> super.thenApply(function.wrapFunction(action)));
   }
 
   @Override
@@ -115,7 +161,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   @Override
   public CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
-    return createUnaryStage(function -> super.thenAccept(function.wrapConsumer(action)));
+    return createSynchronousStage(function -> super.thenAccept(function.wrapConsumer(action)));
   }
 
   @Override
@@ -131,7 +177,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   @Override
   public CompletableFuture<Void> thenRun(Runnable action) {
-    return createUnaryStage(function -> super.thenRun(function.wrapRunnable(action)));
+    return createSynchronousStage(function -> super.thenRun(function.wrapRunnable(action)));
   }
 
   @Override
@@ -147,7 +193,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   @Override
   public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> action) {
-    return createUnaryStage(function -> super.handle(function.wrapBiFunction(action)));
+    return createHandlerStage(function -> super.handle(function.wrapBiFunction(action)));
   }
 
   @Override
@@ -165,7 +211,7 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   @Override
   public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> action) {
-    return createUnaryStage(function -> super.exceptionally(function.wrapFunction(action)));
+    return createHandlerStage(function -> super.exceptionally(function.wrapFunction(action)));
   }
 
   @Override

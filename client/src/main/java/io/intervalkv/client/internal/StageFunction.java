@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,8 +31,28 @@ final class StageFunction {
 
   private final StageScope stageScope;
 
+  /** The part of this function that its own stage waits for, or null if that is all of it. */
+  private @Nullable StageFunction awaitedPart;
+
+  private BooleanSupplier isAwaited = () -> true;
+
   StageFunction(StageScope source, boolean isComposition) {
-    StageScope parentScope = findRunningScope();
+    this(source, isComposition, findRunningScope());
+  }
+
+  /**
+   * Creates a function whose stage waits for less than later stages may.
+   *
+   * @param isAwaited whether the stage may wait for what the function starts on the calling thread
+   */
+  StageFunction(StageScope source, StageScope awaitedSource, BooleanSupplier isAwaited) {
+    this(source, /* isComposition= */ false);
+    this.awaitedPart = new StageFunction(awaitedSource, /* isComposition= */ false, functionScope);
+    this.isAwaited = isAwaited;
+  }
+
+  private StageFunction(
+      StageScope source, boolean isComposition, @Nullable StageScope parentScope) {
     functionScope = StageScope.createForFunction(parentScope);
     stageScope = StageScope.createForStage(source, functionScope, isComposition);
     if (parentScope != null) {
@@ -76,9 +97,16 @@ final class StageFunction {
     return stageScope;
   }
 
+  StageScope getAwaitedScope() {
+    return awaitedPart == null ? stageScope : awaitedPart.stageScope;
+  }
+
   /** The function never runs if {@code stage} completes without it. */
   void watchStage(CompletableFuture<?> stage) {
     functionScope.watchStage(stage);
+    if (awaitedPart != null) {
+      awaitedPart.watchStage(stage);
+    }
   }
 
   <T extends @Nullable Object, U extends @Nullable Object>
@@ -134,10 +162,19 @@ final class StageFunction {
 
   private <U extends @Nullable Object> U runCallback(Supplier<U> action) {
     try {
-      return runInScope(action);
+      StageFunction part = awaitedPart;
+      return runInScope(part == null ? action : () -> runWithPart(part, action));
     } finally {
       stageScope.finishCallback();
     }
+  }
+
+  private <U extends @Nullable Object> U runWithPart(StageFunction part, Supplier<U> action) {
+    if (isAwaited.getAsBoolean()) {
+      return part.runCallback(action);
+    }
+    part.runAction(() -> {});
+    return action.get();
   }
 
   private <U extends @Nullable Object> U runInScope(Supplier<U> action) {
