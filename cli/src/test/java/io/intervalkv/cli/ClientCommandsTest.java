@@ -186,8 +186,8 @@ class ClientCommandsTest {
       byte[] handshake =
           ByteBuffer.allocate(29)
               .putInt(0x49564B56)
-              .putInt(3)
-              .putInt(3)
+              .putInt(4)
+              .putInt(4)
               .putInt(25, endpoint)
               .array();
       assertThat(exchangeBytes(node, "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8)))
@@ -195,7 +195,7 @@ class ClientCommandsTest {
       assertThat(exchangeBytes(node, handshake, HexFormat.of().parseHex("7fffffff")))
           .contains("frame size");
       String openChunk = "00000017" + "00" + "00000001" + "00".repeat(18);
-      String dataChunk = "0000000d" + "01" + "00000001" + "0000000401010163";
+      String dataChunk = "0000000e" + "01" + "00000001" + "000000050100010163";
       assertThat(exchangeBytes(node, handshake, HexFormat.of().parseHex(openChunk + dataChunk)))
           .contains("unknown request type 99");
     }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -253,10 +254,15 @@ class ReportedFaultTest extends ScriptedClusterFixture {
 
   @Test
   void decidesAbandonedVotesOnKeysThatNobodyTouches() {
+    // An idle session sends only 16 commits without reads at once.
+    List<Database> sessions =
+        Stream.generate(() -> cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT)))
+            .limit(20)
+            .toList();
     holdPrepares(2);
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
-      Transaction transaction = database.beginTransaction();
+      Transaction transaction = sessions.get(index % sessions.size()).beginTransaction();
       for (Key partition : keys) {
         transaction.put(partition.withSort(new byte[] {(byte) index}), VALUE);
       }
