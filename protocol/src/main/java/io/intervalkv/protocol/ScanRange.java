@@ -39,24 +39,29 @@ public record ScanRange(Key partition, byte[] startSort, byte @Nullable [] endSo
         && (endSort == null || key.compareSort(endSort) < 0);
   }
 
-  /** Returns whether the range contains one of the ascending {@code keys}, by binary search. */
-  public boolean containsAnyKey(Key[] keys) {
+  /**
+   * Returns the first of the ascending {@code keys} that a scan of this range would reach, by
+   * binary search, or null.
+   */
+  public @Nullable Key findFirstKey(Key[] keys, boolean isReverse) {
+    byte[] bound = isReverse ? endSort : startSort;
     int low = 0;
     int high = keys.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (isBeforeStart(keys[middle])) {
+      if (isBeforeBound(keys[middle], bound)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low < keys.length && contains(keys[low]);
+    int index = isReverse ? low - 1 : low;
+    return index >= 0 && index < keys.length && contains(keys[index]) ? keys[index] : null;
   }
 
-  private boolean isBeforeStart(Key key) {
+  private boolean isBeforeBound(Key key, byte @Nullable [] bound) {
     return key.isInSamePartition(partition)
-        ? key.compareSort(startSort) < 0
+        ? bound == null || key.compareSort(bound) < 0
         : key.compareTo(partition) < 0;
   }
 

@@ -21,9 +21,12 @@ class ScanRangeTest {
       ScanRange range =
           new ScanRange(
               createPartition(), createBytes(), random.nextBoolean() ? null : createBytes());
-      assertThat(range.containsAnyKey(keys))
+      assertThat(range.findFirstKey(keys, false))
           .as("iteration=%d", iteration)
-          .isEqualTo(Arrays.stream(keys).anyMatch(range::contains));
+          .isEqualTo(Arrays.stream(keys).filter(range::contains).min(Key::compareTo).orElse(null));
+      assertThat(range.findFirstKey(keys, true))
+          .as("iteration=%d", iteration)
+          .isEqualTo(Arrays.stream(keys).filter(range::contains).max(Key::compareTo).orElse(null));
     }
   }
 

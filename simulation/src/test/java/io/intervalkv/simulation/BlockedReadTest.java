@@ -2,12 +2,14 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,10 +95,39 @@ class BlockedReadTest extends ScriptedClusterFixture {
     assertThat(blockedPage).isNotDone();
   }
 
+  @Test
+  void excludesAStalledBulkWriteWithoutVisitingItsKeys() {
+    Key partition = keys.getFirst();
+    Transaction writer = database.beginTransaction();
+    writer.put(partition.withSort(new byte[] {-1}), VALUE);
+    cluster.waitForResult(writer.commitAsync());
+    int heldKeyCount = 9000;
+    holdKeys(
+        IntStream.range(0, heldKeyCount)
+            .mapToObj(index -> partition.withSort(new byte[] {(byte) (index >> 8), (byte) index}))
+            .toList());
+    Database session = connect();
+    ScanQuery query = ScanQuery.of(partition).withReverse(true).withLimit(1);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var pages =
+        IntStream.range(0, 500).mapToObj(_ -> session.beginTransaction().scanAsync(query)).toList();
+    pages.forEach(page -> assertThat(cluster.waitForResult(page).rows()).hasSize(1));
+
+    // A visit of a key allocated the range beyond it, of at least 16 bytes.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(16L * heldKeyCount * pages.size());
+  }
+
   private void holdKey(Key key) {
+    holdKeys(List.of(key));
+  }
+
+  private void holdKeys(List<Key> heldKeys) {
     cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
     Transaction holder = database.beginTransaction();
-    holder.put(key, VALUE);
+    heldKeys.forEach(key -> holder.put(key, VALUE));
     holder.put(keys.getLast(), VALUE);
     var _ = holder.commitAsync();
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));

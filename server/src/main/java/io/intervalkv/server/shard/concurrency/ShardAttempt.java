@@ -112,10 +112,15 @@ public final class ShardAttempt extends KeyHolder {
    * for up to 10,000 ranges, so a linear search of as many keys would stall the event loop.
    */
   public boolean modifiesRange(ScanRange range) {
+    return findFirstModifiedKey(range, /* isReverse= */ false) != null;
+  }
+
+  /** See {@link ScanRange#findFirstKey}. */
+  public @Nullable Key findFirstModifiedKey(ScanRange range, boolean isReverse) {
     if (sortedModifiedKeys == null) {
       sortedModifiedKeys = getAccept().getModifiedKeys().sorted().toArray(Key[]::new);
     }
-    return range.containsAnyKey(sortedModifiedKeys);
+    return range.findFirstKey(sortedModifiedKeys, isReverse);
   }
 
   /** Loads this attempt, its id and its vote into the CPU cache. */
