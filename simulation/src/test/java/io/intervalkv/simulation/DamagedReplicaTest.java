@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the states and logs of single replicas, on three nodes with one loop each. */
 class DamagedReplicaTest {
@@ -54,6 +55,41 @@ class DamagedReplicaTest {
     verifyRecovery();
     assertThat(cluster.getServerEventCount("snapshots_installed")).isEqualTo(SHARD_IDS.size());
     assertThat(getStartCount()).isEqualTo(startCount);
+  }
+
+  /** The damage of this engine outlasts the entries, like that of a table. */
+  @Test
+  @ExpectedToFail(
+      value = "Only a copy of the whole database removes a damaged block",
+      withExceptions = AssertionError.class)
+  void repairsADamagedBlockWithoutSpaceForARewrite() {
+    corruptStateWithoutSpace();
+
+    assertThat(nodes.getFirst().getReplicas())
+        .noneMatch(replica -> replica.role() == ReplicaStatus.Role.DAMAGED);
+  }
+
+  @Test
+  void repeatsNoSnapshotWhileARewriteWaitsForSpace() {
+    corruptStateWithoutSpace();
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isLessThanOrEqualTo(1);
+    commitValues();
+    nodes.getFirst().cutPower();
+    nodes.getFirst().start();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+
+    nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(1);
+
+    verifyRecovery();
+  }
+
+  private void corruptStateWithoutSpace() {
+    nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(0.9);
+    corruptState(nodes.getFirst(), 2);
+    for (int count = 0; count < 4; count++) {
+      readAllStates();
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(count < 3 ? 31 : 1));
+    }
   }
 
   @Test

@@ -125,7 +125,10 @@ final class ClusterDiagnosis {
                       + " shards "
                       + IdList.abbreviateIds(shardIds)));
       if (nodeStatus.counters().getOrDefault(CounterNames.DAMAGED_STORES, 0L) > 0) {
-        addFinding(Kind.FILES_DAMAGED, node, "has damaged files, which its log names");
+        addFinding(
+            Kind.FILES_DAMAGED,
+            node,
+            "has damaged files, which its log names. A database is repaired once as much disk space is free as it uses");
       }
       checkLoops(node, nodeStatus.loops());
       if (nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {

@@ -2,6 +2,7 @@ package io.intervalkv.storage.memory;
 
 import io.intervalkv.storage.engine.EngineDirectory;
 import io.intervalkv.storage.engine.StorageEngine;
+import org.jspecify.annotations.Nullable;
 
 /** Simulates replacements by exchanging the content of one {@link MemoryEngine}. */
 public final class MemoryEngineDirectory implements EngineDirectory {
@@ -18,7 +19,15 @@ public final class MemoryEngineDirectory implements EngineDirectory {
   }
 
   @Override
-  public StorageEngine createReplacement() {
+  public boolean hasSpaceForCopy(double share) {
+    return share <= engine.getMaxCopyShare();
+  }
+
+  @Override
+  public @Nullable StorageEngine createReplacement() {
+    if (!hasSpaceForCopy(1)) {
+      return null;
+    }
     replacement = new MemoryEngine();
     return replacement;
   }

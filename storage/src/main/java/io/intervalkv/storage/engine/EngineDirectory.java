@@ -24,6 +24,9 @@ public interface EngineDirectory {
    */
   @Nullable StorageEngine createReplacement();
 
+  /** Returns whether the disk has space for {@code share} times the current engine's files. */
+  boolean hasSpaceForCopy(double share);
+
   /** Durably makes the flushed replacement the current engine, and returns that. */
   StorageEngine commitReplacement();
 

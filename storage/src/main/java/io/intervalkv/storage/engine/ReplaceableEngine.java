@@ -57,6 +57,11 @@ public final class ReplaceableEngine implements StorageEngine {
     return replacement != null;
   }
 
+  /** See {@link EngineDirectory#hasSpaceForCopy}. */
+  public boolean hasSpaceForCopy(double share) {
+    return directory.hasSpaceForCopy(share);
+  }
+
   /** Returns the replacement, for the writes that the current engine must not get. */
   public StorageEngine getReplacement() {
     return Objects.requireNonNull(replacement);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,7 +44,11 @@ final class StoreDamage {
   }
 
   boolean isAffected(ReplicaState replica) {
-    return suspendedReplicas.contains(replica) || removalsByLostReplica.containsKey(replica);
+    return suspendedReplicas.contains(replica) || isLost(replica);
+  }
+
+  boolean isLost(ReplicaState replica) {
+    return removalsByLostReplica.containsKey(replica);
   }
 
   void reportDamage(CorruptStorageException cause) {
@@ -70,7 +75,7 @@ final class StoreDamage {
 
   void reportLostReplica(ReplicaState replica, CorruptStorageException cause) {
     reportDamage(cause);
-    if (!removalsByLostReplica.containsKey(replica)) {
+    if (!isLost(replica)) {
       LOGGER.error(
           "The state of shard {} is damaged, and is rebuilt from another replica: {}",
           replica.getKeys().shardId(),
@@ -83,6 +88,26 @@ final class StoreDamage {
   /** Invalidates the partial copies of the lost replicas in {@code replacement}. Blocks. */
   void removeLostReplicas(StorageEngine replacement) {
     new ArrayList<>(removalsByLostReplica.values()).forEach(removal -> removal.accept(replacement));
+  }
+
+  /** Invalidates the data of one lost replica in {@code engine}. Blocks. */
+  void removeLostReplica(ReplicaState replica, StorageEngine engine) {
+    Objects.requireNonNull(removalsByLostReplica.get(replica)).accept(engine);
+  }
+
+  /** Admits a snapshot, once the result of {@link #removeLostReplica} is durable. */
+  void releaseLostReplica(ReplicaState replica) {
+    removalsByLostReplica.remove(replica);
+    replica.markPositionFlushed();
+  }
+
+  /** Returns whether {@code replica} was suspended. */
+  boolean resumeReplica(ReplicaState replica) {
+    boolean isSuspended = suspendedReplicas.remove(replica);
+    if (isSuspended && replica.isComplete()) {
+      notifyHost(replica, DamageListener::onStateIntact);
+    }
+    return isSuspended;
   }
 
   /** Runs {@code action} now, or after the rewrite if the store is damaged. */

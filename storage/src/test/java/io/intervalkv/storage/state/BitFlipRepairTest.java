@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.storage.engine.EngineDirectory;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbDirectory;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -132,6 +134,63 @@ class BitFlipRepairTest {
   }
 
   @Test
+  void rebuildsTheOwnerOfALargeValueWithoutSpaceForARewrite() throws IOException {
+    try (OpenStore source = new OpenStore(originalDirectory);
+        OpenStore copy = openCopyWithDamagedValue(/* shardId= */ 5)) {
+      ReplicaState replica = copy.getReplica(5);
+      copy.maxCopyShare = 0.1;
+      copy.startRewrite();
+      copy.runtime.runUntil(() -> copy.refusedRewriteCount == 3);
+      assertThat(replica.isAwaitingRewrite()).as("without space for the replica").isTrue();
+
+      copy.maxCopyShare = 0.5;
+      copy.runtime.runUntil(() -> copy.refusedRewriteCount == 5);
+      assertThat(replica.isAwaitingRewrite()).isFalse();
+      assertThat(copy.computeChecksums()).hasSize(REPLICA_COUNT - 1).doesNotContainKey(5);
+      copy.installSnapshot(source, 5);
+      assertThat(copy.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+
+    try (OpenStore copy = new OpenStore(trialDirectory.resolve("loop"))) {
+      assertThat(copy.computeChecksums()).isEqualTo(expectedChecksums);
+      copy.rewriteStore();
+      assertThat(copy.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
+  @Test
+  void resumesAReplicaAfterACorrectedTableWithoutSpaceForARewrite() throws IOException {
+    try (OpenStore original = new OpenStore(originalDirectory)) {
+      for (Path table : listFiles(".sst")) {
+        byte[] content = Files.readAllBytes(table);
+        flipRandomBit(content, random.nextInt(content.length / 5));
+        Files.write(table, content, StandardOpenOption.WRITE);
+      }
+      ReplicaState replica = original.getReplica(1);
+      original
+          .store
+          .getDamage()
+          .reportFailedRead(replica, 0, new CorruptStorageException("state", "injected damage"));
+      assertThat(replica.isAwaitingRewrite()).isTrue();
+
+      original.maxCopyShare = 0;
+      original.startRewrite();
+      original.runtime.runUntil(() -> original.refusedRewriteCount == 2);
+
+      assertThat(replica.isAwaitingRewrite()).isFalse();
+      assertThat(original.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
+  private OpenStore openCopyWithDamagedValue(int shardId) throws IOException {
+    Path file = listFiles(".blob").getLast();
+    int offset =
+        Files.readString(file, StandardCharsets.ISO_8859_1)
+            .indexOf(Character.toString(shardId).repeat(LARGE_VALUE_BYTES));
+    return openCopy(file, content -> flipRandomBit(content, offset));
+  }
+
+  @Test
   void damageWithTheFileChecksumOfOneFlippedBitIsLeftUnchanged() throws IOException {
     Path table =
         listFiles(".sst").stream()
@@ -213,15 +272,17 @@ class BitFlipRepairTest {
     private final Map<Integer, ReplicaState> replicas = new TreeMap<>();
     private final ReplaceableEngine engine;
     private final StateStore store;
+    private double maxCopyShare = Double.POSITIVE_INFINITY;
+    private int refusedRewriteCount;
 
     OpenStore(Path directory) {
-      engine =
-          new ReplaceableEngine(
-              new RocksDbDirectory(
-                  directory,
-                  resources,
-                  /* isRebuildable= */ true,
-                  new StateCheck(Map.of(1, ShardModel.getPosition(FLUSH_COUNT)))));
+      EngineDirectory databases =
+          new RocksDbDirectory(
+              directory,
+              resources,
+              /* isRebuildable= */ true,
+              new StateCheck(Map.of(1, ShardModel.getPosition(FLUSH_COUNT))));
+      engine = new ReplaceableEngine(limitSpace(databases));
       store =
           StateStore.openStore(
               runtime,
@@ -234,6 +295,40 @@ class BitFlipRepairTest {
                 (shardId - 1) * RANGE_SIZE, Math.min(HashRange.SPACE_SIZE, shardId * RANGE_SIZE));
         replicas.put(shardId, store.openReplica(shardId, range).state());
       }
+    }
+
+    private EngineDirectory limitSpace(EngineDirectory databases) {
+      return (EngineDirectory)
+          Proxy.newProxyInstance(
+              EngineDirectory.class.getClassLoader(),
+              new Class<?>[] {EngineDirectory.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("createReplacement") && maxCopyShare < 1) {
+                  refusedRewriteCount++;
+                  return null;
+                }
+                return method.getName().equals("hasSpaceForCopy")
+                    ? Boolean.valueOf((double) arguments[0] <= maxCopyShare)
+                    : method.invoke(databases, arguments);
+              });
+    }
+
+    ReplicaState getReplica(int shardId) {
+      return Objects.requireNonNull(replicas.get(shardId));
+    }
+
+    void installSnapshot(OpenStore source, int shardId) {
+      SnapshotReader reader = source.runtime.awaitResult(source.getReplica(shardId)::openSnapshot);
+      ReplicaState replica = getReplica(shardId);
+      replica.beginInstall();
+      SnapshotChunk chunk;
+      do {
+        chunk = source.runtime.awaitResult(callback -> reader.readChunk(1 << 16, callback));
+        replica.writeSnapshotChunk(chunk.data(), () -> {});
+      } while (!chunk.isLast());
+      reader.close();
+      runtime.<ShardState.MemoryImage>awaitResult(
+          callback -> replica.finishInstall(reader.getPosition(), callback));
     }
 
     /** Each byte of a value is its shard id. */
@@ -255,10 +350,15 @@ class BitFlipRepairTest {
       runtime.awaitCompletion(store::flush);
     }
 
-    void rewriteStore() {
+    StoreRewrite startRewrite() {
       StoreRewrite rewrite = new StoreRewrite(store, engine);
       rewrite.reportDamage(new CorruptStorageException(engine.toString(), "injected damage"));
       rewrite.startIfRequired();
+      return rewrite;
+    }
+
+    void rewriteStore() {
+      StoreRewrite rewrite = startRewrite();
       runtime.runUntil(() -> rewrite.getRewriteCount() == 1);
     }
 

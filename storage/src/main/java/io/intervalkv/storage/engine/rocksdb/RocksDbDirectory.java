@@ -109,16 +109,21 @@ public final class RocksDbDirectory implements EngineDirectory {
 
   @Override
   public synchronized @Nullable StorageEngine createReplacement() {
-    RocksDbEngine currentEngine = Objects.requireNonNull(engine);
-    if (path.toFile().getUsableSpace() < currentEngine.getLiveFileBytes()) {
+    if (!hasSpaceForCopy(1)) {
       // Compactions that do not meet the damage may free the space.
       return null;
     }
-    currentEngine.stopCompactions();
+    Objects.requireNonNull(engine).stopCompactions();
     directory.createFile(formatName(generation + 1) + MARKER_SUFFIX).close();
     directory.syncDirectory();
     replacement = openDatabase(generation + 1);
     return replacement;
+  }
+
+  @Override
+  public synchronized boolean hasSpaceForCopy(double share) {
+    return path.toFile().getUsableSpace()
+        >= share * Objects.requireNonNull(engine).getLiveFileBytes();
   }
 
   @Override
