@@ -165,8 +165,8 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
     return new CompletionWait(
         this,
         rejection -> {
-          if (isDependent && !completeExceptionally(rejection) && !isDone()) {
-            abandonStage(rejection);
+          if (isDependent) {
+            completeEarly(() -> publishError(rejection), rejection);
           }
         });
   }
@@ -213,24 +213,44 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
     return this;
   }
 
-  /** Runs {@code completion} only if the transactions can be cancelled, and then cancels them. */
   private boolean tryCompleteEarly(BooleanSupplier completion) {
+    return completeEarly(completion, null);
+  }
+
+  /**
+   * Runs {@code completion} only if the transactions can be cancelled, and then cancels them.
+   *
+   * @param definiteFailure if not null, this future also ends if they cannot be cancelled
+   */
+  private boolean completeEarly(BooleanSupplier completion, @Nullable Exception definiteFailure) {
     if (isDone()) {
       return false;
     }
-    boolean isCompleted = getAwaitedScope().tryCancel() && completion.getAsBoolean();
-    getAwaitedScope().runCancellationHandlers();
+    StageScope scope = getAwaitedScope();
+    boolean isCompleted =
+        EarlyCompletion.runSection(
+            this,
+            section -> {
+              scope.freezeCalls(section);
+              if (isDone()) {
+                return false;
+              }
+              return scope.tryCancel()
+                  ? completion.getAsBoolean()
+                  : definiteFailure != null && abandonStage(definiteFailure);
+            });
+    scope.runCancellationHandlers();
     return isCompleted;
   }
 
   @Override
   public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
-    return scheduleTimeout(timeout, unit, () -> completeExceptionally(new TimeoutException()));
+    return scheduleTimeout(timeout, unit, () -> publishError(new TimeoutException()));
   }
 
   @Override
   public CompletableFuture<T> completeOnTimeout(T value, long timeout, TimeUnit unit) {
-    return scheduleTimeout(timeout, unit, () -> complete(value));
+    return scheduleTimeout(timeout, unit, () -> super.complete(value));
   }
 
   /** The timeout ends the wait also if {@code completion} is refused. */
@@ -240,20 +260,17 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
     whenComplete((value, error) -> timer.complete(false));
     timer.thenAccept(
         isExpired -> {
-          if (isExpired && !completion.getAsBoolean() && !isDone()) {
-            abandonStage(new TimeoutException());
+          if (isExpired) {
+            completeEarly(completion, new TimeoutException());
           }
         });
     return this;
   }
 
-  private void abandonStage(Exception definiteFailure) {
+  private boolean abandonStage(Exception definiteFailure) {
     Exception failure = getAwaitedScope().abandonAfterTimeout(clusterId, definiteFailure);
     // After the end of its own call, this future is about to get the true result.
-    if (ownGate == null || !ownGate.isEnded()) {
-      publishError(failure);
-      getAwaitedScope().runCancellationHandlers();
-    }
+    return (ownGate == null || !ownGate.isEnded()) && publishError(failure);
   }
 
   @Override

@@ -35,6 +35,7 @@ final class CommitGate {
   private @Nullable WeakReference<?> owner;
 
   private Runnable cancellationHandler;
+  private volatile EarlyCompletion freeze = EarlyCompletion.NONE;
   private boolean isCancelled;
   private boolean isEnded;
 
@@ -110,11 +111,26 @@ final class CommitGate {
   }
 
   /** Returns whether the attempt may send its prepare requests. */
-  synchronized boolean tryBeginCommit(TransactionId id) {
-    if (!isCancelled) {
-      committingId = id;
+  boolean tryBeginCommit(TransactionId id) {
+    while (true) {
+      freeze.awaitEnd();
+      synchronized (this) {
+        if (!freeze.isRunning()) {
+          if (!isCancelled) {
+            committingId = id;
+          }
+          return !isCancelled;
+        }
+      }
     }
-    return !isCancelled;
+  }
+
+  /** Until the end of {@code section}, the call neither begins a commit nor sees a refusal. */
+  synchronized void freezeCall(EarlyCompletion section) {
+    freeze = section;
+    if (attemptGate != null) {
+      attemptGate.freezeCall(section);
+    }
   }
 
   /** Records that the last attempt will never commit. An ended call keeps its unknown outcome. */
@@ -137,8 +153,13 @@ final class CommitGate {
     return committingId;
   }
 
-  synchronized boolean isCancelled() {
-    return isCancelled;
+  boolean isCancelled() {
+    boolean wasCancelled;
+    synchronized (this) {
+      wasCancelled = isCancelled;
+    }
+    freeze.awaitEnd();
+    return wasCancelled;
   }
 
   /** Refuses later cancellations: a dependent stage may then have begun another transaction. */
@@ -155,12 +176,6 @@ final class CommitGate {
     return committingId == null && !isEnded;
   }
 
-  /** Returns true only if no attempt has committed, and none ever will. */
-  synchronized boolean tryCancel() {
-    isCancelled |= isCancellable();
-    return isCancellable();
-  }
-
   /** Has no effect unless the call is cancelled or abandoned, and none of its attempts commits. */
   void runCancellationHandler() {
     Runnable handler;
@@ -170,6 +185,7 @@ final class CommitGate {
       }
       handler = cancellationHandler;
     }
+    freeze.awaitEnd();
     handler.run();
   }
 

@@ -34,7 +34,9 @@ final class StageScope {
   private List<StageScope> sources;
 
   /** Whether the transactions that a function starts must not commit. */
-  private boolean isAbandoned;
+  private volatile boolean isAbandoned;
+
+  private volatile EarlyCompletion freeze = EarlyCompletion.NONE;
 
   /** Calls that ended before a function did, which could see the results. */
   private volatile List<CommitGate> predecessors = List.of();
@@ -270,13 +272,13 @@ final class StageScope {
   }
 
   private void addSource(StageScope source) {
-    boolean isLate;
     synchronized (this) {
-      isLate = isAbandoned;
       // Nested, so that each of many calls costs a constant time.
       sources = List.of(new StageScope(null, sources), source);
     }
-    if (isLate) {
+    // A section that begins after this wait sees the source.
+    freeze.awaitEnd();
+    if (isAbandoned) {
       source.abandonCalls();
     }
   }
@@ -286,10 +288,28 @@ final class StageScope {
     runCancellationHandlers();
   }
 
-  /** Returns true only if no transaction of this scope has committed, and none ever will. */
+  /** Must precede {@link #tryCancel} and {@link #abandonAfterTimeout} in their section. */
+  void freezeCalls(EarlyCompletion section) {
+    List<StageScope> scopes =
+        visitScopes(
+            List.of(this),
+            scope -> {
+              scope.freeze = section;
+              return scope.getSources(/* shouldAbandon= */ false);
+            });
+    listGates(scopes).forEach(source -> source.freezeCall(section));
+  }
+
+  /**
+   * Returns true only if no transaction of this scope has committed, and none ever will. Otherwise
+   * it has no effect.
+   */
   boolean tryCancel() {
-    return collectGates(/* shouldAbandon= */ false).stream().allMatch(CommitGate::isCancellable)
-        && collectGates(/* shouldAbandon= */ true).stream().allMatch(CommitGate::tryCancel);
+    if (!collectGates(/* shouldAbandon= */ false).stream().allMatch(CommitGate::isCancellable)) {
+      return false;
+    }
+    collectGates(/* shouldAbandon= */ true).forEach(CommitGate::refuseAttempts);
+    return true;
   }
 
   void runCancellationHandlers() {
