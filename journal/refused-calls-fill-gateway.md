@@ -1,11 +1,30 @@
-# Refused calls kept the gateway full
+# Refused calls starved the admitted ones in the gateway
 
-**Found by** a developer who measured the goodput of an overloaded gateway on one core with `--max-calls 1000`, on `54dd0cf3`. Callers repeated a refused
-transaction at once.
+**Found by** a developer who measured the goodput of an overloaded gateway, with callers that repeat a refused transaction at once.
 
-**Cause.** There are two. A refused call counted toward the limit until its stream had closed, so refused calls could exclude all others. And gRPC spends CPU on
-each refused stream, which the admitted ones then lack.
+**Cause.** There are two. A refused call counted toward `--max-calls` until its stream had closed, so refused calls could exclude all others. And a
+refusal takes about 40 µs of CPU, against 85 µs for a transaction, so the callers beyond the limit took most of the CPU.
 
-**Fix.** Only admitted calls count. The second cause remains: callers must back off after `OVERLOADED`.
+**Fix.** Only admitted calls count. `RefusalPacer` delays the answers above 1,000 refusals per second and loop, by at most 5 s and half of the timeout.
 
-**Test.** `CallBudgetTest.admitsACallWhileRefusedOnesAreOpen`, which fails if all open calls count.
+Commits per second in periods of 5 s, one run per column and limit. The gateway had one core and 2 GiB of heap, on a shared machine. Each transaction read and wrote one key.
+
+| `--max-calls` | Callers | Only admitted calls count | With the pacer |
+|---|---|---|---|
+| 1,000 | 500 | 11,300 | 12,500 |
+| 1,000 | 2,000 | 4,700 to 6,300 | 8,100 to 8,200 |
+| 1,000 | 5,000 | 2,100 to 3,300 | 8,900 to 10,800 |
+| 1,000 | 17,000 | Not run | 7,300 to 9,100 |
+| 1,000 | 20,000 | 630 to 940 | 2,200 to 3,700: more than the 16,384 that may wait |
+| 10,000 | 9,000 | 2,800 to 4,600 | 1,700 to 5,200 |
+| 10,000 | 20,000 | 180 to 380 | 2,600 to 3,400 |
+
+In each run, the goodput was back at its peak in the second period after the overload.
+
+**Cost.** During such an overload, a refusal arrives up to 5 s later.
+
+**Open.** No delay slows arrivals at a fixed rate, so their refusals still take the CPU. A limit on the streams of an HTTP/2 connection would queue them in the caller,
+but could not report `OVERLOADED`, and would not bound many connections. And 9,000 admitted calls halve the goodput without any refusal; collector pauses
+of 100 to 200 ms every 0.7 s explain a part of that. Both are ratios of CPU time, which no deterministic test shows: the simulator has no gateway.
+
+**Tests.** `CallBudgetTest.admitsACallWhileRefusedOnesAreOpen` fails if all open calls count. `RefusalPacerTest.delaysTheSameAnswersAfterManyRefusals` fails without the delay.

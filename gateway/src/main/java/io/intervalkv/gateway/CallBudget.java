@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.intervalkv.gateway.v1.Error.Code;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +35,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
   private final int maxCallCount;
   private final long maxBufferedBytes;
   private final long maxRefusedBytes;
+  private final RefusalPacer refusalPacer;
   private final AtomicLong refusedBytes = new AtomicLong();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger admittedCount = new AtomicInteger();
@@ -44,6 +46,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
     this.maxCallCount = settings.maxCallCount();
     this.maxBufferedBytes = settings.maxBufferedBytes();
     this.maxRefusedBytes = Math.max(GatewaySettings.MAX_MESSAGE_BYTES, maxBufferedBytes / 2);
+    this.refusalPacer = new RefusalPacer(settings.loopCount(), System.nanoTime());
   }
 
   /** Returns the account of the call whose handler runs on this thread. */
@@ -142,6 +145,17 @@ final class CallBudget extends ServerStreamTracer.Factory {
     /** Returns whether the call is refused for overload, but may receive its first request. */
     synchronized boolean canAwaitRequest() {
       return refusal != null && refusal.getCode() == Code.OVERLOADED && !isReceptionRefused;
+    }
+
+    /**
+     * Returns how long the refusal of this call waits. That is zero unless it exceeds the limit of
+     * calls, and also if the open refused calls could take more memory than all admitted ones.
+     */
+    Duration reserveRefusalDelay(Duration timeout) {
+      long refusedCount = (long) callCount.get() - admittedCount.get();
+      return isCounted || refusedCount * FREE_REFUSED_BYTES > maxBufferedBytes
+          ? Duration.ZERO
+          : refusalPacer.reserveDelay(timeout, System.nanoTime());
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */

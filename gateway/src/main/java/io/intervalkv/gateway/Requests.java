@@ -22,15 +22,13 @@ final class Requests {
   private Requests() {}
 
   static TransactionOptions decodeOptions(io.intervalkv.gateway.v1.TransactionOptions message) {
-    long timeoutMillis = Integer.toUnsignedLong(message.getTimeoutMs());
-    if (timeoutMillis > MAX_TIMEOUT.toMillis()) {
+    Duration timeout = decodeTimeout(message);
+    if (timeout.compareTo(MAX_TIMEOUT) > 0) {
       throw new IllegalArgumentException(
-          "timeout_ms=" + timeoutMillis + " is above " + MAX_TIMEOUT.toMillis());
+          "timeout_ms=" + timeout.toMillis() + " is above " + MAX_TIMEOUT.toMillis());
     }
     TransactionOptions options =
-        TransactionOptions.DEFAULT
-            .withTimeout(timeoutMillis == 0 ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis))
-            .withTag(message.getTag());
+        TransactionOptions.DEFAULT.withTimeout(timeout).withTag(message.getTag());
     if (!message.getSessionToken().isEmpty()) {
       options = options.withSessionToken(SessionToken.parse(message.getSessionToken()));
     }
@@ -41,6 +39,12 @@ final class Requests {
       throw new IllegalArgumentException("a snapshot transaction cannot have an idempotency_key");
     }
     return addIdempotencyKey(options, message);
+  }
+
+  /** Does not check the limit. */
+  static Duration decodeTimeout(io.intervalkv.gateway.v1.TransactionOptions message) {
+    long timeoutMillis = Integer.toUnsignedLong(message.getTimeoutMs());
+    return timeoutMillis == 0 ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis);
   }
 
   /** Returns whether {@code message} has an idempotency key with which a stream can commit. */

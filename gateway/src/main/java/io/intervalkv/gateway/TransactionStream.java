@@ -52,6 +52,8 @@ final class TransactionStream implements GatewayCall {
     COMMITTING,
     /** The last response waits until no earlier stream with the idempotency key can commit. */
     FENCING,
+    /** The only response, a refusal, waits for the {@link RefusalPacer}. */
+    REFUSING,
     CLOSED
   }
 
@@ -129,9 +131,22 @@ final class TransactionStream implements GatewayCall {
     processRequests();
   }
 
-  /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
   private void refuseFirstRequest(EncodedRequest request, RuntimeException failure) {
-    if (!Requests.hasValidIdempotencyKey(request.extractOptions())) {
+    var options = request.extractOptions();
+    boolean hasValidKey = Requests.hasValidIdempotencyKey(options);
+    Duration delay = account.reserveRefusalDelay(Requests.decodeTimeout(options));
+    if (delay.isZero()) {
+      sendRefusal(hasValidKey, failure);
+    } else {
+      state = State.REFUSING;
+      requests.clear();
+      timer.startTimeout(delay, () -> sendRefusal(hasValidKey, failure));
+    }
+  }
+
+  /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
+  private void sendRefusal(boolean hasValidKey, RuntimeException failure) {
+    if (!hasValidKey) {
       sendError(failure);
       return;
     }
@@ -172,6 +187,9 @@ final class TransactionStream implements GatewayCall {
       } else {
         closeWithoutAnswer(status);
       }
+    } else if (state == State.REFUSING) {
+      // Further requests have exceeded the bytes of refused calls.
+      closeWithoutAnswer(Status.UNAVAILABLE.withDescription(failure.getMessage()));
     } else {
       rollBackStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     }
@@ -485,7 +503,7 @@ final class TransactionStream implements GatewayCall {
   }
 
   private boolean isEnding() {
-    return state == State.FENCING || state == State.CLOSED;
+    return state == State.FENCING || state == State.REFUSING || state == State.CLOSED;
   }
 
   /** Ends a stream that is not committing, with an answer that claims that nothing is written. */
