@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
+import io.intervalkv.storage.memory.MemoryEngine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,38 @@ class LogSpaceTest extends ScriptedClusterFixture {
     assertThat(measureBytes(leader.getDisk().logDirectories().getFirst())).isLessThan(1_500_000);
     appends.remove();
     cluster.waitUntilHealthy();
+  }
+
+  /** Segments have 64 KiB, and 256 KiB are retained. */
+  @Test
+  void returnsTheRetainedLogWhileCompactionsLackSpace() {
+    SimulatedNode node = cluster.getNodes().getFirst();
+    InMemoryDirectory log = node.getDisk().logDirectories().getFirst();
+    MemoryEngine engine = node.getDisk().engines().getFirst();
+    writeValues();
+    long normalBytes = measureBytes(log);
+
+    engine.setCompactionsPaused(true);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+    assertThat(measureBytes(log)).isLessThan(normalBytes - (128 << 10));
+
+    node.cutPower();
+    node.start();
+    engine.setCompactionsPaused(false);
+    writeValues();
+    assertThat(measureBytes(log)).isGreaterThan(256 << 10);
+    new ReplicaComparator(cluster).waitForConvergence();
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+  }
+
+  private void writeValues() {
+    cluster.waitUntilHealthy();
+    for (int index = 0; index < 40; index++) {
+      Transaction transaction = database.beginTransaction();
+      transaction.put(keys.getLast(), new byte[20_000]);
+      cluster.waitForResult(transaction.commitAsync());
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
   }
 
   static long measureBytes(InMemoryDirectory directory) {

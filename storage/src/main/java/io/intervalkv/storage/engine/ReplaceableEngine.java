@@ -256,6 +256,11 @@ public final class ReplaceableEngine implements StorageEngine {
   }
 
   @Override
+  public boolean areCompactionsPaused() {
+    return callEngine(StorageEngine::areCompactionsPaused);
+  }
+
+  @Override
   public boolean isReclaimingRanges() {
     return callEngine(StorageEngine::isReclaimingRanges);
   }

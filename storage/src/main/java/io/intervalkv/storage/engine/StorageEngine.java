@@ -99,6 +99,11 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
     return false;
   }
 
+  /** Returns whether its compactions pause for lack of disk space. It does not block. */
+  default boolean areCompactionsPaused() {
+    return false;
+  }
+
   /**
    * Releases all resources, including open snapshots. It does not flush. No other call may be in
    * progress, and no cursor may be open.

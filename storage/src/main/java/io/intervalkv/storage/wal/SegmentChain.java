@@ -34,6 +34,8 @@ final class SegmentChain {
   /** Whether the last segment of the manifest is a damaged spare, which the next one replaces. */
   private boolean isSpareDiscarded;
 
+  private boolean isSpaceLow;
+  private boolean isFreeFileDeletionDue;
   private boolean isMaintenanceRunning;
   private long durableAddress;
 
@@ -134,12 +136,16 @@ final class SegmentChain {
 
   /** Returns the address below which no segment is retained for followers, or 0. */
   long getRetentionAddress() {
+    return findRetentionAddress(settings.retainedBytes());
+  }
+
+  private long findRetentionAddress(long minRetainedBytes) {
     long retainedBytes = 0;
     for (int index = segments.size() - 1; index > 0; index--) {
       Segment segment = segments.get(index);
       retainedBytes += segment.getFileBytes();
       // The first batch of the oldest remaining segment must be durable: it holds the checkpoint.
-      if ((retainedBytes >= settings.retainedBytes() || segments.get(index - 1).isDamaged)
+      if ((retainedBytes >= minRetainedBytes || segments.get(index - 1).isDamaged)
           && segment.startAddress < durableAddress) {
         return segment.startAddress;
       }
@@ -147,10 +153,29 @@ final class SegmentChain {
     return 0;
   }
 
+  /** See {@link WriteAheadLog#setSpaceLow}. */
+  void setSpaceLow(boolean newValue) {
+    if (isSpaceLow != newValue) {
+      isSpaceLow = newValue;
+      isFreeFileDeletionDue = newValue;
+      startMaintenance();
+    }
+  }
+
   /** Starts a background task if a segment is due to be released or prepared. */
   void startMaintenance() {
     if (!isMaintenanceRunning) {
       releaseSegments();
+    }
+    if (!isMaintenanceRunning && isFreeFileDeletionDue) {
+      isFreeFileDeletionDue = false;
+      isMaintenanceRunning = true;
+      backgroundExecutor.submit(
+          () -> {
+            files.deleteExcessFreeFiles();
+            return true;
+          },
+          _ -> finishMaintenance());
     }
     Segment activeSegment = segments.getLast();
     if (!isMaintenanceRunning
@@ -177,7 +202,8 @@ final class SegmentChain {
   }
 
   private void releaseSegments() {
-    long limitAddress = Math.min(requiredAddress, getRetentionAddress());
+    long limitAddress =
+        Math.min(requiredAddress, isSpaceLow ? findRetentionAddress(0) : getRetentionAddress());
     int releasedCount = 0;
     while (releasedCount < segments.size() - 1
         && segments.get(releasedCount).getEndAddress() <= limitAddress
@@ -188,6 +214,7 @@ final class SegmentChain {
       return;
     }
     segments.subList(0, releasedCount).clear();
+    isFreeFileDeletionDue = isSpaceLow;
     Segment firstSegment = segments.getFirst();
     state.groups.values().forEach(group -> group.dropEntriesBelow(firstSegment.startAddress));
     isMaintenanceRunning = true;

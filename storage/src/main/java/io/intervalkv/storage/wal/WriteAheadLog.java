@@ -260,6 +260,11 @@ public final class WriteAheadLog implements AutoCloseable {
     relocator.startIfRequired();
   }
 
+  /** While {@code isSpaceLow}, no segment is retained for lagging followers. */
+  public void setSpaceLow(boolean isSpaceLow) {
+    segments.setSpaceLow(isSpaceLow);
+  }
+
   /** Returns whether unflushed entries keep segments beyond the retained bytes on disk. */
   public boolean isTruncationBlocked() {
     return state.getRequiredAddress() < segments.getRetentionAddress();

@@ -51,6 +51,10 @@ final class CompactionGuard {
     return !isPaused && !isStopped;
   }
 
+  boolean isPaused() {
+    return isPaused && !isStopped;
+  }
+
   /** Ends the compactions for good. */
   synchronized void stopCompactions() throws RocksDBException {
     if (!isStopped) {

@@ -248,6 +248,11 @@ public final class RocksDbEngine implements StorageEngine {
   }
 
   @Override
+  public boolean areCompactionsPaused() {
+    return compactionGuard.isPaused();
+  }
+
+  @Override
   public boolean isReclaimingRanges() {
     return rangeCollector.isCollecting();
   }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksDbLimitsTest {
   private static final int MAX_OPEN_FILE_COUNT = 20;
@@ -266,6 +267,28 @@ class RocksDbLimitsTest {
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  @ExpectedToFail(
+      value = "No compaction starts below 8 MiB of free space beside the memtables",
+      withExceptions = AssertionError.class)
+  void returnsTheSpaceOfDeletedRowsOnAFullDisk() throws Exception {
+    AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources, freeBytes::get)) {
+      engine.write(batch -> batch.put(KeySpace.ROWS, createKey(0), new byte[18 << 20]));
+      engine.flush();
+      engine.rowCollector.runCheck();
+      freeBytes.set(4 << 20);
+      waitUntilCompactionsPause(engine);
+      engine.write(batch -> batch.delete(KeySpace.ROWS, createKey(0)));
+
+      engine.rowCollector.runCheck();
+
+      assertThat(engine.getLiveFileBytes()).isLessThan(1 << 20);
+    }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
   void abortsACollectionThatWouldFillTheDiskWhileCompactionsPause() throws Exception {
     AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
     try (RocksDbResources resources = new RocksDbResources(512L << 20);
@@ -296,6 +319,7 @@ class RocksDbLimitsTest {
       engine.write(batch -> batch.put(KeySpace.ROWS, createKey(0), new byte[16 << 20]));
 
       waitUntilCompactionsPause(engine);
+      assertThat(engine.areCompactionsPaused()).isTrue();
     }
   }
 
