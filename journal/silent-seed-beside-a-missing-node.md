@@ -9,8 +9,10 @@ or had one that did not answer, the client connected to it.
 a seed that answers is such a name too, or the two are a host name and an IP address with one port.
 
 **What is impossible.** Let a client list `a,x`, where `a` is another name of a member, and let `x` and one member be silent. Either `x` names that member, or it belongs to another
-cluster. The client receives the same bytes in both runs, and must connect in the first. `refusesASilentSeedOfAnotherClusterAmongAliases` shows the second, and is expected to fail.
+cluster. The client receives the same bytes in both runs, and must connect in the first. `refusesASilentSeedOfAnotherClusterAmongAliases` shows the second.
 Name resolution would not decide it, since a machine can have several IP addresses, and a dead one may have none. The same holds for a node whose removal an earlier release did not record.
+
+[A later fix](silent-seed-among-aliases.md) refuses both runs unless name resolution shows the first.
 
 **Tests.** `ClusterIdTest.refusesASilentSeedOfAnotherClusterAfterTheRemovalOfANode` and `refusesASilentSeedOfAnotherClusterBesideAStoppedAndASilentMember`; both fail with the former count.
 

@@ -75,6 +75,11 @@ record ErrorReportingLoop(EventLoop loop, Connector connector, Consumer<Throwabl
         });
   }
 
+  @Override
+  public void resolveHost(NodeAddress address, Consumer<String> handler) {
+    connector.resolveHost(address, ipAddress -> runTask(() -> handler.accept(ipAddress)));
+  }
+
   private void runTask(Runnable task) {
     try {
       task.run();

@@ -57,11 +57,6 @@ public record NodeAddress(String host, int port) implements Encodable {
     return host.startsWith("/");
   }
 
-  /** Returns whether {@code host} is an IPv4 or IPv6 address instead of a name. */
-  public boolean hasIpAddress() {
-    return host.contains(":") || host.matches("[\\d.]+");
-  }
-
   /** Parses a comma-separated list of addresses. */
   public static List<NodeAddress> parseList(String text) {
     return Arrays.stream(text.split(",", -1)).map(NodeAddress::parse).toList();

@@ -163,6 +163,17 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return connection;
   }
 
+  @Override
+  public void resolveHost(NodeAddress address, Consumer<String> handler) {
+    group
+        .getAddressQueries()
+        .resolveAddress(
+            address,
+            result ->
+                result.ifPresent(
+                    ipAddress -> execute(() -> handler.accept(ipAddress.getHostAddress()))));
+  }
+
   /** Delays frames by up to 8 ms for fewer packets, while many requests are pending. */
   public void startPacing(IntSupplier pendingRequestCount) {
     pacer = new IterationPacer(pendingRequestCount);

@@ -10,8 +10,10 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.routing.ConnectFailureHandler.Reason;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -42,15 +44,11 @@ final class SeedComparison implements RequestChannel.Listener {
   private final Set<NodeAddress> members;
   private final List<RequestChannel> silentChannels = new ArrayList<>();
 
-  /** The unlisted members that have not answered. A silent seed may be another name for one. */
-  private final List<RequestChannel> memberChannels = new ArrayList<>();
+  /** Of silent seeds and of this cluster's nodes, the same address with an IP address as host. */
+  private final Map<NodeAddress, NodeAddress> resolvedAddresses = new HashMap<>();
 
   private final List<EventLoop.Timer> timers = new ArrayList<>();
-  private List<NodeAddress> listedSeeds = List.of();
   private int agreementCount = 1;
-
-  /** Whether a seed has answered under an address that the map does not list. */
-  private boolean hasAliasSeed;
 
   private boolean isMinorityTimedOut;
   private boolean isMajorityTimedOut;
@@ -69,11 +67,9 @@ final class SeedComparison implements RequestChannel.Listener {
     this.onAgreement = onAgreement;
     this.failureHandler = failureHandler;
     this.members = map.getNodes().stream().map(NodeInfo::address).collect(Collectors.toSet());
-    this.hasAliasSeed = !members.contains(firstSeed);
   }
 
   void start(Connector connector, List<NodeAddress> seeds, long maxWaitNanos) {
-    listedSeeds = seeds;
     selectSeeds(seeds).forEach(seed -> silentChannels.add(requestMap(connector, seed)));
     timers.add(
         loop.schedule(
@@ -82,9 +78,7 @@ final class SeedComparison implements RequestChannel.Listener {
               isMinorityTimedOut = true;
               checkAgreement();
               if (!hasResult && listUnknownSeeds().size() >= agreementCount) {
-                map.getNodes().stream()
-                    .filter(node -> !seeds.contains(node.address()))
-                    .forEach(node -> memberChannels.add(requestMap(connector, node.address())));
+                resolveHosts(connector);
               }
             }));
     timers.add(
@@ -95,6 +89,28 @@ final class SeedComparison implements RequestChannel.Listener {
               repeatRequests(loop.getMonotonicNanos() + maxWaitNanos - MAJORITY_TIMEOUT_NANOS);
             }));
     checkAgreement();
+  }
+
+  /** A silent seed may be another name of a node. Only name resolution can show that. */
+  private void resolveHosts(Connector connector) {
+    List<NodeAddress> seeds = listUnknownSeeds();
+    Stream<NodeAddress> candidates =
+        streamNodeAddresses()
+            .filter(address -> seeds.stream().anyMatch(seed -> seed.port() == address.port()));
+    Stream.concat(seeds.stream(), candidates)
+        .filter(address -> !address.isUnixSocket())
+        .forEach(
+            address ->
+                connector.resolveHost(
+                    address,
+                    ipAddress ->
+                        resolvedAddresses.put(
+                            address, new NodeAddress(ipAddress, address.port()))));
+  }
+
+  private Stream<NodeAddress> streamNodeAddresses() {
+    return Stream.concat(
+        map.getNodes().stream().map(NodeInfo::address), map.getRemovedAddresses().stream());
   }
 
   private RequestChannel requestMap(Connector connector, NodeAddress address) {
@@ -125,11 +141,21 @@ final class SeedComparison implements RequestChannel.Listener {
             () -> repeatRequests(deadlineNanos)));
   }
 
+  /** Returns the silent seeds that name neither a member nor a removed node of this cluster. */
   private List<NodeAddress> listUnknownSeeds() {
+    Set<NodeAddress> nodeAddresses =
+        streamNodeAddresses()
+            .flatMap(address -> Stream.of(address, getResolvedAddress(address)))
+            .collect(Collectors.toSet());
     return silentChannels.stream()
         .map(RequestChannel::getAddress)
-        .filter(seed -> !members.contains(seed) && !map.getRemovedAddresses().contains(seed))
+        .filter(seed -> !nodeAddresses.contains(seed))
+        .filter(seed -> !nodeAddresses.contains(getResolvedAddress(seed)))
         .toList();
+  }
+
+  private NodeAddress getResolvedAddress(NodeAddress address) {
+    return resolvedAddresses.getOrDefault(address, address);
   }
 
   private List<NodeAddress> selectSeeds(List<NodeAddress> seeds) {
@@ -161,9 +187,7 @@ final class SeedComparison implements RequestChannel.Listener {
           return;
         }
         agreementCount++;
-        hasAliasSeed |= !members.contains(channel.getAddress());
       }
-      memberChannels.remove(channel);
     }
     silentChannels.remove(channel);
     checkAgreement();
@@ -183,42 +207,15 @@ final class SeedComparison implements RequestChannel.Listener {
       close();
       reportAgreement();
     } else if (isMajorityTimedOut
-        ? countForeignSeeds() < agreementCount
+        ? listUnknownSeeds().size() < agreementCount
         : isMinorityTimedOut && silentChannels.size() < agreementCount) {
       reportAgreement();
     }
   }
 
-  /** Returns how many silent seeds name neither a member nor a removed node of this cluster. */
-  private int countForeignSeeds() {
-    List<NodeAddress> foreignSeeds = new ArrayList<>(listUnknownSeeds());
-    Stream.concat(
-            memberChannels.stream().map(RequestChannel::getAddress),
-            map.getRemovedAddresses().stream().filter(address -> !listedSeeds.contains(address)))
-        .forEach(
-            address ->
-                foreignSeeds.stream()
-                    .filter(seed -> mayBeAlias(seed, address))
-                    .findFirst()
-                    .ifPresent(foreignSeeds::remove));
-    int unrecordedRemovalCount =
-        map.getLastNodeId() - map.getNodes().size() - map.getRemovedAddresses().size();
-    return foreignSeeds.size() - unrecordedRemovalCount;
-  }
-
-  /**
-   * A silent address cannot prove that it is another name of a silent node. That is assumed only if
-   * the connect string has such a name that answers, or for a host name and an IP address.
-   */
-  private boolean mayBeAlias(NodeAddress seed, NodeAddress nodeAddress) {
-    return hasAliasSeed
-        || (seed.port() == nodeAddress.port() && seed.hasIpAddress() != nodeAddress.hasIpAddress());
-  }
-
   private void reportAgreement() {
     if (!hasResult) {
       hasResult = true;
-      memberChannels.forEach(RequestChannel::close);
       if (!silentChannels.isEmpty()) {
         timers.add(loop.schedule(LATE_REPLY_TIMEOUT_NANOS, this::close));
       }
@@ -235,6 +232,5 @@ final class SeedComparison implements RequestChannel.Listener {
   void close() {
     timers.forEach(EventLoop.Timer::cancel);
     silentChannels.forEach(RequestChannel::close);
-    memberChannels.forEach(RequestChannel::close);
   }
 }

@@ -56,6 +56,15 @@ class HostResolverTest {
   }
 
   @Test
+  void reportsTheIpAddressOfAHostNameToTheUserOfALoop() throws Exception {
+    CompletableFuture<String> ipAddress = new CompletableFuture<>();
+
+    loop.execute(() -> loop.resolveHost(new NodeAddress("localhost", 1), ipAddress::complete));
+
+    assertThat(ipAddress.get()).isEqualTo(InetAddress.getByName("localhost").getHostAddress());
+  }
+
+  @Test
   void usesTheLastResultWhileLookupsFailOrBlock() throws Exception {
     records.put(ADDRESS.host(), List.of());
     assertThat(resolveAddress(ADDRESS).get()).isEqualTo(UNRESOLVED);

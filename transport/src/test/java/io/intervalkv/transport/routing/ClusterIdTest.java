@@ -6,12 +6,16 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,11 +143,18 @@ class ClusterIdTest {
   }
 
   @Test
-  void connectsWhileASilentSeedCanBeANodeThatAnEarlierReleaseRemoved() {
+  void refusesASilentSeedOfAnotherClusterAfterAnEarlierReleaseRemovedANode() {
+    removeSecondNode(/* isAddressRecorded= */ false);
+
+    verifyRefusalOfSilentCluster("node:1,node:4");
+  }
+
+  @Test
+  void connectsWhileOneOfThreeSeedsIsANodeThatAnEarlierReleaseRemoved() {
     removeSecondNode(/* isAddressRecorded= */ false);
     silentNodeIds.add(2);
 
-    connectClients(NodeAddress.parseList("node:1,node:2"), 0, 600);
+    connectClients(NodeAddress.parseList("node:1,node:2,node:3"), 0, 600);
 
     assertThat(routers).hasSize(CONNECT_COUNT);
   }
@@ -164,11 +175,33 @@ class ClusterIdTest {
   }
 
   @Test
-  @ExpectedToFail("the client cannot tell that seed from another name of its silent member")
   void refusesASilentSeedOfAnotherClusterAmongAliases() {
     silentNodeIds.add(2);
 
     verifyRefusalOfSilentCluster("alias:1,alias:4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"192.0.2.9:2", "unresolved:2"})
+  void refusesASilentSeedOnAnotherHostWithThePortOfASilentMember(String silentSeed) {
+    silentNodeIds.add(2);
+
+    connectClients(NodeAddress.parseList("alias:1," + silentSeed), 0, 10_100);
+
+    assertThat(routers).isEmpty();
+    assertThat(failures).hasSize(CONNECT_COUNT).allMatch(failure -> failure.contains(silentSeed));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the client cannot tell a stopped cluster from a stale address or a stopped proxy")
+  void refusesAStoppedSeedOfAnotherCluster() {
+    moveToOtherCluster(4);
+    cluster.stopNode(4);
+
+    connectClients(NodeAddress.parseList("node:1,node:4"), 0, 10_100);
+
+    assertThat(routers).isEmpty();
   }
 
   private void verifyRefusalOfSilentCluster(String seeds) {
@@ -206,20 +239,36 @@ class ClusterIdTest {
     for (int index = 0; index < CONNECT_COUNT; index++) {
       ShardRouter.connect(
           cluster.loop,
-          (address, handshake, listener) -> {
-            Connection connection = cluster.connect(address, handshake, listener);
-            if (silentNodeIds.contains(address.port())) {
-              // A local close discards all frames, and does not notify the listener.
-              connection.close();
-            }
-            return connection;
-          },
+          new TestConnector(),
           new ConnectString(seeds).withClusterId(expectedClusterId),
           TimeUnit.SECONDS.toNanos(10),
           routers::add,
           (reason, details) -> failures.add(reason + ": " + details));
     }
     cluster.loop.advanceMillis(durationMillis);
+  }
+
+  private final class TestConnector implements Connector {
+    @Override
+    public Connection connect(
+        NodeAddress address, Handshake handshake, ConnectionListener listener) {
+      Connection connection = cluster.connect(address, handshake, listener);
+      if (silentNodeIds.contains(address.port())) {
+        // A local close discards all frames, and does not notify the listener.
+        connection.close();
+      }
+      return connection;
+    }
+
+    /** The host names "node" and "alias" have one IP address for each port. */
+    @Override
+    public void resolveHost(NodeAddress address, Consumer<String> handler) {
+      String host = address.host();
+      if (!host.equals("unresolved")) {
+        String ipAddress = host.startsWith("192.") ? host : "192.0.2." + address.port();
+        cluster.loop.execute(() -> handler.accept(ipAddress));
+      }
+    }
   }
 
   private void verifyMismatches() {
