@@ -125,6 +125,19 @@ class GatewayRepetitionTest {
     assertThat(stream.readResponse().hasCommitted()).isTrue();
   }
 
+  @Test
+  void reportsAnUnknownOutcomeForARequestThatWasPipelinedBeforeARetry() throws Exception {
+    failRequest("unfenced");
+    TestGateway.Stream stream = sendReadAndCommit(createOptions("unfenced"));
+    assertThat(stream.readResponse().hasRetry()).isTrue();
+
+    var error = stream.readResponse().getError();
+
+    assertThat(error.getCode()).isEqualTo(Code.OUTCOME_UNKNOWN);
+    assertThat(error.getSettled()).isFalse();
+    assertThat(error.getMessage()).contains("INVALID_REQUEST", "retry_count is 0");
+  }
+
   private TestGateway.Stream sendReadAndCommit(TransactionOptions.Builder options)
       throws Exception {
     gateway.waitUntilIdle();
