@@ -125,13 +125,12 @@ final class TransactionStream implements GatewayCall {
       try {
         beginTransaction(request.parseTransact().message().getOptions());
       } catch (RuntimeException exception) {
-        refuseWithoutFence(exception, Requests.hasValidIdempotencyKey(request.extractOptions()));
+        refuseFirstRequest(request, exception);
       }
     }
     processRequests();
   }
 
-<<<<<<< ours
   private void refuseFirstRequest(EncodedRequest request, RuntimeException failure) {
     var options = request.extractOptions();
     boolean hasValidKey = Requests.hasValidIdempotencyKey(options);
@@ -148,11 +147,6 @@ final class TransactionStream implements GatewayCall {
   /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
   private void sendRefusal(boolean hasValidKey, RuntimeException failure) {
     if (!hasValidKey) {
-=======
-  /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
-  private void refuseWithoutFence(RuntimeException failure, boolean isIdempotent) {
-    if (!isIdempotent) {
->>>>>>> theirs
       sendError(failure);
       return;
     }
@@ -344,7 +338,7 @@ final class TransactionStream implements GatewayCall {
         throw failure;
       }
       // The caller may have sent it before the retry. A fence would stop its repetition again.
-      refuseWithoutFence(failure, hasIdempotencyKey);
+      sendRefusal(hasIdempotencyKey, failure);
       return;
     }
     isRetryUnanswered = false;
