@@ -9,6 +9,7 @@ import io.intervalkv.raft.RaftRole;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.HealthMonitor;
 import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.NodeHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.Probation;
 import java.util.ArrayList;
@@ -92,7 +93,8 @@ final class LeadershipPolicy {
     // The target of a move would yield to the source, which is about to leave.
     if (!raft.isAcceptingProposals() || !shard.replicas().contains(raft.getMemberId())) {
       selectedId = Endpoints.NONE;
-    } else if (view.number() != previousView.number()) {
+    } else if (view.number() != previousView.number()
+        || (selectedId != Endpoints.NONE && isOverloaded(selectedId))) {
       selectedId = selectSuccessor(shard, nowNanos);
     }
     if (selectedId == Endpoints.NONE || !isEligible(selectedId, nowNanos)) {
@@ -128,10 +130,26 @@ final class LeadershipPolicy {
             shard,
             candidateIds,
             isCopying || loopHealth.getMeanStorageNanos() > maxStorageDelayNanos,
-            endpoint ->
-                Objects.requireNonNull(view.healthByNodeId().get(Endpoints.getNodeId(endpoint))),
+            this::getHealth,
             settings);
     return leaderId == raft.getMemberId() ? Endpoints.NONE : leaderId;
+  }
+
+  /** An overload can begin after the view was taken, and before the transfer is prepared. */
+  private NodeHealth getHealth(int memberId) {
+    NodeHealth health =
+        Objects.requireNonNull(view.healthByNodeId().get(Endpoints.getNodeId(memberId)));
+    return memberId != raft.getMemberId() && isOverloaded(memberId)
+        ? new NodeHealth(
+            health.schedulingMicros(),
+            health.storageMicros(),
+            health.roundTripMicros(),
+            /* isOverloaded= */ true)
+        : health;
+  }
+
+  private boolean isOverloaded(int memberId) {
+    return peers.getPeer(memberId).getNodeHealth().isOverloaded();
   }
 
   private boolean isEligible(int memberId, long nowNanos) {
