@@ -17,6 +17,7 @@ of an attempt that had to wait.
 
 **Result.** One run on the same cores: 150 commits in 27 s, no unknown outcome, and no other failure than refusals, the first after a wait of 7.2 s.
 Those refusals remain. These cores commit 9 to 13 such transactions per second, so 256 writers wait 20 s on average, and no call outlasts its timeout of 10 s.
+On 32 idle cores, the same 256 writers committed all 768 transactions in 8 s, without a refusal.
 
 **Tests.** `AdmissionTest`: `reservesCommitOfManySmallKeys`, `refusesNothingWhileTheWritersOfABulkLoadStartGradually`,
 `refusesRetryOfLargeCommitThatWaitedForMostOfItsTimeout`. `RequestDispatcherTest.queuesPrepareOfManySmallKeysLikeALargeOne`. Each fails without the fix.

@@ -311,6 +311,23 @@ class AdmissionTest extends ScriptedSessionFixture {
     assertThat(errors).singleElement().isInstanceOf(DatabaseOverloadedException.class);
   }
 
+  /** Until then, a retry would add to the overload that has probably aborted its predecessor. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void exemptsRetryFromAdmissionAfterTwoConflicts(int conflictCount, boolean isSendExpected) {
+    startWrite(List.of(KEY_2));
+    for (int index = 1; index <= conflictCount; index++) {
+      ScriptedCluster.Call prepare = takeCall(Request.Prepare.class, 2);
+      cluster.admissionThreshold = index == conflictCount ? 2 * Priorities.MAX_THRESHOLD : 0;
+      prepare.sendReply(
+          new Reply.StateReply(new ParticipantState.Aborted(AbortReason.WRITE_CONFLICT, KEY_2)));
+    }
+    loop.advanceMillis(100);
+
+    assertThat(!cluster.getCalls(Request.Prepare.class).isEmpty()).isEqualTo(isSendExpected);
+    assertThat(errors).isEmpty();
+  }
+
   private List<Key> createKeysOfShard2(int keyCount) {
     return IntStream.range(0, keyCount)
         .mapToObj(index -> KEY_2.withSort(new byte[] {(byte) (index >> 8), (byte) index}))

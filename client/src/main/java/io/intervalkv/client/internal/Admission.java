@@ -46,18 +46,23 @@ final class Admission extends SessionLoad.BacklogEntry {
   private Runnable backoffEndTask = () -> {};
 
   /**
-   * @param isRetry a retry is always admitted, because its transaction was
    * @param idleCheck implements {@link #isIdle}
    */
-  Admission(Session session, boolean isRetry, BooleanSupplier idleCheck) {
+  Admission(Session session, AttemptContext context, BooleanSupplier idleCheck) {
+    this(session, context.getStartNanos(), idleCheck);
+    // A transaction that has lost repeatedly would otherwise have to win a draw for each attempt.
+    isAdmitted = context.isProtected();
+  }
+
+  private Admission(Session session, long startNanos, BooleanSupplier idleCheck) {
+    super(startNanos);
     this.idleCheck = idleCheck;
     this.session = session;
-    this.isAdmitted = isRetry;
   }
 
   /** Returns the admission of a read outside a read-write transaction. */
-  static Admission createForRead(Session session, boolean isBulk) {
-    Admission admission = new Admission(session, /* isRetry= */ false, () -> false);
+  static Admission createForRead(Session session, long startNanos, boolean isBulk) {
+    Admission admission = new Admission(session, startNanos, () -> false);
     admission.isBulk = isBulk;
     return admission;
   }
@@ -175,11 +180,15 @@ final class Admission extends SessionLoad.BacklogEntry {
     } else {
       session.getLoad().recordDeferral(nowNanos);
     }
-    long backoffNanos =
-        Math.min(
-            Math.max(getWaitNanos(nowNanos), SETTINGS.minBackoffNanos()),
-            SETTINGS.maxBackoffNanos());
-    long delayNanos = backoffNanos / 2 + session.getLoop().getRandom().nextLong(backoffNanos);
+    boolean isLastBackoff = shouldShed();
+    long delayNanos =
+        session
+            .getLoad()
+            .backoff
+            .drawDelayNanos(
+                getWaitNanos(nowNanos),
+                /* mayJoinGroup= */ !isTokenMissing && !isLastBackoff,
+                isLastBackoff ? 0 : session.getLoad().getWaitingCount());
     backoffEndTask =
         () -> {
           timer = null;

@@ -66,7 +66,7 @@ final class Attempt implements Transaction {
     this.inheritedVersion = Math.max(session.getTokenVersion(), context.getTokenVersion());
     long startVersion = session.getVersion();
     this.intents = new IntentSet(session, context, accesses, expiryNanos);
-    this.admission = new Admission(session, /* isRetry= */ attemptNumber > 1, this::isIdle);
+    this.admission = new Admission(session, context, this::isIdle);
     this.reader =
         new ConsistentReader(
             session,

@@ -24,11 +24,14 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
   private final CompletableFuture<EnumerationPage> result;
 
   private EnumerationCall(
-      Session session, EnumerationCursor cursor, CompletableFuture<EnumerationPage> result) {
+      Session session,
+      EnumerationCursor cursor,
+      long startNanos,
+      CompletableFuture<EnumerationPage> result) {
     Key lastKey = cursor.lastKey();
     this.session = session;
     this.cursor = cursor;
-    this.admission = Admission.createForRead(session, /* isBulk= */ true);
+    this.admission = Admission.createForRead(session, startNanos, /* isBulk= */ true);
     this.shard =
         session
             .getRouter()
@@ -51,12 +54,13 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 lastKey == null,
                 maxRowCount,
                 isAllNamespaces);
+    long startNanos = session.getLoop().getMonotonicNanos();
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
     session.submitOperation(
         result,
         () -> {
-          EnumerationCall call = new EnumerationCall(session, cursor, result);
+          EnumerationCall call = new EnumerationCall(session, cursor, startNanos, result);
           if ((lastKey == null && call.shard.range().start() != cursor.hashRange().start())
               || call.shard.range().end() > cursor.hashRange().end()) {
             // A shard enumerates its whole range, so another cursor would repeat these rows.

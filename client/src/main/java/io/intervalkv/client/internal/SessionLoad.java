@@ -25,6 +25,24 @@ final class SessionLoad {
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
   /**
+   * On a saturated machine, calls arrive in batches, and some periods have none. So the growth may
+   * also occur in any of this many periods, if each step is too large for a fluctuation.
+   */
+  private static final int STEP_PERIOD_COUNT = 15;
+
+  private static final int MIN_STEP_COUNT = 4;
+  private static final int MIN_STEP_DIVISOR = 16;
+
+  /** A pause of the process, or a few successful draws in a row, do not end an overload. */
+  private static final long MAX_DEFERRAL_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * A loop takes longer to start a finite burst of calls than the application takes to make them.
+   * So the backlog of a saturated loop counts as growing only if its calls span this time.
+   */
+  private static final long MIN_CALL_SPAN_NANOS = MIN_GROWTH_PERIOD_COUNT * PERIOD_NANOS;
+
+  /**
    * The threads of a bulk load take seconds to build their first large transactions, which looks
    * like a growing backlog. So these are shed only to bound their memory.
    */
@@ -35,7 +53,14 @@ final class SessionLoad {
 
   /** One attempt in the backlog, which it leaves with {@link #removeFromList}. */
   abstract static class BacklogEntry extends IntrusiveList.Node<BacklogEntry> {
+    /** The time of the application's call. */
+    final long startNanos;
+
     private long admissionNanos;
+
+    BacklogEntry(long startNanos) {
+      this.startNanos = startNanos;
+    }
 
     /** Ends the attempt's backoff, if it has one, in the loop's next iteration. */
     abstract void skipBackoff();
@@ -56,16 +81,31 @@ final class SessionLoad {
   private final IntrusiveList<BacklogEntry> tokenWaiters = new IntrusiveList<>();
 
   final BurstBudget burstBudget;
+  final AdmissionBackoff backoff;
 
   private int maxBacklogCount;
   private int previousMaxBacklogCount;
   private long periodEndNanos;
   private int growthPeriodCount;
+
+  /** One bit for each recent period, which is set after a step. Bit 0 is the latest period. */
+  private int growthStepBits;
+
+  private long latestStartNanos;
+
+  /** The value of {@link #latestStartNanos} after the first period of growth. */
+  private long growthStartNanos;
+
+  /** Whether the session's own threshold was positive during the present overload. */
+  private boolean hasThrottledLoop;
+
   private boolean isShedding;
   private long bulkBytes;
 
   SessionLoad(EventLoop loop) {
+    backoff = new AdmissionBackoff(loop);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
+    latestStartNanos = loop.getMonotonicNanos();
     sampler =
         new IterationSampler(
             loop,
@@ -116,40 +156,71 @@ final class SessionLoad {
   private void moveEntry(BacklogEntry entry, IntrusiveList<BacklogEntry> target) {
     entry.removeFromList();
     target.addLast(entry);
+    latestStartNanos = Math.max(latestStartNanos, entry.startNanos);
     maxBacklogCount = Math.max(maxBacklogCount, getBacklogCount());
   }
 
+  int getWaitingCount() {
+    return waitingAttempts.getSize() + tokenWaiters.getSize();
+  }
+
   private int getBacklogCount() {
-    return waitingAttempts.getSize() + tokenWaiters.getSize() + runningAttempts.getSize();
+    return getWaitingCount() + runningAttempts.getSize();
   }
 
   void recordAdmission(int priority) {
     sampler.countRequest(priority);
   }
 
-  /** Records that an attempt was not admitted. A period without such a call ends the overload. */
+  /** Records that an attempt, which already counts as waiting, was not admitted. */
   void recordDeferral(long nowNanos) {
+    hasThrottledLoop |= getAdmissionThreshold() > 0;
     if (nowNanos < periodEndNanos) {
       return;
     }
     int backlogCount = getBacklogCount();
-    if (periodEndNanos == 0 || nowNanos >= periodEndNanos + PERIOD_NANOS) {
+    if (hasOverloadEnded(nowNanos)) {
       isShedding = false;
+      hasThrottledLoop = getAdmissionThreshold() > 0;
       growthPeriodCount = 0;
+      growthStepBits = 0;
       maxBacklogCount = backlogCount;
     } else {
-      growthPeriodCount = maxBacklogCount > previousMaxBacklogCount ? growthPeriodCount + 1 : 0;
+      recordGrowth(maxBacklogCount - previousMaxBacklogCount);
       int minPeriodCount =
           backlogCount > LARGE_BACKLOG_COUNT
               ? MIN_LARGE_GROWTH_PERIOD_COUNT
               : MIN_GROWTH_PERIOD_COUNT;
-      if (!isShedding && growthPeriodCount >= minPeriodCount) {
+      boolean isGrowing =
+          growthPeriodCount >= minPeriodCount
+              || Integer.bitCount(growthStepBits) >= MIN_GROWTH_PERIOD_COUNT;
+      if (!isShedding && isGrowing && areCallsSustained(nowNanos)) {
         startShedding();
       }
     }
     previousMaxBacklogCount = maxBacklogCount;
     periodEndNanos =
         nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
+  }
+
+  private boolean hasOverloadEnded(long nowNanos) {
+    long maxGapNanos = isShedding || getWaitingCount() > 1 ? MAX_DEFERRAL_GAP_NANOS : PERIOD_NANOS;
+    return periodEndNanos == 0 || nowNanos >= periodEndNanos + maxGapNanos;
+  }
+
+  private void recordGrowth(int addedCount) {
+    growthPeriodCount = addedCount > 0 ? growthPeriodCount + 1 : 0;
+    boolean isStep =
+        addedCount >= Math.max(MIN_STEP_COUNT, previousMaxBacklogCount / MIN_STEP_DIVISOR);
+    growthStepBits = (growthStepBits << 1 | (isStep ? 1 : 0)) & ((1 << STEP_PERIOD_COUNT) - 1);
+    if (growthPeriodCount == 1 && growthStepBits <= 1) {
+      growthStartNanos = latestStartNanos;
+    }
+  }
+
+  private boolean areCallsSustained(long nowNanos) {
+    boolean isLoopBottleneck = hasThrottledLoop || nowNanos - latestStartNanos >= PERIOD_NANOS / 2;
+    return !isLoopBottleneck || latestStartNanos - growthStartNanos >= MIN_CALL_SPAN_NANOS;
   }
 
   private void startShedding() {

@@ -198,8 +198,9 @@ final class SnapshotReader implements SnapshotTransaction {
   private <T> CompletableFuture<T> submitCall(
       List<Key> firstKeys, BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    long deadlineNanos = session.getLoop().getMonotonicNanos() + timeoutNanos;
-    Admission admission = Admission.createForRead(session, /* isBulk= */ false);
+    long startNanos = session.getLoop().getMonotonicNanos();
+    long deadlineNanos = startNanos + timeoutNanos;
+    Admission admission = Admission.createForRead(session, startNanos, /* isBulk= */ false);
     Consumer<T> resultHandler =
         value -> {
           admission.leaveBacklog();

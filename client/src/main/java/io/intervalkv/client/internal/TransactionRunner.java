@@ -217,7 +217,7 @@ final class TransactionRunner<T extends @Nullable Object> {
   private void handleAbort(Attempt attempt, CommitResult.Aborted aborted, Runnable retry) {
     gate.recordAbort();
     if (attempt.getReadFailure() instanceof DatabaseOverloadedException refusal) {
-      result.completeExceptionally(refusal); // A retry would bypass the admission queue.
+      result.completeExceptionally(refusal); // A retry would repeat the wait for admission.
       return;
     }
     switch (aborted.reason()) {

@@ -2,13 +2,21 @@ package io.intervalkv.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.transport.testing.ManualEventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionLoadTest {
   private static final class CommittingAttempt extends SessionLoad.BacklogEntry {
+    CommittingAttempt(long startNanos) {
+      super(startNanos);
+    }
+
     @Override
     void skipBackoff() {}
 
@@ -23,7 +31,7 @@ class SessionLoadTest {
     SessionLoad load = new SessionLoad(new ManualEventLoop());
     ArrayDeque<CommittingAttempt> attempts = new ArrayDeque<>();
     while (attempts.size() < 1000) {
-      attempts.add(new CommittingAttempt());
+      attempts.add(new CommittingAttempt(0));
       load.markRunning(attempts.getLast(), 0);
     }
 
@@ -32,7 +40,7 @@ class SessionLoadTest {
       long nowNanos = TimeUnit.MILLISECONDS.toNanos(1000 + 100L * step);
       for (int index = 0; index < step; index++) {
         attempts.remove().removeFromList();
-        attempts.add(new CommittingAttempt());
+        attempts.add(new CommittingAttempt(nowNanos));
         load.markRunning(attempts.getLast(), nowNanos);
       }
       load.recordDeferral(nowNanos);
@@ -41,13 +49,82 @@ class SessionLoadTest {
     assertThat(load.isShedding()).isFalse();
   }
 
+  /** The loop takes 2 s to start 30,000 calls. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "400, false", "1500, true", "2000, true"})
+  void shedsOnlyIfTheCallsContinue(long callSpanMillis, boolean isSheddingExpected) {
+    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    int callCount = 30_000;
+    for (int index = 1; index <= callCount; index++) {
+      load.markWaiting(
+          new CommittingAttempt(TimeUnit.MILLISECONDS.toNanos(callSpanMillis) * index / callCount));
+      load.recordDeferral(TimeUnit.SECONDS.toNanos(2) * index / callCount);
+    }
+
+    assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
+  /** A loop that defers most calls keeps up with them, although it is the bottleneck. */
+  @ParameterizedTest
+  @CsvSource({"100, false", "0, true"})
+  void shedsWithinHalfASecondUnlessItsOwnLoopIsSaturated(
+      long iterationMillis, boolean isSheddingExpected) {
+    ManualEventLoop loop = new ManualEventLoop();
+    SessionLoad load = new SessionLoad(loop);
+    for (int index = 0; index < 32; index++) {
+      load.recordAdmission(Priorities.SCALE);
+    }
+    loop.advanceClocks(Duration.ofMillis(iterationMillis));
+    loop.advanceMillis(0);
+
+    for (int index = 0; index < 60_000; index++) {
+      long nowNanos = loop.getMonotonicNanos() + TimeUnit.MICROSECONDS.toNanos(10L * index);
+      load.markWaiting(new CommittingAttempt(nowNanos));
+      load.recordDeferral(nowNanos);
+    }
+
+    assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, true", "1, false"})
+  void shedsBacklogThatGrowsInLargeStepsBetweenPauses(int stepCount, boolean isSheddingExpected) {
+    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    for (int period = 0; period <= 10; period++) {
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(250L * period);
+      for (int index = 0; period % 2 == 0 && index < stepCount; index++) {
+        load.markWaiting(new CommittingAttempt(nowNanos));
+      }
+      load.recordDeferral(nowNanos);
+    }
+
+    assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
+  @Test
+  void shedsUntilNoAttemptWasDeferredForASecond() {
+    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    for (int step = 0; step <= 6; step++) {
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(500L * step);
+      load.markWaiting(new CommittingAttempt(nowNanos));
+      load.recordDeferral(nowNanos);
+    }
+    assertThat(load.isShedding()).isTrue();
+
+    load.recordDeferral(TimeUnit.MILLISECONDS.toNanos(4000));
+    assertThat(load.isShedding()).isTrue();
+    load.recordDeferral(TimeUnit.MILLISECONDS.toNanos(5200));
+    assertThat(load.isShedding()).isFalse();
+  }
+
   @Test
   void shedsLargeCommitsOnlyAboveTheBoundOnTheirBytes() {
     SessionLoad load = new SessionLoad(new ManualEventLoop());
     for (int step = 1; step <= 20; step++) {
-      load.markWaiting(new CommittingAttempt());
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(100L * step);
+      load.markWaiting(new CommittingAttempt(nowNanos));
       load.addBulkBytes(12 << 20);
-      load.recordDeferral(TimeUnit.MILLISECONDS.toNanos(100L * step));
+      load.recordDeferral(nowNanos);
     }
     assertThat(load.isShedding()).isTrue();
     assertThat(load.isSheddingBulk()).isFalse();
