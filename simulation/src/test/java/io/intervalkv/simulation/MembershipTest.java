@@ -25,10 +25,12 @@ import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -359,6 +361,27 @@ class MembershipTest {
     scheduler.advanceTime(REBUILD_DELAY.multipliedBy(3));
 
     assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
+  }
+
+  @Test
+  void movesNoReplicaFromTheLogToATargetWithoutSpace() {
+    SimulatedNode target = addNode();
+    Consumer<Long> freeSpaceSetter =
+        freeBytes ->
+            target
+                .getDisk()
+                .engines()
+                .forEach(engine -> engine.setDiskSpace(new DiskSpace(freeBytes, 1200L << 20)));
+    freeSpaceSetter.accept(180L << 20);
+    scheduler.advanceTime(Duration.ofSeconds(2));
+    setNodeState(leader, NodeState.DRAINING);
+
+    scheduler.advanceTime(Duration.ofSeconds(30));
+    assertThat(leader.getReplicas()).hasSize(2);
+    assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
+
+    freeSpaceSetter.accept(1200L << 20);
+    cluster.waitUntil("the end of the drain", () -> leader.getReplicas().isEmpty());
   }
 
   @Test

@@ -99,6 +99,19 @@ final class ReplicaMover {
         && request.generation() < getStartGeneration(shard, move);
   }
 
+  /**
+   * Returns whether {@code message} starts to fill the target of a move from the log. Only that
+   * first append is optional: a later one may make the target a voter.
+   */
+  static boolean isFirstAppendOfMove(ShardInfo shard, int receiverId, RaftMessage message) {
+    ReplicaMove move = shard.move();
+    return move != null
+        && move.target() == receiverId
+        && message instanceof RaftMessage.AppendRequest request
+        && request.previousIndex() == 0
+        && !request.entries().isEmpty();
+  }
+
   private static long getStartGeneration(ShardInfo shard, ReplicaMove move) {
     return shard.generation() - (move.isCancelled() ? 1 : 0);
   }

@@ -97,7 +97,7 @@ final class SnapshotReceiver {
     }
     if (current == null || order < 0) {
       abortTransfer();
-      if (!checkDiskSpace(offer)
+      if (!checkDiskSpace(offer.shardId())
           || !raft.offerSnapshot(sender.getEndpoint(), offer.term(), offer.position())) {
         sendAck(sender, offer, SnapshotAck.Status.REFUSED, 0);
         return;
@@ -126,7 +126,7 @@ final class SnapshotReceiver {
       // The sender repeats the chunk.
       return;
     }
-    if (!checkDiskSpace(current.offer)) {
+    if (!checkDiskSpace(current.offer.shardId())) {
       long delayNanos = settings.spaceRetryDelay().toNanos();
       spaceBudget.delayCopies(
           current.lastFrameNanos + delayNanos + loop.getRandom().nextLong(delayNanos));
@@ -177,14 +177,14 @@ final class SnapshotReceiver {
   }
 
   /** Returns whether the copy may continue. Only a new replica is optional, so a voter's may. */
-  private boolean checkDiskSpace(SnapshotOffer offer) {
+  boolean checkDiskSpace(int shardId) {
     if (raft.getMembership().voters().contains(raft.getMemberId())
         || spaceBudget.admitCopy(loop.getMonotonicNanos())) {
       return true;
     }
     if (!hasLoggedSpaceShortage) {
       hasLoggedSpaceShortage = true;
-      LOGGER.warn("The new replica of shard {} waits for free disk space", offer.shardId());
+      LOGGER.warn("The new replica of shard {} waits for free disk space", shardId);
     }
     return false;
   }

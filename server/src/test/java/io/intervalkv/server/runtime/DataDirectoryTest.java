@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   @Test
@@ -67,6 +68,23 @@ class DataDirectoryTest {
 
       assertThat(directory.findWriteError(Long.MAX_VALUE))
           .contains("[%1$s/loop-1/state, %1$s/damaged]".formatted(directory.getPath()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The directory may hold the last copy of a shard, so only an operator deletes it",
+      withExceptions = AssertionError.class)
+  void returnsTheSpaceOfDamagedFilesToARebuildOnAFullDisk(@TempDir Path path) throws IOException {
+    try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
+      directory.createLoopDirectories(1);
+      Files.createFile(path.resolve("loop-0/state/000013.sst"));
+      Path damagedState = Files.createDirectories(path.resolve("damaged/loop-0/state"));
+      Path damagedTable = Files.createFile(damagedState.resolve("000012.sst"));
+
+      directory.findWriteError(Long.MAX_VALUE);
+
+      assertThat(damagedTable).doesNotExist();
     }
   }
 
