@@ -10,7 +10,9 @@
 None of those can block. Any other later stage, such as `thenCompose`, covers it as before.
 
 **What remains.** Such a queue inside or before `thenCompose`, or in `handleAsync`, looks like a retry loop that the stage waits for, which must not commit. Its requests
-roll back, with a true result. `whenComplete` avoids that.
+roll back, with a true result. `whenComplete` avoids that. `leavesTheNextRequestThatAHandlerStartsBeforeAComposition` is expected to fail.
+
+The timeout of one copy of a shared stage still cancels that stage's transactions, as promised for dependent stages. That a transaction only reads is known only at its end.
 
 **Test.** `ComposedStageTest.leavesTheNextRequestThatAHandlerStartsAfterTheTimeout` and `StageGraphTest`, which fail without the fix.
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timeout of a stage reads as a rollback only if none of its transactions can commit. */
 class ComposedStageTest extends ScriptedSessionFixture {
@@ -281,6 +282,32 @@ class ComposedStageTest extends ScriptedSessionFixture {
     answerState(Prepare.class, 1, createVote(5));
     assertThat(getResult(nextRequests.get(0))).isTrue();
     assertNoPrepareFollows();
+  }
+
+  @Test
+  @ExpectedToFail("before thenCompose, that request looks like a retry that the stage waits for")
+  void leavesTheNextRequestThatAHandlerStartsBeforeAComposition() {
+    List<CompletableFuture<Boolean>> nextRequests = new ArrayList<>();
+    var stage =
+        startBooking()
+            .handle((value, error) -> nextRequests.add(startHold()))
+            .thenCompose(CompletableFuture::completedFuture);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    loop.advanceMillis(2);
+    assertThat(nextRequests.get(0)).isNotCompletedExceptionally();
+  }
+
+  @Test
+  void leavesASharedTransactionRunningAfterTheTimeoutOfAllOf() {
+    var shared = startLookup(true).thenCompose(value -> startLookup(false));
+
+    assertThat(awaitTimeout(CompletableFuture.allOf(shared))).isInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    answerRead(1, createRead(1, 9));
+    assertThat(getResult(shared)).isPresent();
   }
 
   /** There the handler can block, so its stage may wait for the transaction. */
