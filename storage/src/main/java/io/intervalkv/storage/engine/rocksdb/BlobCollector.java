@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -36,6 +37,9 @@ final class BlobCollector implements AutoCloseable {
 
   private static final double MIN_STEP_RATIO = 1.0 / 16;
 
+  /** Covers the snapshot chunks between two measurements, and the pause of compactions. */
+  private static final long INSTALL_MARGIN_BYTES = 2 * CompactionGuard.MIN_FREE_BYTES;
+
   private final RocksDbEngine engine;
   private final RocksDB database;
   private final ColumnFamilyHandle columnFamily;
@@ -52,6 +56,10 @@ final class BlobCollector implements AutoCloseable {
 
   private volatile boolean isUrgent;
   private int checkCount;
+
+  private final AtomicLong deletedRangeCount = new AtomicLong();
+  private volatile long collectedRangeCount;
+  private volatile boolean isSpaceShort;
 
   BlobCollector(RocksDbEngine engine, RocksDB database) {
     this.engine = engine;
@@ -70,6 +78,27 @@ final class BlobCollector implements AutoCloseable {
     hasNewDeletions = true;
   }
 
+  /** Must follow the write of a batch that deletes a range of large values. */
+  void reportDeletedRange() {
+    deletedRangeCount.incrementAndGet();
+  }
+
+  /**
+   * @param freeBytes see {@link RocksDbEngine#measureFreeShareBytes}
+   */
+  void checkSpace(long freeBytes) throws RocksDBException {
+    long liveBytes = getProperty("live-blob-file-size");
+    isSpaceShort = liveBytes > 0 && freeBytes < computeStepBytes(liveBytes) + INSTALL_MARGIN_BYTES;
+  }
+
+  /**
+   * Returns whether the replacements of deleted ranges would take the space that the collection of
+   * those ranges needs.
+   */
+  boolean isReclaimingRanges() {
+    return isSpaceShort && deletedRangeCount.get() > collectedRangeCount && !executor.isShutdown();
+  }
+
   /** While {@code newValue} is true, each check looks for new deletions. */
   void setUrgent(boolean newValue) {
     isUrgent = newValue;
@@ -77,6 +106,9 @@ final class BlobCollector implements AutoCloseable {
 
   private void runCheck() {
     try {
+      if (isReclaimingRanges()) {
+        collectRanges();
+      }
       collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
       // BackgroundErrors handles the cause.
@@ -108,17 +140,57 @@ final class BlobCollector implements AutoCloseable {
     }
     // The limit ends the loop if an open snapshot keeps the garbage alive.
     for (int stepCount = 0; stepCount < 1 / MIN_STEP_RATIO && hasExcessGarbage(); stepCount++) {
-      double ratio =
-          Math.max(MIN_STEP_RATIO, (double) MIN_STEP_BYTES / getProperty("live-blob-file-size"));
-      // RocksDB rounds the number of files down.
-      setRelocatedRatio(Math.min(1, ratio + 1.0 / getProperty("num-blob-files")));
-      try {
-        if (!compactKeys()) {
+      if (!relocateOldestFiles(computeStepBytes(getProperty("live-blob-file-size")))) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Collects any share of garbage until the space suffices. After a failure or one pass over all
+   * files, the installs continue without that space.
+   */
+  private void collectRanges() throws RocksDBException {
+    long rangeCount = deletedRangeCount.get();
+    boolean isInterrupted = false;
+    try {
+      boolean canContinue = compactKeys();
+      long remainingBytes = getProperty("live-blob-file-size");
+      while (canContinue && remainingBytes > 0 && getGarbageBytes() > MIN_GARBAGE_BYTES) {
+        long freeBytes = engine.measureFreeShareBytes();
+        checkSpace(freeBytes);
+        if (!isSpaceShort) {
+          isInterrupted = true;
           return;
         }
-      } finally {
-        setRelocatedRatio(0);
+        long stepBytes =
+            Math.min(computeStepBytes(getProperty("live-blob-file-size")), freeBytes / 3);
+        canContinue =
+            stepBytes > 0
+                && engine.compactionGuard.areCompactionsEnabled()
+                && relocateOldestFiles(stepBytes);
+        remainingBytes -= stepBytes;
       }
+    } finally {
+      if (!isInterrupted) {
+        collectedRangeCount = rangeCount;
+      }
+    }
+  }
+
+  private static long computeStepBytes(long liveBytes) {
+    return Math.max(MIN_STEP_BYTES, (long) (MIN_STEP_RATIO * liveBytes));
+  }
+
+  /** Returns false if the compaction was refused or aborted. */
+  private boolean relocateOldestFiles(long stepBytes) throws RocksDBException {
+    double ratio = (double) stepBytes / getProperty("live-blob-file-size");
+    // RocksDB rounds the number of files down.
+    setRelocatedRatio(Math.min(1, ratio + 1.0 / getProperty("num-blob-files")));
+    try {
+      return compactKeys();
+    } finally {
+      setRelocatedRatio(0);
     }
   }
 

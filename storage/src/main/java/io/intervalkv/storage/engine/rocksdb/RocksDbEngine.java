@@ -156,6 +156,7 @@ public final class RocksDbEngine implements StorageEngine {
       long freeBytes = measureFreeShareBytes();
       // Until the next check, a compaction then writes at most a quarter of that.
       throttle.setMaxBytesPerSecond(freeBytes);
+      blobCollector.checkSpace(freeBytes);
       updateCompactionRate();
       compactionGuard.checkSpace(freeBytes, System.nanoTime());
     } catch (RocksDBException | RuntimeException exception) {
@@ -221,6 +222,10 @@ public final class RocksDbEngine implements StorageEngine {
       if (writer.hasLargeDeletions()) {
         blobCollector.reportDeletions();
       }
+      if (writer.hasLargeRangeDeletion()) {
+        blobCollector.checkSpace(measureFreeShareBytes());
+        blobCollector.reportDeletedRange();
+      }
     } catch (RocksDBException exception) {
       backgroundErrors.throwIfStopped();
       throw translateException("write", exception);
@@ -254,7 +259,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public boolean isReclaimingRanges() {
-    return rangeCollector.isCollecting();
+    return rangeCollector.isCollecting() || blobCollector.isReclaimingRanges();
   }
 
   private void delayWrite(long batchBytes, Backlog backlog) {
@@ -280,7 +285,7 @@ public final class RocksDbEngine implements StorageEngine {
       int triggerCount = descriptors.get(index).getOptions().level0FileNumCompactionTrigger();
       excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
     }
-    throttle.setDisabled(isReclamationUrgent || rangeCollector.isCollecting());
+    throttle.setDisabled(isReclamationUrgent || isReclaimingRanges());
     throttle.updateRate(backlogBytes, excessTableCount, blobCollector.getGarbageBytes());
     return new Backlog(backlogBytes, excessTableCount);
   }

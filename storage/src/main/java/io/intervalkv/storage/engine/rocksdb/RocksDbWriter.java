@@ -24,6 +24,7 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   private final WriteBatch batch;
   private final List<RangeCollector.DeletedRange> deletedRanges = new ArrayList<>();
   private boolean hasLargeDeletions;
+  private boolean hasLargeRangeDeletion;
   private long deletedRowCount;
 
   RocksDbWriter(RocksDbEngine engine, WriteBatch batch) {
@@ -33,6 +34,10 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
 
   boolean hasLargeDeletions() {
     return hasLargeDeletions;
+  }
+
+  boolean hasLargeRangeDeletion() {
+    return hasLargeRangeDeletion;
   }
 
   long getDeletedRowCount() {
@@ -104,6 +109,7 @@ final class RocksDbWriter implements EngineWriter, AutoCloseable {
   @Override
   public void deleteRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
     recordDeletion(keySpace);
+    hasLargeRangeDeletion |= keySpace == KeySpace.LARGE_ROWS;
     if (keySpace == KeySpace.ROWS) {
       deletedRanges.add(engine.rangeCollector.measureRange(startKey, endKey));
     }

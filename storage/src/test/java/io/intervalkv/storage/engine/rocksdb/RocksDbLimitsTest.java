@@ -156,6 +156,35 @@ class RocksDbLimitsTest {
     }
   }
 
+  /** The range has a fifth of each blob file, which is too little for an ordinary collection. */
+  @ParameterizedTest
+  @CsvSource({"150,true", "1000,false"})
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void reclaimsADeletedRangeOfLargeValuesOnlyIfItsReplacementLacksSpace(
+      long freeMebibytes, boolean isReclaimed) throws Exception {
+    try (RocksDbResources resources = new RocksDbResources(512L << 20);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(directory, resources, () -> freeMebibytes << 20)) {
+      byte[] value = new byte[1 << 20];
+      for (int fileIndex = 0; fileIndex < 5; fileIndex++) {
+        for (int index = fileIndex; index < 100; index += 5) {
+          byte[] key = createKey(index);
+          engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, key, value));
+        }
+        engine.flush();
+      }
+
+      engine.write(batch -> batch.deleteRange(KeySpace.LARGE_ROWS, createKey(0), createKey(20)));
+
+      assertThat(engine.isReclaimingRanges()).isEqualTo(isReclaimed);
+      while (engine.isReclaimingRanges()) {
+        Thread.sleep(20);
+      }
+      assertThat(engine.getLiveFileBytes() < 97 << 20).isEqualTo(isReclaimed);
+      assertThat(engine.get(KeySpace.LARGE_ROWS, createKey(20))).isEqualTo(value);
+    }
+  }
+
   @Test
   void returnsTheSpaceOfARangeThatWasDeletedBeforeARestart() {
     try (RocksDbResources resources = new RocksDbResources(512L << 20)) {
@@ -274,12 +303,11 @@ class RocksDbLimitsTest {
     AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
     try (RocksDbResources resources = new RocksDbResources(512L << 20);
         RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources, freeBytes::get)) {
-      engine.write(batch -> batch.put(KeySpace.ROWS, createKey(0), new byte[18 << 20]));
-      engine.flush();
+      writeTable(engine, 0, 1, 7000);
       engine.rowCollector.runCheck();
       freeBytes.set(4 << 20);
       waitUntilCompactionsPause(engine);
-      engine.write(batch -> batch.delete(KeySpace.ROWS, createKey(0)));
+      deleteRows(engine, 0, 7000);
 
       engine.rowCollector.runCheck();
 
