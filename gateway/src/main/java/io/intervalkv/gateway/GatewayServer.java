@@ -129,6 +129,10 @@ public final class GatewayServer implements AutoCloseable {
     return budget;
   }
 
+  List<SessionLoop> getSessions() {
+    return sessions;
+  }
+
   /** Returns empty after {@link #close}, or a defect after which the process must exit. */
   public Optional<Throwable> awaitTermination() {
     return termination.join();
@@ -148,8 +152,9 @@ public final class GatewayServer implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
-    connectionLimiter.close();
+    // A session may still be writing a response, which needs the threads of the sockets.
     sessions.forEach(SessionLoop::close);
+    connectionLimiter.close();
     termination.complete(Optional.empty());
   }
 }
