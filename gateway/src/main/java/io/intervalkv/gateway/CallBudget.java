@@ -195,6 +195,29 @@ final class CallBudget extends ServerStreamTracer.Factory {
       }
     }
 
+    /**
+     * Keeps the share during {@code task}, unless it is already released. Otherwise a concurrent
+     * end of the stream would release the bytes of work for which the task then adds a reference.
+     */
+    void runWithReference(Runnable task) {
+      boolean isRetained = tryAddReference();
+      try {
+        task.run();
+      } finally {
+        if (isRetained) {
+          releaseReference();
+        }
+      }
+    }
+
+    private synchronized boolean tryAddReference() {
+      if (referenceCount == 0) {
+        return false;
+      }
+      referenceCount++;
+      return true;
+    }
+
     synchronized void releaseReference() {
       if (--referenceCount == 0) {
         releaseBytes(chargedBytes);

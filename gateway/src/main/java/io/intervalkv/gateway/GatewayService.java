@@ -54,7 +54,8 @@ final class GatewayService implements BindableService {
     GatewayCall call = factory.createCall(session, account, observer);
     observer.setOnCancelHandler(() -> loop.execute(call::handleStreamEnd));
     observer.setOnCloseHandler(() -> loop.execute(call::handleStreamEnd));
-    observer.setOnReadyHandler(() -> loop.execute(call::handleReadiness));
+    observer.setOnReadyHandler(
+        () -> loop.execute(() -> account.runWithReference(call::handleReadiness)));
     loop.execute(call::start);
     account.setRefusalHandler(refusal -> loop.execute(() -> call.failCall(refusal)));
     account.setOversizeHandler(
@@ -62,7 +63,7 @@ final class GatewayService implements BindableService {
     return new StreamObserver<>() {
       @Override
       public void onNext(EncodedRequest request) {
-        loop.execute(() -> call.handleRequest(request));
+        loop.execute(() -> account.runWithReference(() -> call.handleRequest(request)));
       }
 
       @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,25 @@ class CallBudgetTest {
     assertThat(account.tryStall()).isFalse();
     account.releaseBytes(1);
     assertThat(account.tryStall()).isTrue();
+  }
+
+  @Test
+  void keepsTheBytesOfWorkThatStartsWhileItsStreamEnds() {
+    CallBudget.Account account = openAccount();
+    account.runWithReference(
+        () -> {
+          account.chargeBytes(100);
+          account.streamClosed(Status.CANCELLED);
+          account.addReference();
+        });
+    assertThat(budget.getBufferedBytes()).isEqualTo(100);
+
+    account.releaseReference();
+
+    assertThat(budget.getBufferedBytes()).isZero();
+    account.runWithReference(
+        () -> assertThatThrownBy(account::checkAdmitted).hasMessageContaining("has ended"));
+    assertThat(budget.getCallCount()).isZero();
   }
 
   private CallBudget.Account openAccount() {
