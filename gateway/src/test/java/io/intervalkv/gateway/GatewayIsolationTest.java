@@ -1,12 +1,15 @@
 package io.intervalkv.gateway;
 
 import static io.intervalkv.gateway.TestGateway.createCommit;
+import static io.intervalkv.gateway.TestGateway.createKey;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.intervalkv.client.Database;
 import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.Read;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -15,13 +18,17 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of an unavailable shard on the calls for other shards. */
 class GatewayIsolationTest {
   private static final int MAX_CALL_COUNT = 4;
+  private static final long DETECTION_MILLIS = 2000;
+  private static final ByteString FREE_SORT = ByteString.copyFromUtf8("free");
 
   @Test
   void servesAHealthyShardWhileCallsWaitForAnUnavailableOne() throws Exception {
@@ -29,13 +36,7 @@ class GatewayIsolationTest {
         Database database = cluster.connect();
         TestGateway gateway = new TestGateway(cluster, MAX_CALL_COUNT, 32 << 20)) {
       ClusterMap map = database.getClusterMap();
-      List<ShardInfo> unavailableShards = new ArrayList<>(map.getDataShards());
-      for (int index = 0; index < 2; index++) {
-        NodeAddress address = NodeAddress.parse(cluster.getConnectString().split(",", -1)[index]);
-        unavailableShards.retainAll(
-            map.listHostedShards(map.findNode(address).orElseThrow().nodeId()));
-        cluster.stopNode(index);
-      }
+      List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
       var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
       String unavailableKey = findKey(map, unavailableShards::contains);
       for (int index = 0; index < MAX_CALL_COUNT; index++) {
@@ -65,6 +66,64 @@ class GatewayIsolationTest {
       cluster.startNode(1);
       gateway.waitUntil(budget -> budget.getStalledCount() == 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Reads that wait for a key of an undecided transaction count toward --max-calls",
+      withExceptions = AssertionError.class)
+  void servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
+        Database database = cluster.connect();
+        TestGateway gateway = new TestGateway(cluster, MAX_CALL_COUNT, 32 << 20)) {
+      ClusterMap map = database.getClusterMap();
+      List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
+      String heldKey = findKey(map, shard -> !unavailableShards.contains(shard));
+      holdKey(gateway, database, heldKey, findKey(map, unavailableShards::contains));
+      var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
+      for (int index = 0; index < MAX_CALL_COUNT; index++) {
+        gateway.openStream().call().write(createRead(heldKey).setOptions(options).build());
+      }
+      gateway.waitUntil(budget -> budget.getCallCount() == MAX_CALL_COUNT);
+      Thread.sleep(DETECTION_MILLIS);
+
+      var freeKey = createKey(heldKey).toBuilder().setSort(FREE_SORT);
+      var read = createRead().setRead(Read.newBuilder().addKeys(freeKey)).setOptions(options);
+      assertThat(gateway.sendRequest(read).getError().getMessage()).isEmpty();
+    }
+  }
+
+  /** Returns once a read of {@code heldKey} times out. Requires a session that saw no outage. */
+  private static void holdKey(
+      TestGateway gateway, Database database, String heldKey, String unavailableKey)
+      throws Exception {
+    gateway.commitWrites(createPut(heldKey, "value"));
+    var _ =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(Key.of(heldKey), new byte[0]);
+              transaction.put(Key.of(unavailableKey), new byte[0]);
+              return CompletableFuture.completedFuture(true);
+            });
+    var read = createRead(heldKey).setOptions(TransactionOptions.newBuilder().setTimeoutMs(1000));
+    for (int count = 0; gateway.sendRequest(read).hasRows(); count++) {
+      if (count == 500) {
+        throw new IllegalStateException("no transaction holds the key " + heldKey);
+      }
+      Thread.sleep(10);
+    }
+    gateway.waitUntilIdle();
+  }
+
+  /** Returns the shards that lose their majority. */
+  private static List<ShardInfo> stopTwoNodes(EmbeddedCluster cluster, ClusterMap map) {
+    List<ShardInfo> shards = new ArrayList<>(map.getDataShards());
+    for (int index = 0; index < 2; index++) {
+      NodeAddress address = NodeAddress.parse(cluster.getConnectString().split(",", -1)[index]);
+      shards.retainAll(map.listHostedShards(map.findNode(address).orElseThrow().nodeId()));
+      cluster.stopNode(index);
+    }
+    return shards;
   }
 
   private static String findKey(ClusterMap map, Predicate<ShardInfo> shardFilter) {
