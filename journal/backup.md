@@ -127,3 +127,7 @@ unknown. On a machine with a load average of 30 to 60, one run at 12,000/s kept 
 one at 25,000/s missed them both before and during it. The defaults were lowered to 10,000 rows and 10 MiB, which still copies 2 TB
 from 90 nodes in about 35 minutes. That setting has not been measured. A suspect that no rate limit removes is the first page of each
 shard, which makes its leader write its whole row buffer.
+
+A later [comparison](../docs/measurements.md#backup) of the seconds with and without a backup, on one node, found a difference of 1.5 ms in the commit p99 at
+4,000 requests/s, and none under overload, in which the backups still completed. So the defaults stayed. No test asserts this: the cost of a page is CPU and disk time,
+and the simulator charges a fixed time per frame. `AdmissionTest.delaysEnumerationPageUntilTheThresholdHasDecayed` covers the part that is logic.
