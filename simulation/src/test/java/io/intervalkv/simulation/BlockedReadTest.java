@@ -55,6 +55,28 @@ class BlockedReadTest extends ScriptedClusterFixture {
     }
   }
 
+  /** The commits to the silent shard have no result that could advance the session's slow start. */
+  @ParameterizedTest
+  @CsvSource({"10,1", "50,1", "50,20"})
+  void commitsBlindWritesWhileAnotherShardIsSilent(int blockedCountPerStep, int freeCountPerStep) {
+    Database session = connect();
+    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+
+    List<CompletableFuture<CommitResult>> commits = new ArrayList<>();
+    for (int step = 0; step < 80; step++) {
+      for (int index = 0; index < blockedCountPerStep; index++) {
+        var _ = startBlindWrite(session, keys.getLast(), step, index);
+      }
+      for (int index = 0; index < freeCountPerStep; index++) {
+        commits.add(startBlindWrite(session, freeKeys.getFirst(), step, index));
+      }
+      cluster.getScheduler().advanceTime(Duration.ofMillis(10));
+      assertThat(commits.subList(0, Math.max(0, step - 24) * freeCountPerStep))
+          .as("commits that started over 250 ms before step %d", step)
+          .allMatch(commit -> commit.getNow(null) instanceof CommitResult.Committed);
+    }
+  }
+
   @Test
   void writesFreeKeyThatBlockedReadHasClaimed() {
     holdKey(keys.getFirst());
@@ -118,6 +140,13 @@ class BlockedReadTest extends ScriptedClusterFixture {
     // A visit of a key allocated the range beyond it, of at least 16 bytes.
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan(16L * heldKeyCount * pages.size());
+  }
+
+  private static CompletableFuture<CommitResult> startBlindWrite(
+      Database session, Key partition, int step, int index) {
+    Transaction transaction = session.beginTransaction();
+    transaction.put(partition.withSort(new byte[] {(byte) step, (byte) index}), VALUE);
+    return transaction.commitAsync();
   }
 
   private void holdKey(Key key) {

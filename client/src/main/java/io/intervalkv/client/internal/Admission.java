@@ -27,6 +27,8 @@ final class Admission extends SessionLoad.BacklogEntry {
   /** The slowest prepare of a commit takes up to about this many times the mean of all requests. */
   private static final int COMMIT_LATENCY_FACTOR = 3;
 
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private final Session session;
   private final BooleanSupplier idleCheck;
   private boolean isAdmitted;
@@ -39,6 +41,7 @@ final class Admission extends SessionLoad.BacklogEntry {
   private int tokenCount;
 
   private boolean isTokenMissing;
+  private boolean hasSilentShard;
   private boolean isBulk;
   private int bulkBytes;
 
@@ -105,7 +108,9 @@ final class Admission extends SessionLoad.BacklogEntry {
     }
     BurstBudget budget = session.getLoad().burstBudget;
     boolean isFirstAccess = !isAdmitted && !session.isClosed();
-    isTokenMissing = isFirstAccess && !budget.hasToken(session.getLoop().getMonotonicNanos());
+    hasSilentShard = isFirstAccess && isAnyShardSilent(entries);
+    isTokenMissing =
+        isFirstAccess && !budget.hasToken(session.getLoop().getMonotonicNanos(), hasSilentShard);
     if (isTokenMissing || !tryAdmit(entries, entry -> entry.key)) {
       return false;
     }
@@ -114,6 +119,13 @@ final class Admission extends SessionLoad.BacklogEntry {
       budget.takeTokens(tokenCount);
     }
     return true;
+  }
+
+  private boolean isAnyShardSilent(Collection<KeyEntry> entries) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                session.getRouter().getOverdueNanos(findShardId(entry.key)) > MIN_SILENCE_NANOS);
   }
 
   /** Reports the result of the commit. */
@@ -176,7 +188,7 @@ final class Admission extends SessionLoad.BacklogEntry {
     isAdmitted = false;
     long refusalNanos = startWait(deadlineNanos);
     if (isTokenMissing) {
-      session.getLoad().markWaitingForToken(this); // Shows no overload.
+      session.getLoad().markWaitingForToken(this, hasSilentShard); // Shows no overload.
     } else {
       session.getLoad().recordDeferral(nowNanos);
     }

@@ -17,6 +17,9 @@ final class BurstBudget {
   /** Without results, the session still gains {@link #IDLE_TOKEN_COUNT} in this time. */
   private static final double REFILL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Commits to a silent shard return no tokens, so they leave these to the other shards. */
+  private static final int RESERVED_TOKEN_COUNT = 4;
+
   private static final int KEYS_PER_TOKEN = 64;
 
   private double tokenCount = IDLE_TOKEN_COUNT;
@@ -30,9 +33,9 @@ final class BurstBudget {
     return Math.min(1 + keyCount / KEYS_PER_TOKEN, IDLE_TOKEN_COUNT / 2);
   }
 
-  boolean hasToken(long nowNanos) {
+  boolean hasToken(long nowNanos, boolean hasSilentShard) {
     updateTokens(nowNanos);
-    return tokenCount >= 1;
+    return tokenCount >= 1 + (hasSilentShard ? RESERVED_TOKEN_COUNT : 0);
   }
 
   /** Must follow {@link #hasToken}. The balance may become negative. */

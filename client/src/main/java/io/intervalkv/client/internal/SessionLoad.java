@@ -80,6 +80,9 @@ final class SessionLoad {
 
   private final IntrusiveList<BacklogEntry> tokenWaiters = new IntrusiveList<>();
 
+  /** Commits to a silent shard, which get a returned token after all others. */
+  private final IntrusiveList<BacklogEntry> silentTokenWaiters = new IntrusiveList<>();
+
   final BurstBudget burstBudget;
   final AdmissionBackoff backoff;
 
@@ -124,15 +127,20 @@ final class SessionLoad {
   }
 
   /** Lets {@link #returnTokens} end the backoff of {@code entry}. */
-  void markWaitingForToken(BacklogEntry entry) {
-    moveEntry(entry, tokenWaiters);
+  void markWaitingForToken(BacklogEntry entry, boolean hasSilentShard) {
+    moveEntry(entry, hasSilentShard ? silentTokenWaiters : tokenWaiters);
   }
 
   /** Reports the end of a commit that took {@code count} tokens of the {@link #burstBudget}. */
   void returnTokens(int count, long nowNanos) {
     burstBudget.returnTokens(count, nowNanos);
-    for (int index = 0; index < 2 && !tokenWaiters.isEmpty(); index++) {
-      BacklogEntry entry = tokenWaiters.iterator().next();
+    for (int index = 0; index < 2; index++) {
+      IntrusiveList<BacklogEntry> waiters =
+          tokenWaiters.isEmpty() ? silentTokenWaiters : tokenWaiters;
+      if (waiters.isEmpty()) {
+        return;
+      }
+      BacklogEntry entry = waiters.iterator().next();
       markWaiting(entry);
       entry.skipBackoff();
     }
@@ -161,7 +169,7 @@ final class SessionLoad {
   }
 
   int getWaitingCount() {
-    return waitingAttempts.getSize() + tokenWaiters.getSize();
+    return waitingAttempts.getSize() + tokenWaiters.getSize() + silentTokenWaiters.getSize();
   }
 
   private int getBacklogCount() {

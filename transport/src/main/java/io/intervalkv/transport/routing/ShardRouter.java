@@ -194,6 +194,12 @@ public final class ShardRouter implements ShardRequester {
     return true;
   }
 
+  /** Returns for how long the shard's requests have had no reply, beyond their usual delay. */
+  public long getOverdueNanos(int shardId) {
+    ShardRoute route = getRoute(shardId);
+    return route.getSilenceNanos(loop.getMonotonicNanos()) - route.getExpectedDelayNanos();
+  }
+
   private boolean isUnavailable(ShardRoute route) {
     return route.getSilenceNanos(loop.getMonotonicNanos())
         > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
