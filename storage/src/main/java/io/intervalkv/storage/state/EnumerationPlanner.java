@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the stored bytes that a page of an enumeration steps over. A cursor cannot count the
  * entries that garbage collection has deleted, so the bound comes from the sizes of the tables. A
- * wrong size changes only where a page ends.
+ * wrong size changes only where a page ends. It serves one page, by ascending namespace hash.
  */
 final class EnumerationPlanner {
   /** {@link #findKeyBetween} then needs about a million attempts. */
@@ -30,6 +30,9 @@ final class EnumerationPlanner {
   private final StorageEngine engine;
   private final long maxStoredBytes;
 
+  /** The remaining namespaces below this unsigned hash are small together, and need no estimate. */
+  private long seekEndHash = -1;
+
   EnumerationPlanner(StorageEngine engine, PageLimits limits) {
     this.engine = engine;
     this.maxStoredBytes = STORED_BYTES_FACTOR * limits.targetBytes();
@@ -38,6 +41,9 @@ final class EnumerationPlanner {
   /** Returns null if the page may read from {@code startKey} to the hash position {@code end}. */
   @Nullable PageEnd findPageEnd(byte[] startKey, long end) {
     int namespaceHash = RowFormat.getNamespaceHash(startKey);
+    if (Integer.toUnsignedLong(namespaceHash) < seekEndHash) {
+      return null;
+    }
     long start = Integer.toUnsignedLong(RowFormat.getHashPosition(startKey));
     long width = end - start;
     while (width > MIN_HASH_GAP
@@ -53,9 +59,16 @@ final class EnumerationPlanner {
    * null if it needs no bound.
    */
   @Nullable Integer findSeekEnd(int namespaceHash) {
+    if (Integer.toUnsignedLong(namespaceHash) > seekEndHash) {
+      seekEndHash = computeSeekEnd(namespaceHash);
+    }
+    return seekEndHash > MAX_NAMESPACE_HASH ? null : Integer.valueOf((int) seekEndHash);
+  }
+
+  private long computeSeekEnd(int namespaceHash) {
     byte[] startKey = RowFormat.encodePrefix(namespaceHash, 0);
     if (!isTooLarge(startKey, RowFormat.END_KEY)) {
-      return null;
+      return MAX_NAMESPACE_HASH + 1;
     }
     long low = Integer.toUnsignedLong(namespaceHash);
     long high = MAX_NAMESPACE_HASH;
@@ -67,7 +80,7 @@ final class EnumerationPlanner {
         low = middle;
       }
     }
-    return (int) low;
+    return low;
   }
 
   private boolean isTooLarge(byte[] startKey, byte[] endKey) {

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -97,14 +99,7 @@ class DeletedPartitionTest {
     MemoryEngine engine = new MemoryEngine();
     ReplicaState state =
         openReplica(
-            (StorageEngine)
-                Proxy.newProxyInstance(
-                    StorageEngine.class.getClassLoader(),
-                    new Class<?>[] {StorageEngine.class},
-                    (_, method, arguments) ->
-                        method.getName().equals("estimateRowBytes")
-                            ? Long.valueOf(random.nextInt(5) == 0 ? 0 : Long.MAX_VALUE)
-                            : method.invoke(engine, arguments)),
+            replaceEstimates(engine, _ -> random.nextInt(5) == 0 ? 0 : Long.MAX_VALUE),
             StateStoreSettings.DEFAULT);
     List<Key> keys = new ArrayList<>();
     for (String name : NAMESPACES) {
@@ -121,6 +116,45 @@ class DeletedPartitionTest {
       assertThat(listKeys(readPages(state, namespace)).stream().sorted())
           .isEqualTo(keys.stream().sorted().toList());
     }
+  }
+
+  /** A large namespace has the last hash. */
+  @Test
+  void needsFewEstimatesForAPageOfManyNamespaces() {
+    MemoryEngine engine = new MemoryEngine();
+    AtomicInteger estimateCount = new AtomicInteger();
+    ReplicaState state =
+        openReplica(
+            replaceEstimates(
+                engine,
+                endKey -> {
+                  estimateCount.incrementAndGet();
+                  return Arrays.equals(endKey, RowFormat.END_KEY) ? Long.MAX_VALUE : 0;
+                }),
+            StateStoreSettings.DEFAULT);
+    List<Key> keys =
+        IntStream.range(0, 500).mapToObj(index -> createKeys("n" + index, 1).getFirst()).toList();
+    writeRows(state, keys, new byte[1]);
+
+    RowPage page =
+        runtime.awaitResult(
+            callback ->
+                state.enumerateRows(null, null, 1, new PageLimits(1000, 1 << 20), callback));
+
+    assertThat(page.rows()).hasSameSizeAs(keys);
+    assertThat(estimateCount).hasValueLessThan(40);
+  }
+
+  private static StorageEngine replaceEstimates(
+      StorageEngine engine, ToLongFunction<byte[]> bytesByEndKey) {
+    return (StorageEngine)
+        Proxy.newProxyInstance(
+            StorageEngine.class.getClassLoader(),
+            new Class<?>[] {StorageEngine.class},
+            (_, method, arguments) ->
+                method.getName().equals("estimateRowBytes")
+                    ? Long.valueOf(bytesByEndKey.applyAsLong((byte[]) arguments[1]))
+                    : method.invoke(engine, arguments));
   }
 
   @Test
