@@ -6,9 +6,10 @@
 one deleted replica is below the share of garbage that starts a collection.
 
 **Fix.** After the deletion of a range, chunks wait while the free space is below one step of `BlobCollector` plus 64 MiB. It then collects any share of garbage,
-without pacing, in steps of at most a third of the free space plus one file. In the same case the node was healthy after 47 s.
+without pacing, in steps of at most a third of the free space plus one file. A first version gave up when the compactions paused, and
+filled the disk in one of two runs. It now retries for 3 minutes.
 
 **Test.** `RocksDbLimitsTest.reclaimsADeletedRangeOfLargeValuesOnlyIfItsReplacementLacksSpace`, which fails without the fix.
 
-**Cost.** On such a disk, each install can cause a copy of all blob files, and starts again if it waits for over 2 minutes. If the collection lacks space too, the
+**Cost.** On such a disk, each install can cause a copy of all blob files, and starts again if it waits for over 2 minutes. If the collection lacks space for 3 minutes, the
 install continues as before.

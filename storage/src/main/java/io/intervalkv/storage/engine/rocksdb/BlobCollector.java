@@ -40,6 +40,9 @@ final class BlobCollector implements AutoCloseable {
   /** Covers the snapshot chunks between two measurements, and the pause of compactions. */
   private static final long INSTALL_MARGIN_BYTES = 2 * CompactionGuard.MIN_FREE_BYTES;
 
+  /** Three minutes, which outlast the delay after an aborted compaction. */
+  private static final int MAX_FAILED_CHECK_COUNT = 90;
+
   private final RocksDbEngine engine;
   private final RocksDB database;
   private final ColumnFamilyHandle columnFamily;
@@ -56,6 +59,7 @@ final class BlobCollector implements AutoCloseable {
 
   private volatile boolean isUrgent;
   private int checkCount;
+  private int failedCheckCount;
 
   private final AtomicLong deletedRangeCount = new AtomicLong();
   private volatile long collectedRangeCount;
@@ -147,8 +151,8 @@ final class BlobCollector implements AutoCloseable {
   }
 
   /**
-   * Collects any share of garbage until the space suffices. After a failure or one pass over all
-   * files, the installs continue without that space.
+   * Collects any share of garbage until the space suffices. After lasting failures or one pass over
+   * all files, the installs continue without that space.
    */
   private void collectRanges() throws RocksDBException {
     long rangeCount = deletedRangeCount.get();
@@ -165,15 +169,14 @@ final class BlobCollector implements AutoCloseable {
         }
         long stepBytes =
             Math.min(computeStepBytes(getProperty("live-blob-file-size")), freeBytes / 3);
-        canContinue =
-            stepBytes > 0
-                && engine.compactionGuard.areCompactionsEnabled()
-                && relocateOldestFiles(stepBytes);
+        canContinue = stepBytes > 0 && relocateOldestFiles(stepBytes);
         remainingBytes -= stepBytes;
       }
+      isInterrupted = !canContinue && ++failedCheckCount < MAX_FAILED_CHECK_COUNT;
     } finally {
       if (!isInterrupted) {
         collectedRangeCount = rangeCount;
+        failedCheckCount = 0;
       }
     }
   }

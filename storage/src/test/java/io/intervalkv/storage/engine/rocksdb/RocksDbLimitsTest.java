@@ -156,9 +156,12 @@ class RocksDbLimitsTest {
     }
   }
 
-  /** The range has a fifth of each blob file, which is too little for an ordinary collection. */
+  /**
+   * The range has a fifth of each blob file, which is too little for an ordinary collection. With
+   * 30 MiB, the automatic compactions pause.
+   */
   @ParameterizedTest
-  @CsvSource({"150,true", "1000,false"})
+  @CsvSource({"30,true", "150,true", "1000,false"})
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
   void reclaimsADeletedRangeOfLargeValuesOnlyIfItsReplacementLacksSpace(
       long freeMebibytes, boolean isReclaimed) throws Exception {
