@@ -33,6 +33,9 @@ final class SessionLoad {
   private static final int MIN_STEP_COUNT = 4;
   private static final int MIN_STEP_DIVISOR = 16;
 
+  /** More calls per period count as a stream, however large the backlog has become. */
+  private static final int MAX_NEGLIGIBLE_CALL_COUNT = 64;
+
   /** A pause of the process, or a few successful draws in a row, do not end an overload. */
   private static final long MAX_DEFERRAL_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -57,6 +60,7 @@ final class SessionLoad {
     final long startNanos;
 
     private long admissionNanos;
+    private boolean isCounted;
 
     BacklogEntry(long startNanos) {
       this.startNanos = startNanos;
@@ -71,6 +75,7 @@ final class SessionLoad {
 
   private final DelayController controller =
       new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
+  private final EventLoop loop;
   private final IterationSampler sampler;
   final Priorities priorities = new Priorities();
 
@@ -88,6 +93,7 @@ final class SessionLoad {
 
   private int maxBacklogCount;
   private int previousMaxBacklogCount;
+  private long periodStartNanos;
   private long periodEndNanos;
   private int growthPeriodCount;
 
@@ -102,10 +108,14 @@ final class SessionLoad {
   /** Whether the session's own threshold was positive during the present overload. */
   private boolean hasThrottledLoop;
 
+  /** The entries of the present period that passed {@link #isCallSustained}. */
+  private int sustainedCallCount;
+
   private boolean isShedding;
   private long bulkBytes;
 
   SessionLoad(EventLoop loop) {
+    this.loop = loop;
     backoff = new AdmissionBackoff(loop);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
     latestStartNanos = loop.getMonotonicNanos();
@@ -164,7 +174,11 @@ final class SessionLoad {
   private void moveEntry(BacklogEntry entry, IntrusiveList<BacklogEntry> target) {
     entry.removeFromList();
     target.addLast(entry);
-    latestStartNanos = Math.max(latestStartNanos, entry.startNanos);
+    if (!entry.isCounted) {
+      entry.isCounted = true;
+      latestStartNanos = Math.max(latestStartNanos, entry.startNanos);
+      sustainedCallCount += isCallSustained(entry.startNanos) ? 1 : 0;
+    }
     maxBacklogCount = Math.max(maxBacklogCount, getBacklogCount());
   }
 
@@ -194,7 +208,8 @@ final class SessionLoad {
       growthStepBits = 0;
       maxBacklogCount = backlogCount;
     } else {
-      recordGrowth(maxBacklogCount - previousMaxBacklogCount);
+      int addedCount = maxBacklogCount - previousMaxBacklogCount;
+      recordGrowth(addedCount);
       int minPeriodCount =
           backlogCount > LARGE_BACKLOG_COUNT
               ? MIN_LARGE_GROWTH_PERIOD_COUNT
@@ -202,11 +217,13 @@ final class SessionLoad {
       boolean isGrowing =
           growthPeriodCount >= minPeriodCount
               || Integer.bitCount(growthStepBits) >= MIN_GROWTH_PERIOD_COUNT;
-      if (!isShedding && isGrowing && areCallsSustained(nowNanos)) {
+      if (!isShedding && isGrowing && areCallsSustained(addedCount)) {
         startShedding();
       }
     }
     previousMaxBacklogCount = maxBacklogCount;
+    sustainedCallCount = 0;
+    periodStartNanos = nowNanos;
     periodEndNanos =
         nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
   }
@@ -226,9 +243,16 @@ final class SessionLoad {
     }
   }
 
-  private boolean areCallsSustained(long nowNanos) {
-    boolean isLoopBottleneck = hasThrottledLoop || nowNanos - latestStartNanos >= PERIOD_NANOS / 2;
-    return !isLoopBottleneck || latestStartNanos - growthStartNanos >= MIN_CALL_SPAN_NANOS;
+  private boolean isCallSustained(long startNanos) {
+    return (!hasThrottledLoop && startNanos >= periodStartNanos)
+        || startNanos - growthStartNanos >= MIN_CALL_SPAN_NANOS;
+  }
+
+  /** A few later calls beside a finite burst do not account for its growth. */
+  private boolean areCallsSustained(int addedCount) {
+    int negligibleCount =
+        Math.min(previousMaxBacklogCount / MIN_STEP_DIVISOR, MAX_NEGLIGIBLE_CALL_COUNT);
+    return addedCount > 0 && sustainedCallCount > Math.max(addedCount / 2, negligibleCount);
   }
 
   private void startShedding() {
@@ -244,12 +268,12 @@ final class SessionLoad {
 
   /** Returns whether delays have not slowed the arrivals, so that the excess must be refused. */
   boolean isShedding() {
-    return isShedding;
+    return isShedding && !hasOverloadEnded(loop.getMonotonicNanos());
   }
 
   /** Like {@link #isShedding}, for large commits and for the pages of enumerations. */
   boolean isSheddingBulk() {
-    return isShedding && bulkBytes > MAX_BULK_BYTES;
+    return isShedding() && bulkBytes > MAX_BULK_BYTES;
   }
 
   /** {@code sizeBytes} is negative at the end of a large commit. */

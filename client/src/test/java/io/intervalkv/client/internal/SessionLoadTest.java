@@ -64,6 +64,44 @@ class SessionLoadTest {
     assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
   }
 
+  /**
+   * The loop takes 1.5 s to start the burst. Calls of another thread run in between and after it.
+   */
+  @Test
+  void shedsNoFiniteBurstBesideOtherCalls() {
+    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    for (int millis = 1; millis <= 3000; millis++) {
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+      for (int index = 0; millis <= 1500 && index < 20; index++) {
+        load.markWaiting(new CommittingAttempt(0));
+      }
+      if (millis % 50 == 0) {
+        load.markWaiting(new CommittingAttempt(nowNanos));
+      }
+      load.recordDeferral(nowNanos);
+    }
+
+    assertThat(load.isShedding()).isFalse();
+  }
+
+  /** A commit that waits for a token records no deferral, which could end the shedding. */
+  @Test
+  void stopsSheddingWithoutAnotherDeferral() {
+    ManualEventLoop loop = new ManualEventLoop();
+    SessionLoad load = new SessionLoad(loop);
+    load.addBulkBytes(300 << 20);
+    for (int step = 0; step < 20; step++) {
+      loop.advanceMillis(100);
+      load.markWaiting(new CommittingAttempt(loop.getMonotonicNanos()));
+      load.recordDeferral(loop.getMonotonicNanos());
+    }
+    assertThat(load.isShedding()).isTrue();
+
+    loop.advanceMillis(1200);
+    assertThat(load.isShedding()).isFalse();
+    assertThat(load.isSheddingBulk()).isFalse();
+  }
+
   /** A loop that defers most calls keeps up with them, although it is the bottleneck. */
   @ParameterizedTest
   @CsvSource({"100, false", "0, true"})
