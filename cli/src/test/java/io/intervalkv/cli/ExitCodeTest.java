@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -34,6 +35,12 @@ class ExitCodeTest {
   private final List<Process> processes = new ArrayList<>();
 
   @TempDir Path directory;
+
+  /** Otherwise {@code node wait} can print its progress before the expected error. */
+  @BeforeAll
+  static void waitForWarmUp() {
+    assertThat(Commands.runClient(CLUSTER.getConnectString(), "node", "wait").exitCode()).isZero();
+  }
 
   @AfterEach
   void stopProcesses() throws InterruptedException {

@@ -11,6 +11,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -140,7 +141,8 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   @ValueSource(classes = {Request.Prepare.class, Request.Resolve.class})
   void rejectsNoLateRequestForCommittedIdThatIsForgotten(Class<? extends Request> lateRequestType) {
     FrameRule votes = holdVotes(2);
-    CompletableFuture<CommitResult> result = beginWriteOfBothKeys().commitAsync();
+    Transaction transaction = beginWriteOfBothKeys();
+    CompletableFuture<CommitResult> result = transaction.commitAsync();
     cluster.waitUntil("the vote of shard 2", () -> !votes.getHeldFrames().isEmpty());
     FrameRule lateRequests =
         cluster
@@ -150,6 +152,14 @@ class ReportedFaultTest extends ScriptedClusterFixture {
     expireRecordsOfSecondShard(/* isLeaderKilled= */ lateRequestType == Request.Prepare.class);
     votes.remove();
     lateRequests.releaseFrames();
+    if (lateRequestType == Request.Resolve.class) {
+      // On some seeds, no held request reaches the present leader.
+      Request copy = new Request.Resolve(transaction.getId().attemptId());
+      assertThat(
+              cluster.waitForResult(
+                  client.sendRequest(cluster.findLatestMap().orElseThrow(), 2, copy)))
+          .contains(new Reply.StateReply(new ParticipantState.Forgotten()));
+    }
     cluster.waitUntil("a forgotten id", () -> cluster.getServerEventCount("forgotten_ids") > 0);
 
     assertThat(cluster.waitForResult(result).getStatus()).isNotEqualTo(CommitResult.Status.ABORTED);
