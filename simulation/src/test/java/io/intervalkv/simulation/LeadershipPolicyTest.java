@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where the leaders of nodes on separate machines go, with default settings. Times are simulated.
@@ -135,6 +136,21 @@ class LeadershipPolicyTest {
   @ValueSource(ints = {25, 50})
   void keepsLeadersOnEquallySlowDisks(int latencyMillis) {
     startLoad(CONFIGURATION.withSize(3, 3), 30);
+    checkEquallySlowDisks(latencyMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After an idle start, each shard makes one needless planned transfer",
+      withExceptions = AssertionError.class)
+  void keepsSettledLeadersOnEquallySlowDisks() {
+    for (int seed = 1; seed <= 6; seed++) {
+      startLoad(OverloadTest.startSettledCluster(seed, CONFIGURATION.withSize(3, 3)), 30);
+      checkEquallySlowDisks(50);
+    }
+  }
+
+  private void checkEquallySlowDisks(int latencyMillis) {
     cluster.getScheduler().disableLatencyOutliers();
     long electionCount = cluster.getServerEventCount(CounterNames.ELECTIONS_WON);
 
@@ -235,7 +251,11 @@ class LeadershipPolicyTest {
   }
 
   private void startLoad(int seed, ClusterConfiguration configuration, int rate) {
-    cluster = SimulatedCluster.startCluster(seed, configuration);
+    startLoad(SimulatedCluster.startCluster(seed, configuration), rate);
+  }
+
+  private void startLoad(SimulatedCluster startedCluster, int rate) {
+    cluster = startedCluster;
     load = new ReservationLoad(cluster, rate);
     cluster.getNodes().forEach(node -> scheduleSteal(node, cluster.getScheduler().createRandom()));
     load.measurePeriod(SETTLING_TIME);
