@@ -24,6 +24,7 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.memory.InMemoryDirectory;
@@ -382,6 +383,31 @@ class MembershipTest {
 
     freeSpaceSetter.accept(1200L << 20);
     cluster.waitUntil("the end of the drain", () -> leader.getReplicas().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void movesNoReplicaOffARunningNodeBehindABrokenLink(int nodeIndex) {
+    addNode();
+    PlacementConvergence.waitForConvergence(cluster);
+    long moveCount = cluster.getServerEventCount("move_learner_additions");
+    List<SimulatedNode> hosts =
+        cluster.getNodes().stream()
+            .filter(node -> node.getReplicas().stream().anyMatch(replica -> replica.shardId() == 1))
+            .toList();
+    cluster
+        .getNetwork()
+        .addPartition(
+            new Partition(
+                List.of(hosts.get(nodeIndex).getMachine()),
+                List.of(hosts.get((nodeIndex + 1) % 3).getMachine()),
+                true,
+                true));
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
+
+    assertThat(cluster.getServerEventCount("move_learner_additions")).isEqualTo(moveCount);
+    verifyAndChangeValue();
   }
 
   @Test

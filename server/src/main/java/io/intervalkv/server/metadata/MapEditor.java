@@ -34,6 +34,9 @@ final class MapEditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(MapEditor.class);
   private static final byte[] EMPTY_COMMAND = new byte[0];
 
+  /** A node that only a broken link has made appear down reports back within this time. */
+  private static final long REPORT_BACK_SECONDS = 3;
+
   private record PendingRequest(Request.MembershipRequest request, Responder responder) {}
 
   /**
@@ -51,7 +54,10 @@ final class MapEditor {
   private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
-  /** The end of each valid {@link Request.RefuseReplicas}. A node repeats it to the next leader. */
+  /**
+   * The end of each valid {@link Request.RefuseReplicas}, which a node repeats to the next leader,
+   * or of the time in which a node may report back.
+   */
   private final Map<Integer, Long> refusalEndNanosByNodeId = new HashMap<>();
 
   /** Whether a refusal has begun or ended since the start of the last plan. */
@@ -88,9 +94,15 @@ final class MapEditor {
       return;
     }
     if (request instanceof Request.RefuseReplicas refusal) {
-      recordRefusal(refusal.nodeId());
+      recordRefusal(refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
       responder.sendReply(new Reply.MapReply(committedMap));
       return;
+    }
+    if (request instanceof Request.ReportNodeHealth report
+        && report.isDown()
+        && committedMap.hasNode(report.nodeId())
+        && !committedMap.getNode(report.nodeId()).isDown()) {
+      recordRefusal(report.nodeId(), REPORT_BACK_SECONDS);
     }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
@@ -115,8 +127,8 @@ final class MapEditor {
     isStopped = true;
   }
 
-  private void recordRefusal(int nodeId) {
-    long validityNanos = TimeUnit.SECONDS.toNanos(Request.RefuseReplicas.VALIDITY_SECONDS);
+  private void recordRefusal(int nodeId, long validitySeconds) {
+    long validityNanos = TimeUnit.SECONDS.toNanos(validitySeconds);
     long endNanos = loop.getMonotonicNanos() + validityNanos;
     if (refusalEndNanosByNodeId.put(nodeId, endNanos) == null) {
       handleRefusalChange();

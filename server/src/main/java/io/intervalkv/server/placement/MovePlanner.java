@@ -30,7 +30,7 @@ final class MovePlanner {
     this.layout = new Layout(draft);
   }
 
-  void startMoves(Predicate<NodeInfo> isValidTarget) {
+  void startMoves(Predicate<NodeInfo> isValidSource, Predicate<NodeInfo> isValidTarget) {
     draft.listShards().forEach(this::countMove);
     Set<Integer> visitedShardIds = new HashSet<>();
     for (Step step : GoalPlanner.listSteps(draft, isValidTarget)) {
@@ -38,6 +38,7 @@ final class MovePlanner {
       // The later steps of a shard assume that its first has ended.
       if (visitedShardIds.add(step.shardId())
           && shard.move() == null
+          && isValidSource.test(draft.getHost(step.source()))
           && isValidTarget.test(step.target())
           && isWithinLimits(shard, step)
           && isImprovement(step)) {

@@ -24,7 +24,8 @@ public final class PlacementPlanner {
   /**
    * Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders.
    *
-   * @param refusingNodeIds the nodes that cannot be the target of a move at present
+   * @param refusingNodeIds the nodes that cannot be the target of a move at present. One that is
+   *     down may still report back, and so keeps its replicas too.
    */
   public static void planChanges(
       MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
@@ -32,7 +33,9 @@ public final class PlacementPlanner {
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
     cancelMoves(draft, isValidTarget);
     removeEmptyNodes(draft);
-    new MovePlanner(draft, maxMovesPerNode).startMoves(isValidTarget);
+    new MovePlanner(draft, maxMovesPerNode)
+        .startMoves(
+            node -> !node.isDown() || !refusingNodeIds.contains(node.nodeId()), isValidTarget);
     List<ShardInfo> shards = draft.listShards();
     assignLeaders(draft, shards.subList(0, 1));
     assignLeaders(draft, shards.subList(1, shards.size()));
