@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
@@ -287,6 +288,19 @@ class AdmissionTest extends ScriptedSessionFixture {
       startLargeWrite();
       loop.advanceMillis(100);
     }
+
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The last quarter of the timeout is kept for the commit",
+      withExceptions = AssertionError.class)
+  void refusesNoWriterOfABulkLoadBeforeItsTimeout() {
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    startLargeWrite();
+
+    loop.advanceMillis(9000);
 
     assertThat(errors).isEmpty();
   }
