@@ -306,6 +306,16 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void endsALargeCommitByItsTimeoutAlthoughEachRefusalArrivesAtOnce() {
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    startLargeWrite();
+
+    loop.advanceMillis(10_000);
+
+    assertThat(errors).singleElement().isInstanceOf(DatabaseOverloadedException.class);
+  }
+
+  @Test
   void refusesRetryOfLargeCommitThatWaitedForMostOfItsTimeout() {
     cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
     startLargeWrite();

@@ -157,6 +157,8 @@ final class CommitReservation {
         () -> {
           if (session.isClosed()) {
             failAttempt(session.createClosedException());
+          } else if (session.getRemainingNanos(refusalNanos) == 0) {
+            failAttempt(admission.createRefusal());
           } else if (missingCount > 0) {
             sendRequest(shardId, sizeBytes, Math.min(2 * backoffNanos, SETTINGS.maxBackoffNanos()));
           }
