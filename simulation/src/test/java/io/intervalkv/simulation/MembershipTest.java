@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replica moves in a cluster with one data shard and production timeouts. Times are simulated. */
 class MembershipTest {
@@ -408,6 +409,23 @@ class MembershipTest {
 
     assertThat(cluster.getServerEventCount("move_learner_additions")).isEqualTo(moveCount);
     verifyAndChangeValue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the leader fills a target, and no rule moves the leadership for that",
+      withExceptions = AssertionError.class)
+  void finishesADrainWhoseTargetTheLeaderCannotReach() {
+    SimulatedNode target = addNode();
+    cluster
+        .getNetwork()
+        .addPartition(
+            new Partition(List.of(leader.getMachine()), List.of(target.getMachine()), true, true));
+    setNodeState(followers.getFirst(), NodeState.DRAINING);
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
+
+    assertThat(followers.getFirst().getReplicas()).isEmpty();
   }
 
   @Test

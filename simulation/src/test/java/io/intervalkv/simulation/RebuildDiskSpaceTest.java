@@ -14,6 +14,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica is rebuilt from a snapshot that takes 8 s. Times are simulated. */
 class RebuildDiskSpaceTest {
@@ -89,6 +90,22 @@ class RebuildDiskSpaceTest {
     cluster.getScheduler().advanceTime(REBUILD_DURATION.multipliedBy(2));
 
     assertThat(countRows(otherTarget)).isEqualTo(128);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The snapshot of a voter ignores the free space",
+      withExceptions = AssertionError.class)
+  void storesNoSnapshotOnTheFullDiskOfAReturningVoter() {
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    voter.wipeDisk();
+    voter.start();
+    cluster.waitUntil("the first rows", () -> countRows(voter) > 0);
+    voter.getDisk().engines().forEach(engine -> engine.setDiskSpace(new DiskSpace(0, DISK_BYTES)));
+
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+
+    assertThat(countRows(voter)).isLessThan(128);
   }
 
   private SimulatedNode addNode() {
