@@ -71,13 +71,15 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
   /**
    * Reads no data.
    *
-   * @throws CorruptStorageException if background work has found damage, or the files were deleted
+   * @throws CorruptStorageException if background work has found damage since the previous call, or
+   *     the files were deleted
    */
   default void checkFiles() {}
 
   /**
    * Tries to restore the exact content of the file whose read has thrown {@code error}, and returns
-   * whether that read is worth a retry. It returns true at most once per file.
+   * whether that read is worth a retry. It returns true at most once per correction, which
+   * background work may have made.
    */
   default boolean correctDamage(CorruptStorageException error) {
     return false;

@@ -3,18 +3,21 @@ package io.intervalkv.storage.state;
 import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.ScrubStep;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Returns damaged replicas to service while a {@link StoreRewrite} waits for disk space. A readable
- * replica resumes, and another one gets its snapshot in the damaged engine. The damaged bytes stay,
- * so the rewrite is still required. Confined to the event loop.
+ * replica resumes, and another one gets its snapshot in the damaged engine. The rewrite is required
+ * until each damaged file has been corrected or compacted. Confined to the event loop.
  */
 final class InPlaceRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(InPlaceRepair.class);
@@ -33,13 +36,24 @@ final class InPlaceRepair {
   /** The lost replicas of the present round. */
   private final Set<ReplicaState> roundReplicas = new HashSet<>();
 
+  /** Stays at a damaged file, and is null once all files have been verified. */
+  private @Nullable ScrubPosition scrubPosition = ScrubPosition.START;
+
   InPlaceRepair(StateStore store, ReplaceableEngine engine) {
     this.store = store;
     this.engine = engine;
     this.damage = store.getDamage();
   }
 
-  /** Repairs the affected replicas, and reads each other one once. Runs beside no rewrite. */
+  /** Returns whether the store needs no rewrite any more. */
+  boolean isComplete() {
+    return scrubPosition == null && store.getReplicas().stream().noneMatch(damage::isLost);
+  }
+
+  /**
+   * Repairs the affected replicas, reads each other one once, and verifies the files. Runs beside
+   * no rewrite.
+   */
   void runRound(Runnable callback) {
     roundReplicas.clear();
     continueRound(callback);
@@ -53,7 +67,7 @@ final class InPlaceRepair {
             .orElse(null);
     Runnable continuation = () -> continueRound(callback);
     if (replica == null) {
-      callback.run();
+      continueScrub(callback);
     } else if (damage.isLost(replica)) {
       releaseLostReplica(replica, continuation);
     } else {
@@ -62,6 +76,29 @@ final class InPlaceRepair {
           Objects.requireNonNull(damage.getFirstError()),
           _ -> continueScan(replica, new ReplicaScanner(replica.getKeys()), continuation));
     }
+  }
+
+  /** Each step returns to the round, so that no affected replica waits for the whole pass. */
+  private void continueScrub(Runnable callback) {
+    ScrubPosition position = scrubPosition;
+    if (position == null) {
+      callback.run();
+      return;
+    }
+    Runnable continuation = () -> continueRound(callback);
+    Consumer<ScrubStep> stepHandler =
+        step -> {
+          scrubPosition = step.nextPosition();
+          store.getLoop().schedule(StoreRewrite.STEP_DELAY_NANOS, continuation);
+        };
+    Consumer<CorruptStorageException> damageHandler =
+        cause -> correctDamage(cause, isCorrected -> (isCorrected ? continuation : callback).run());
+    store
+        .getBackgroundExecutor()
+        .submit(
+            () ->
+                CheckedReads.runRead(() -> engine.scrubFile(position), stepHandler, damageHandler),
+            Runnable::run);
   }
 
   private boolean isPending(ReplicaState replica) {

@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The checksum errors of one store since its last {@link StoreRewrite}. A failed read may have met
- * a filter or another replica's rows, so it only <em>suspends</em> its replica. A replica is
- * <em>lost</em> if its own entries cannot be read. Confined to the event loop.
+ * The checksum errors of one store since its last repair. A failed read may have met a filter or
+ * another replica's rows, so it only <em>suspends</em> its replica. A replica is <em>lost</em> if
+ * its own entries cannot be read. Confined to the event loop.
  */
 final class StoreDamage {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreDamage.class);
@@ -110,7 +110,7 @@ final class StoreDamage {
     return isSuspended;
   }
 
-  /** Runs {@code action} now, or after the rewrite if the store is damaged. */
+  /** Runs {@code action} now, or after the repair if the store is damaged. */
   void runWhenIntact(Runnable action) {
     if (firstError != null) {
       deferredActions.add(action);
@@ -123,10 +123,15 @@ final class StoreDamage {
     LOGGER.info(
         "The damaged database is replaced. {} of its replicas need a snapshot",
         removalsByLostReplica.size());
-    firstError = null;
     rewriteCount++;
     removalsByLostReplica.keySet().forEach(ReplicaState::markPositionFlushed);
     removalsByLostReplica.clear();
+    clearDamage();
+  }
+
+  /** Requires that all files of the engine are intact, and that no replica is lost. */
+  void clearDamage() {
+    firstError = null;
     resumeReplicas();
     List<Runnable> actions = List.copyOf(deferredActions);
     deferredActions.clear();

@@ -10,8 +10,10 @@ import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbDirectory;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -179,6 +182,45 @@ class BitFlipRepairTest {
 
       assertThat(replica.isAwaitingRewrite()).isFalse();
       assertThat(original.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
+  @Test
+  void endsARepairWithoutSpaceOnlyOnceAllFilesAreIntact() throws IOException {
+    try (OpenStore original = new OpenStore(originalDirectory)) {
+      // Only the scrub reads the footer of an open table, and the manifest.
+      Path table = listFiles(".sst").getLast();
+      flipLowestBit(table, (int) Files.size(table) - 1);
+      Path manifest =
+          table.resolveSibling(Files.readString(listFiles("CURRENT").getFirst()).trim());
+      flipLowestBit(manifest, 12);
+      original.maxCopyShare = 0;
+      StoreRewrite rewrite = original.startRewrite();
+      AtomicBoolean isDeleted = new AtomicBoolean();
+      original.getReplica(1).delete(() -> isDeleted.set(true));
+      original.runtime.runUntil(() -> original.refusedRewriteCount == 3);
+      assertThat(rewrite.findDamage()).isNotNull();
+
+      flipLowestBit(manifest, 12);
+      original.runtime.runUntil(
+          () -> rewrite.findDamage() == null || original.refusedRewriteCount == 9);
+
+      assertThat(rewrite.findDamage()).isNull();
+      original.runtime.runUntil(isDeleted::get);
+      for (ScrubPosition position = ScrubPosition.START; position != null; ) {
+        position = original.engine.scrubFile(position).nextPosition();
+      }
+      expectedChecksums.remove(1);
+      assertThat(original.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
+  private static void flipLowestBit(Path file, int offset) throws IOException {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      content.seek(offset);
+      int value = content.read();
+      content.seek(offset);
+      content.write(value ^ 1);
     }
   }
 

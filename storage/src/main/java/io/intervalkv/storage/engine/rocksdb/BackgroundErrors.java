@@ -2,7 +2,11 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
@@ -23,7 +27,10 @@ import org.rocksdb.TableFileCreationInfo;
 final class BackgroundErrors extends AbstractEventListener {
   private final RocksDbEngine engine;
   private final AtomicLong damagedCompactionCount = new AtomicLong();
-  private volatile @Nullable CorruptStorageException damage;
+  private final AtomicReference<@Nullable CorruptStorageException> unreportedDamage =
+      new AtomicReference<>();
+  private final Map<ByteBuffer, CorruptStorageException> damageByFamilyName =
+      new ConcurrentHashMap<>();
   private volatile String lastError = "see the file LOG";
   private volatile boolean isStopped;
 
@@ -36,7 +43,8 @@ final class BackgroundErrors extends AbstractEventListener {
   @Override
   public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
     if (recordStatus(job.status()) instanceof CorruptStorageException exception) {
-      damage = exception;
+      unreportedDamage.set(exception);
+      damageByFamilyName.put(ByteBuffer.wrap(job.columnFamilyName()), exception);
       damagedCompactionCount.incrementAndGet();
     }
   }
@@ -86,12 +94,14 @@ final class BackgroundErrors extends AbstractEventListener {
     }
   }
 
-  boolean hasDamage() {
-    return damage != null;
+  /** Returns the damage that a compaction of a column family has met since the previous call. */
+  @Nullable CorruptStorageException takeDamage(byte[] familyName) {
+    return damageByFamilyName.remove(ByteBuffer.wrap(familyName));
   }
 
+  /** Throws the damage that any compaction has met since the previous call. */
   void throwIfDamaged() {
-    CorruptStorageException exception = damage;
+    CorruptStorageException exception = unreportedDamage.getAndSet(null);
     if (exception != null) {
       throw exception;
     }

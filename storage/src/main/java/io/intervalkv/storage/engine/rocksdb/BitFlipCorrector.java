@@ -29,7 +29,10 @@ final class BitFlipCorrector {
   private static final Logger LOGGER = LoggerFactory.getLogger(BitFlipCorrector.class);
   private static final int REFLECTED_POLYNOMIAL = 0x82f63b78;
 
-  /** One attempt per file bounds the retries of the callers, and the reads of the file. */
+  /**
+   * The files that get no further attempt, which bounds the retries of the callers. It omits the
+   * tables that were intact after their last attempt.
+   */
   private final Set<Path> examinedPaths = new HashSet<>();
 
   private interface Correction {
@@ -109,10 +112,14 @@ final class BitFlipCorrector {
    * The CRC-32C of the file, {@code expectedChecksum}, locates the bit. Other damage can have the
    * same effect on it, so the independent checksums of the blocks must confirm the result.
    */
-  private static boolean correctTable(Path path, int expectedChecksum)
+  private boolean correctTable(Path path, int expectedChecksum)
       throws IOException, RocksDBException {
-    OptionalLong bitIndex =
-        findFlippedBit(computeChecksum(path) ^ expectedChecksum, Files.size(path) * Byte.SIZE);
+    int syndrome = computeChecksum(path) ^ expectedChecksum;
+    if (syndrome == 0) {
+      examinedPaths.remove(path);
+      return false;
+    }
+    OptionalLong bitIndex = findFlippedBit(syndrome, Files.size(path) * Byte.SIZE);
     if (bitIndex.isEmpty()) {
       return false;
     }
@@ -124,6 +131,7 @@ final class BitFlipCorrector {
       flipBit(path, bitIndex.getAsLong());
       throw exception;
     }
+    examinedPaths.remove(path);
     return true;
   }
 

@@ -134,12 +134,19 @@ final class BlobCollector implements AutoCloseable {
   private void collectGarbage(boolean mayCompactKeys) throws RocksDBException {
     if (mayCompactKeys && hasNewDeletions && getProperty("num-blob-files") > 0) {
       hasNewDeletions = false;
-      if (!compactKeys()) {
-        hasNewDeletions = true;
+      boolean isCompacted = false;
+      try {
+        isCompacted = compactKeys();
+      } finally {
+        if (!isCompacted) {
+          hasNewDeletions = true;
+        }
+      }
+      if (!isCompacted) {
         return;
       }
     }
-    if (!engine.compactionGuard.areCompactionsEnabled()) {
+    if (engine.compactionGuard.isPaused()) {
       return;
     }
     // The limit ends the loop if an open snapshot keeps the garbage alive.

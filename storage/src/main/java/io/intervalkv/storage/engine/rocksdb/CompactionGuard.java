@@ -1,7 +1,11 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -24,12 +28,14 @@ final class CompactionGuard {
   /** A manual compaction may use half of this, which is more than it writes between two checks. */
   private static final long MIN_MANUAL_FREE_BYTES = 8L << 20;
 
-  /** Deletions or an operator may have made room by then. */
+  /** By then, deletions or an operator may have made room, or a repair has removed the damage. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final RocksDbEngine engine;
   private final RocksDB database;
   private final List<ColumnFamilyHandle> columnFamilies;
+  private final Map<ColumnFamilyHandle, Long> suspensionNanosByFamily =
+      Collections.synchronizedMap(new IdentityHashMap<>());
   private volatile boolean isPaused;
   private volatile boolean isStopped;
   private long pauseNanos;
@@ -48,7 +54,7 @@ final class CompactionGuard {
   }
 
   boolean areCompactionsEnabled() {
-    return !isPaused && !isStopped;
+    return !isPaused && !isStopped && suspensionNanosByFamily.isEmpty();
   }
 
   boolean isPaused() {
@@ -63,6 +69,29 @@ final class CompactionGuard {
     }
   }
 
+  /** Starts no compaction of {@code family}, in which one has met damage. */
+  synchronized void suspendCompactions(ColumnFamilyHandle family, long nowNanos)
+      throws RocksDBException {
+    suspensionNanosByFamily.put(family, nowNanos);
+    setAutoCompactionsDisabled(isPaused || isStopped);
+  }
+
+  /** Retries the compactions that have been suspended for {@link #RETRY_DELAY_NANOS}. */
+  void expireSuspensions(long nowNanos) throws RocksDBException {
+    endSuspensions(startNanos -> nowNanos - startNanos >= RETRY_DELAY_NANOS);
+  }
+
+  void endAllSuspensions() throws RocksDBException {
+    endSuspensions(_ -> true);
+  }
+
+  private synchronized void endSuspensions(Predicate<Long> startNanosFilter)
+      throws RocksDBException {
+    if (suspensionNanosByFamily.values().removeIf(startNanosFilter)) {
+      setAutoCompactionsDisabled(isPaused || isStopped);
+    }
+  }
+
   /** Is {@link #compactRange} for all keys. */
   boolean compactColumnFamily(ColumnFamilyHandle family, CompactRangeOptions options)
       throws RocksDBException {
@@ -73,7 +102,8 @@ final class CompactionGuard {
    * Flushes the database and compacts a range of {@code family}. It also does so while the
    * automatic compactions pause, because only a compaction returns the space of deleted rows.
    *
-   * @return false if the free space does not suffice, or if {@code options} were cancelled
+   * @return false if the free space does not suffice, {@code family} is suspended, or {@code
+   *     options} were cancelled
    */
   boolean compactRange(
       ColumnFamilyHandle family,
@@ -81,7 +111,8 @@ final class CompactionGuard {
       byte @Nullable [] endKey,
       CompactRangeOptions options)
       throws RocksDBException {
-    if (!admitManualCompaction(engine.measureFreeShareBytes())) {
+    if (suspensionNanosByFamily.containsKey(family)
+        || !admitManualCompaction(engine.measureFreeShareBytes())) {
       return false;
     }
     try {
@@ -146,11 +177,14 @@ final class CompactionGuard {
     database.resumeAllCompactions();
   }
 
+  /** Those of a suspended column family stay disabled. */
   private void setAutoCompactionsDisabled(boolean isDisabled) throws RocksDBException {
     for (ColumnFamilyHandle family : columnFamilies) {
       engine.setOptions(
           family,
-          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(isDisabled).build());
+          MutableColumnFamilyOptions.builder()
+              .setDisableAutoCompactions(isDisabled || suspensionNanosByFamily.containsKey(family))
+              .build());
     }
   }
 }

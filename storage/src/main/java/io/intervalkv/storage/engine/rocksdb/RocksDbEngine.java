@@ -83,12 +83,21 @@ public final class RocksDbEngine implements StorageEngine {
   private final LongSupplier usableBytes;
   private final RocksDbCursor cachedCursor;
   private final BackgroundErrors backgroundErrors = new BackgroundErrors(this);
+
+  /** Has two threads, so that the correction of a file delays no check of the free space. */
   private final ScheduledExecutorService errorChecker =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
+
   private volatile boolean isReclamationUrgent;
   private final FileScrubber scrubber;
   private final BitFlipCorrector corrector = new BitFlipCorrector();
+
+  /**
+   * Whether a file was corrected since the last {@link #correctDamage}. Guarded by {@link
+   * #corrector}.
+   */
+  private boolean hasUnreportedCorrection;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
   private RocksDbEngine(Path directory, RocksDbResources resources, LongSupplier usableBytes) {
@@ -144,15 +153,31 @@ public final class RocksDbEngine implements StorageEngine {
     var _ =
         engine.errorChecker.scheduleWithFixedDelay(
             engine::checkBackgroundWork, 0, ERROR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        engine.errorChecker.scheduleWithFixedDelay(
+            engine::checkCompactionDamage, 0, ERROR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     return engine;
+  }
+
+  /** The copy that replaces a damaged database may lack space, so its compactions must resume. */
+  private void checkCompactionDamage() {
+    try {
+      compactionGuard.expireSuspensions(System.nanoTime());
+      for (ColumnFamilyHandle family : columnFamilies) {
+        CorruptStorageException damage = backgroundErrors.takeDamage(family.getName());
+        if (damage != null) {
+          compactionGuard.suspendCompactions(family, System.nanoTime());
+          correctAnyFile(damage);
+        }
+      }
+    } catch (RocksDBException | RuntimeException exception) {
+      backgroundErrors.stopDatabase(database, exception);
+    }
   }
 
   private void checkBackgroundWork() {
     backgroundErrors.stopAfterFailure(database);
     try {
-      if (backgroundErrors.hasDamage()) {
-        stopCompactions();
-      }
       long freeBytes = measureFreeShareBytes();
       // Until the next check, a compaction then writes at most a quarter of that.
       throttle.setMaxBytesPerSecond(freeBytes);
@@ -382,12 +407,26 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public boolean correctDamage(CorruptStorageException error) {
-    try {
-      return corrector.correctAnyTable(database.getLiveFilesMetaData(), error.toString())
+    synchronized (corrector) {
+      try {
+        correctAnyFile(error);
+      } catch (RocksDBException exception) {
+        throw translateException("correction", exception);
+      }
+      boolean isCorrected = hasUnreportedCorrection;
+      hasUnreportedCorrection = false;
+      return isCorrected;
+    }
+  }
+
+  private void correctAnyFile(CorruptStorageException error) throws RocksDBException {
+    synchronized (corrector) {
+      if (corrector.correctAnyTable(database.getLiveFilesMetaData(), error.toString())
           || corrector.correctAnyBlobFile(
-              scrubber.listLiveFiles().values(), getColumnFamily(KeySpace.LARGE_ROWS).getID());
-    } catch (RocksDBException exception) {
-      throw translateException("listing of files", exception);
+              scrubber.listLiveFiles().values(), getColumnFamily(KeySpace.LARGE_ROWS).getID())) {
+        hasUnreportedCorrection = true;
+        compactionGuard.endAllSuspensions();
+      }
     }
   }
 

@@ -21,9 +21,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -138,6 +140,74 @@ class RocksDbDamageTest {
       }
 
       assertThatThrownBy(engine::checkFiles).isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  @Test
+  void resumesCompactionsAfterCorrectingAFlippedBit() throws Exception {
+    try (StorageEngine engine = openEngine()) {
+      writeTables(engine);
+      List<Path> tables = listFiles("*.sst");
+      for (Path table : tables) {
+        flipBit(table, 100, 0);
+      }
+
+      for (int index = 0; index < 8; index++) {
+        writeTables(engine);
+      }
+
+      waitUntil(engine, "the compaction", () -> tables.stream().noneMatch(Files::exists));
+      assertThatThrownBy(engine::checkFiles).hasMessageContaining("compaction");
+      assertThat(countReadableRows(engine)).isEqualTo(KEY_COUNT);
+      // A read that failed before the correction must be retried, or its replica would be lost.
+      CorruptStorageException error = new CorruptStorageException("state", tables.toString());
+      assertThat(engine.correctDamage(error)).isTrue();
+      assertThat(engine.correctDamage(error)).isFalse();
+    }
+  }
+
+  @Test
+  void correctsATableAgainAfterAFurtherFlippedBit() throws IOException {
+    try (StorageEngine engine = openEngine()) {
+      writeTables(engine);
+      Path table = listFiles("*.sst").getFirst();
+      CorruptStorageException error = new CorruptStorageException("state", table.toString());
+
+      for (int offset : new int[] {100, 200}) {
+        flipBit(table, offset, 0);
+        assertThat(engine.correctDamage(error)).isTrue();
+        assertThat(engine.correctDamage(error)).isFalse();
+      }
+
+      scrubEngine(engine);
+    }
+  }
+
+  @Test
+  @Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void compactsOtherKeySpacesAndRetriesAfterUncorrectableDamage() throws Exception {
+    try (RocksDbEngine engine = RocksDbEngine.openEngine(directory.resolve("state"), resources)) {
+      writeTables(engine);
+      List<Path> tables = new ArrayList<>(listFiles("*.sst"));
+      tables.sort(Comparator.comparingLong(table -> table.toFile().length()));
+      Path rowTable = tables.getLast();
+      flipBit(rowTable, 100, 0);
+      flipBit(rowTable, 200, 0);
+      engine.setReclamationUrgent(true);
+
+      // The third table stops the writes until the compactions of rows are suspended.
+      for (int index = 0; index < 8; index++) {
+        writeTables(engine);
+      }
+      waitUntil(engine, "the compaction of large rows", () -> Files.notExists(tables.getFirst()));
+      assertThat(rowTable).exists();
+
+      flipBit(rowTable, 100, 0);
+      flipBit(rowTable, 200, 0);
+      engine.compactionGuard.expireSuspensions(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
+
+      waitUntil(engine, "the compaction of rows", () -> Files.notExists(rowTable));
+      assertThat(countReadableRows(engine)).isEqualTo(KEY_COUNT);
     }
   }
 
@@ -285,6 +355,16 @@ class RocksDbDamageTest {
   private ReplaceableEngine openEngine() {
     return new ReplaceableEngine(
         new RocksDbDirectory(directory, resources, /* isRebuildable= */ true, NO_CHECK));
+  }
+
+  /** Refreshes the cached cursor, which retains compacted files. */
+  private static void waitUntil(StorageEngine engine, String event, BooleanSupplier condition)
+      throws InterruptedException {
+    for (int count = 0; count < 3000 && !condition.getAsBoolean(); count++) {
+      var _ = engine.refreshCachedCursor();
+      Thread.sleep(20);
+    }
+    assertThat(condition.getAsBoolean()).as(event).isTrue();
   }
 
   private static void writeTables(StorageEngine engine) {
