@@ -62,6 +62,7 @@ final class LoopRuntime
   private final HealthReporter healthReporter;
   private final RefusalReporter refusalReporter;
   private final DamageMonitor damageMonitor;
+  private final DamagedFilesCleaner damagedFilesCleaner;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
 
@@ -131,6 +132,9 @@ final class LoopRuntime
             Endpoints.getNodeId(endpoint),
             () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
             snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
+    this.damagedFilesCleaner =
+        new DamagedFilesCleaner(
+            node, replicas, snapshotScheduler.getCopySpaceBudget(), loop.getMonotonicNanos());
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -181,6 +185,7 @@ final class LoopRuntime
     healthReporter.tick(nowNanos);
     refusalReporter.tick(nowNanos);
     damageMonitor.tick(nowNanos);
+    damagedFilesCleaner.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }

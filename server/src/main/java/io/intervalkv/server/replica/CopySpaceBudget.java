@@ -51,7 +51,7 @@ public final class CopySpaceBudget {
     return hasReceivedChunk && isExhausted();
   }
 
-  boolean isExhausted() {
+  public boolean isExhausted() {
     return remainingBytes <= 0;
   }
 }

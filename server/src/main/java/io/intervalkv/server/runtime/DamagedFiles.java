@@ -68,6 +68,23 @@ final class DamagedFiles {
     }
   }
 
+  /** Returns whether it has deleted {@code damaged}. A failure does not stop the node. */
+  boolean deleteFiles() {
+    if (!Files.exists(finalPath)) {
+      return false;
+    }
+    LOGGER.warn(
+        "Deleting {}, because the disk is almost full and all shards of this node have a leader",
+        finalPath);
+    try {
+      LocalDirectory.deleteTree(finalPath);
+      return true;
+    } catch (StorageIoException exception) {
+      LOGGER.warn("The damaged files stay: {}", exception.getMessage());
+      return false;
+    }
+  }
+
   private void keepOneCopy(StorageDirectory root, StorageDirectory staging) throws IOException {
     // Files of an unfinished rebuild must not replace what may be the last copy of a shard.
     boolean wasRebuilding =

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets, threads, files and RocksDB databases of a node. */
@@ -48,6 +49,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private final List<ThreadExecutor> executors = new ArrayList<>();
   private final ScheduledThreadPoolExecutor probeThread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
+  private final AtomicBoolean isDeletionStarted = new AtomicBoolean();
   private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
@@ -113,6 +115,17 @@ final class LocalEnvironment implements NodeEnvironment {
   @Override
   public StorageDirectory getNodeDirectory() {
     return directory.openNodeDirectory();
+  }
+
+  @Override
+  public void startDamagedFilesDeletion() {
+    if (!isDeletionStarted.getAndSet(true)) {
+      loops
+          .getFirst()
+          .stateExecutors()
+          .backgroundExecutor()
+          .submit(new DamagedFiles(directory)::deleteFiles, _ -> {});
+    }
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   @Test
@@ -71,11 +70,9 @@ class DataDirectoryTest {
     }
   }
 
+  /** Only a running node can tell that the files are not the last copy of a shard. */
   @Test
-  @ExpectedToFail(
-      value = "The directory may hold the last copy of a shard, so only an operator deletes it",
-      withExceptions = AssertionError.class)
-  void returnsTheSpaceOfDamagedFilesToARebuildOnAFullDisk(@TempDir Path path) throws IOException {
+  void returnsTheSpaceOfDamagedFilesOnlyOnRequest(@TempDir Path path) throws IOException {
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       directory.createLoopDirectories(1);
       Files.createFile(path.resolve("loop-0/state/000013.sst"));
@@ -83,8 +80,11 @@ class DataDirectoryTest {
       Path damagedTable = Files.createFile(damagedState.resolve("000012.sst"));
 
       directory.findWriteError(Long.MAX_VALUE);
+      assertThat(damagedTable).exists();
 
+      assertThat(new DamagedFiles(directory).deleteFiles()).isTrue();
       assertThat(damagedTable).doesNotExist();
+      assertThat(path.resolve("loop-0/state/000013.sst")).exists();
     }
   }
 
