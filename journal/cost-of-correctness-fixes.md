@@ -13,3 +13,12 @@ bin/intervalkv bench reservation --nodes 3 --shards 15 --loops 5 --server-cpus 0
 | `bd432aa9` | 200, 182, 191 | 83, 74, 78 | 34.8, 16.3, 17.2 | **122**, 46, 51 |
 
 The first run of `bd432aa9` missed the end-to-end limit. Its virtual CPUs waited 19 s for the host, against at most 3 s in the other runs.
+
+A comparison with `1b3f2ee6` was unusable, because the virtual CPUs waited 100 to 319 s for the host. In the one below they waited at most 3 s.
+
+| Commit | Server µs per commit | Client µs per commit | Commit p99, ms | End-to-end p99, ms | `KeyOverloadedException`s |
+|---|---|---|---|---|---|
+| `54dd0cf3` | 177, 174, 176 | 69, 69, 68 | 14.3, 14.9, 14.7 | 38, 41, 39 | 1, 0, 0 |
+| `e14420c3` | 193, 199, 186 | 84, 88, 82 | 17.9, 18.3, 19.5 | 53, 68, 58 | 72, 85, 26 |
+
+All six runs held the limits. Every refused request, of about 480,000 in a run, accessed one of the four overloaded keys.

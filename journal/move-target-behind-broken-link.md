@@ -1,9 +1,17 @@
-# A move waits if the leader cannot reach its target
+# A move waited if the leader could not reach its target
 
 **Found by** an independent tester. A drain stayed at its last replica for 27 s, until the broken link was repaired.
 
 **Cause.** Only the leader sends the log or a snapshot to a target. After the rebuild delay the move is cancelled, but the planner can select the same target again.
 
-**Open.** A transfer of the leadership to a replica that reaches the target would end it. That was not built.
+**Fix.** A leader that has not reached the target of a drain or rebuild for 5 s makes a planned transfer to the next replica. Each replica does so once per move,
+because the target may be dead. No leadership returns to the preferred leader during a move, which already held for data shards on separate machines.
+On four processes with one broken link, a drain had not finished after 120 s. With the fix it took under 16 s.
 
-**Test.** `MembershipTest.finishesADrainWhoseTargetTheLeaderCannotReach` is expected to fail.
+**Cost.** A shard with a broken link between two replicas tolerates no failure, and `status` says so. That held for 4 of 7 shards while the drain waited, and for all 7
+after it. A move that only balances therefore still waits. A dead target causes up to one transfer per replica.
+
+**Test.** `MembershipTest.finishesADrainWhoseTargetTheLeaderCannotReach`, which was expected to fail.
+
+**Open.** A node that drains or avoids leadership gets none for this purpose, because it would return it at once: it does not know which links its peers have.
+`finishesADrainWhoseTargetOnlyNodesThatShouldNotLeadReach` is expected to fail.

@@ -411,21 +411,41 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void finishesADrainWhoseTargetTheLeaderCannotReach(int followerIndex) {
+    verifyDrainBesideBrokenLink(followers.get(followerIndex));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Only the leader fills a target, and no rule moves the leadership for that",
+      value =
+          "Only the leader fills a target, and a node that avoids leadership gets none for that",
       withExceptions = AssertionError.class)
-  void finishesADrainWhoseTargetTheLeaderCannotReach() {
+  void finishesADrainWhoseTargetOnlyNodesThatShouldNotLeadReach() {
+    SimulatedNode avoidingNode = cluster.addNode("zone4", 1);
+    avoidingNode.kill();
+    cluster.setAvoidsLeadership(avoidingNode);
+    avoidingNode.start();
+    cluster.waitUntil("the join", avoidingNode::isRecovered);
+    setNodeState(followers.getLast(), NodeState.REMOVING);
+    PlacementConvergence.waitForConvergence(cluster);
+
+    verifyDrainBesideBrokenLink(followers.getFirst());
+  }
+
+  private void verifyDrainBesideBrokenLink(SimulatedNode source) {
     SimulatedNode target = addNode();
     cluster
         .getNetwork()
         .addPartition(
             new Partition(List.of(leader.getMachine()), List.of(target.getMachine()), true, true));
-    setNodeState(followers.getFirst(), NodeState.DRAINING);
+    setNodeState(source, NodeState.DRAINING);
 
     scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
 
-    assertThat(followers.getFirst().getReplicas()).isEmpty();
+    assertThat(source.getReplicas()).isEmpty();
+    verifyAndChangeValue();
   }
 
   @Test

@@ -42,6 +42,10 @@ final class LeaderSelection {
                 .thenComparing(Comparator.naturalOrder()));
 
     boolean isRankTooHigh = rankOrder.compare(bestId, leaderId) < 0;
+    // The preferred leader may not reach the target.
+    if (shard.move() != null && !isRankTooHigh) {
+      return leaderId;
+    }
     if (shard.shardId() == ClusterMap.METADATA_SHARD_ID || !map.hasSeparateMachines(shard)) {
       if (candidateIds.contains(preferredId)) {
         return preferredId;

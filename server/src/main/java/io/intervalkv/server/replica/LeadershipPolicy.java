@@ -1,6 +1,7 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.raft.FollowerStatus;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class LeadershipPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
 
+  /** Outlasts the first connection to the target of a move. */
+  private static final long MOVE_TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -49,6 +53,10 @@ final class LeadershipPolicy {
   private int selectedId = Endpoints.NONE;
   private long lastTickCommitIndex;
   private int urgentTransferCount;
+  private long moveTargetDeadlineNanos = Long.MAX_VALUE;
+
+  /** Each replica transfers once per move, since the target may be dead. */
+  private long transferredMoveGeneration = -1;
 
   LeadershipPolicy(
       ReplicaEnvironment environment,
@@ -76,6 +84,9 @@ final class LeadershipPolicy {
     view = healthMonitor.getView();
     long minMatchIndex = lastTickCommitIndex;
     lastTickCommitIndex = raft.getCommitIndex();
+    if (!isMoveTargetSilent(shard)) {
+      moveTargetDeadlineNanos = nowNanos + MOVE_TARGET_TIMEOUT_NANOS;
+    }
 
     if (raft.getRole() == RaftRole.LEADER
         && loopHealth.isMuchSlower(0)
@@ -103,8 +114,37 @@ final class LeadershipPolicy {
         selectedId, /* isWarmCacheRequired= */ true, nowNanos)) {
       peers.getPeer(selectedId).getProbation().recordAttempt(nowNanos);
       environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
-      logTransfer(shard, selectedId, "as planned");
+      if (nowNanos >= moveTargetDeadlineNanos) {
+        transferredMoveGeneration = shard.generation();
+        logTransfer(shard, selectedId, "because this node does not reach the target of its move");
+      } else {
+        logTransfer(shard, selectedId, "as planned");
+      }
     }
+  }
+
+  /** A move that only balances should wait: it would put a broken link between two replicas. */
+  private boolean isMoveTargetSilent(ShardInfo shard) {
+    ReplicaMove move = shard.move();
+    return move != null
+        && !move.isCancelled()
+        && !environment.getClusterMap().getHost(move.source()).isAvailable()
+        && shard.generation() != transferredMoveGeneration
+        && raft.getRole() == RaftRole.LEADER
+        && move.target() != raft.getMemberId()
+        && !peers.getPeer(move.target()).isResponsive();
+  }
+
+  /** Returns the first candidate after this replica, in cyclic order, that has no higher rank. */
+  private int findNextCandidate(ShardInfo shard, List<Integer> candidateIds) {
+    List<Integer> replicaIds = new ArrayList<>(shard.replicas().stream().sorted().toList());
+    Collections.rotate(replicaIds, -replicaIds.indexOf(raft.getMemberId()));
+    return replicaIds.stream()
+        .skip(1)
+        .filter(candidateIds::contains)
+        .filter(id -> getLeaderRank(id) <= getLeaderRank(raft.getMemberId()))
+        .findFirst()
+        .orElse(Endpoints.NONE);
   }
 
   private int selectSuccessor(ShardInfo shard, long nowNanos) {
@@ -121,6 +161,10 @@ final class LeadershipPolicy {
           && view.healthByNodeId().containsKey(Endpoints.getNodeId(memberId))) {
         candidateIds.add(memberId);
       }
+    }
+    // Only the leader fills the target of a move.
+    if (nowNanos >= moveTargetDeadlineNanos) {
+      return findNextCandidate(shard, candidateIds);
     }
     // A new leader would start the copy of a replica again.
     boolean isCopying = isSendingSnapshot || shard.move() != null;
