@@ -240,6 +240,10 @@ final class Admission extends SessionLoad.BacklogEntry {
     if (waitStartNanos == 0 || (isAdmitted && priority == RequestFrame.ADMITTED)) {
       waitStartNanos = session.getLoop().getMonotonicNanos();
     }
+    return computeRefusalNanos(waitStartNanos, deadlineNanos);
+  }
+
+  static long computeRefusalNanos(long waitStartNanos, long deadlineNanos) {
     long remainingNanos = deadlineNanos - waitStartNanos;
     long minRunNanos = Math.min(MIN_RUN_NANOS, remainingNanos - remainingNanos / 4);
     return deadlineNanos - Math.max(remainingNanos / 4, minRunNanos);

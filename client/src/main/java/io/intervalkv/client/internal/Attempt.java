@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
@@ -46,6 +47,9 @@ final class Attempt implements Transaction {
   final Admission admission;
   private volatile @Nullable TransactionId id;
 
+  /** Null for a retry, and for an attempt that began on the loop. */
+  private final @Nullable AttemptStart attemptStart;
+
   /** Confined to the event loop. */
   private boolean areCallsCancelled;
 
@@ -62,6 +66,8 @@ final class Attempt implements Transaction {
     this.session = session;
     this.context = context;
     this.attemptNumber = attemptNumber;
+    this.attemptStart =
+        attemptNumber > 1 || session.isLoopThread() ? null : new AttemptStart(session);
     this.expiryNanos = session.getLoop().getMonotonicNanos() + Limits.MAX_TRANSACTION_NANOS;
     this.inheritedVersion = Math.max(session.getTokenVersion(), context.getTokenVersion());
     long startVersion = session.getVersion();
@@ -148,9 +154,40 @@ final class Attempt implements Transaction {
                 new TransactionAbortedException(CommitGate.CANCELLED, attemptNumber)));
   }
 
-  private void submitCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
+  /**
+   * Like {@link Session#submitOperation}. If the session refuses to start this attempt, {@code
+   * refusalHandler} runs instead, on any thread.
+   */
+  void submitOperation(
+      CompletableFuture<?> result,
+      Runnable operation,
+      Consumer<DatabaseOverloadedException> refusalHandler) {
+    if (attemptStart == null) {
+      session.submitOperation(result, operation);
+      return;
+    }
+    attemptStart.submitCall(
+        new StartQueue.Call(
+            () -> session.submitOperation(result, operation),
+            resultListener == null
+                ? refusalHandler
+                : refusal -> refuseOnLoop(result, operation, refusal)),
+        context.getDeadlineNanos());
+  }
 
+  /** The result listener may run on no other thread. */
+  private void refuseOnLoop(
+      CompletableFuture<?> result, Runnable operation, DatabaseOverloadedException refusal) {
     session.submitOperation(
+        result,
+        () -> {
+          reader.failReader(refusal);
+          operation.run();
+        });
+  }
+
+  private void submitCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
+    submitOperation(
         call.result,
         () -> {
           if (areCallsCancelled) {
@@ -161,7 +198,8 @@ final class Attempt implements Transaction {
           } else {
             start.run();
           }
-        });
+        },
+        call.result::completeExceptionally);
   }
 
   private void applyInheritedVersion(long deadlineNanos, Runnable continuation) {
@@ -306,7 +344,7 @@ final class Attempt implements Transaction {
 
   private CompletableFuture<CommitResult> submitCommit() {
     CompletableFuture<CommitResult> result = gate.createResult();
-    session.submitOperation(
+    submitOperation(
         result,
         () ->
             startCommit(
@@ -315,7 +353,8 @@ final class Attempt implements Transaction {
                     gate.recordAbort();
                   }
                   result.complete(reportResult(outcome));
-                }));
+                }),
+        refusal -> result.complete(AttemptCommit.convertFailure(refusal)));
     return ClientFuture.wrapCancellable(session, result, gate, outcome -> outcome);
   }
 
@@ -323,7 +362,7 @@ final class Attempt implements Transaction {
   public void rollback() {
     checkNoRunner("rollback");
     if (accesses.trySeal()) {
-      session.submitOperation(CompletableFuture.completedFuture(null), this::endAttempt);
+      submitOperation(CompletableFuture.completedFuture(null), this::endAttempt, refusal -> {});
     }
   }
 

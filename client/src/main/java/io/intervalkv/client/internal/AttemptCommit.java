@@ -101,7 +101,7 @@ final class AttemptCommit {
     return accesses.findViolation();
   }
 
-  private static CommitResult.Aborted convertFailure(Throwable readFailure) {
+  static CommitResult.Aborted convertFailure(Throwable readFailure) {
     if (readFailure instanceof TransactionAbortedException abort) {
       return abort.getResult();
     }

@@ -24,6 +24,10 @@ final class OpenCalls {
     copyResults().forEach(result -> result.completeExceptionally(error));
   }
 
+  synchronized int getCallCount() {
+    return results.size();
+  }
+
   private synchronized boolean addResult(CompletableFuture<?> result) {
     return results.add(result);
   }

@@ -31,6 +31,7 @@ final class Session {
   private final ShardRouter router;
   private final DatabaseOptions options;
   private final SlowLog slowLog;
+  private final StartQueue startQueue;
   private final SessionLoad load;
   private final FreshVersionQuery freshVersionQuery;
   private final PendingTokens pendingTokens;
@@ -63,7 +64,9 @@ final class Session {
     this.router = router;
     this.options = options;
     this.slowLog = new SlowLog(loop, options.slowThreshold());
-    this.load = new SessionLoad(loop);
+    this.startQueue =
+        new StartQueue(loop, Runtime.getRuntime().maxMemory() / 2, openCalls::getCallCount);
+    this.load = new SessionLoad(loop, startQueue);
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
@@ -325,6 +328,32 @@ final class Session {
     result.completeExceptionally(createClosedException());
   }
 
+  /**
+   * Starts a transaction or a snapshot read: at once on the loop's thread, and otherwise through
+   * the {@link StartQueue}. Its start handler must call {@link #submitOperation}. Both handlers may
+   * run on the calling thread, which must have passed {@link StackReserve#checkReserve}.
+   */
+  void submitNewCall(StartQueue.Call call, int sizeBytes, long deadlineNanos) {
+    if (isLoopThread() || isClosed) {
+      call.startHandler().run();
+    } else {
+      startQueue.addCall(call, sizeBytes, deadlineNanos);
+    }
+  }
+
+  /** Like {@link #submitOperation}, but an overloaded session fails {@code result} instead. */
+  void submitRefusableOperation(
+      CompletableFuture<?> result, int sizeBytes, long deadlineNanos, Runnable operation) {
+    if (!isLoopThread()) {
+      StackReserve.checkReserve();
+    }
+    submitNewCall(
+        new StartQueue.Call(
+            () -> submitOperation(result, operation), result::completeExceptionally),
+        sizeBytes,
+        deadlineNanos);
+  }
+
   /** Runs {@code task} after the delay, or as soon as the session closes, so that no call hangs. */
   EventLoop.Timer schedule(long delayNanos, Runnable task) {
     Delay delay = new Delay(task);
@@ -384,6 +413,7 @@ final class Session {
       }
     } finally {
       openCalls.failCalls(internalError == null ? createClosedException() : internalError);
+      startQueue.close();
     }
   }
 

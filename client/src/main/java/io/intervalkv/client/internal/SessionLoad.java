@@ -76,10 +76,11 @@ final class SessionLoad {
   private final DelayController controller =
       new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
   private final EventLoop loop;
+  private final StartQueue startQueue;
   private final IterationSampler sampler;
   final Priorities priorities = new Priorities();
 
-  // The backlog. A fixed concurrency bounds the sum of these sizes.
+  // The backlog, beside the start queue. A fixed concurrency bounds the sum of these sizes.
   private final IntrusiveList<BacklogEntry> waitingAttempts = new IntrusiveList<>();
   private final IntrusiveList<BacklogEntry> runningAttempts = new IntrusiveList<>();
 
@@ -105,7 +106,7 @@ final class SessionLoad {
   /** The value of {@link #latestStartNanos} after the first period of growth. */
   private long growthStartNanos;
 
-  /** Whether the session's own threshold was positive during the present overload. */
+  /** Whether {@link #isLoopThrottled} was true during the present overload. */
   private boolean hasThrottledLoop;
 
   /** The entries of the present period that passed {@link #isCallSustained}. */
@@ -114,8 +115,9 @@ final class SessionLoad {
   private boolean isShedding;
   private long bulkBytes;
 
-  SessionLoad(EventLoop loop) {
+  SessionLoad(EventLoop loop, StartQueue startQueue) {
     this.loop = loop;
+    this.startQueue = startQueue;
     backoff = new AdmissionBackoff(loop);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
     latestStartNanos = loop.getMonotonicNanos();
@@ -187,7 +189,7 @@ final class SessionLoad {
   }
 
   private int getBacklogCount() {
-    return getWaitingCount() + runningAttempts.getSize();
+    return startQueue.getCallCount() + getWaitingCount() + runningAttempts.getSize();
   }
 
   void recordAdmission(int priority) {
@@ -196,14 +198,14 @@ final class SessionLoad {
 
   /** Records that an attempt, which already counts as waiting, was not admitted. */
   void recordDeferral(long nowNanos) {
-    hasThrottledLoop |= getAdmissionThreshold() > 0;
+    hasThrottledLoop |= isLoopThrottled();
     if (nowNanos < periodEndNanos) {
       return;
     }
     int backlogCount = getBacklogCount();
     if (hasOverloadEnded(nowNanos)) {
       isShedding = false;
-      hasThrottledLoop = getAdmissionThreshold() > 0;
+      hasThrottledLoop = isLoopThrottled();
       growthPeriodCount = 0;
       growthStepBits = 0;
       maxBacklogCount = backlogCount;
@@ -217,7 +219,8 @@ final class SessionLoad {
       boolean isGrowing =
           growthPeriodCount >= minPeriodCount
               || Integer.bitCount(growthStepBits) >= MIN_GROWTH_PERIOD_COUNT;
-      if (!isShedding && isGrowing && areCallsSustained(addedCount)) {
+      if (!isShedding
+          && ((isGrowing && areCallsSustained(addedCount)) || startQueue.isShedding())) {
         startShedding();
       }
     }
@@ -226,6 +229,11 @@ final class SessionLoad {
     periodStartNanos = nowNanos;
     periodEndNanos =
         nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
+  }
+
+  private boolean isLoopThrottled() {
+    return getAdmissionThreshold() > 0
+        || startQueue.getCallCount() >= StartQueueGrowth.MIN_SHEDDING_COUNT;
   }
 
   private boolean hasOverloadEnded(long nowNanos) {

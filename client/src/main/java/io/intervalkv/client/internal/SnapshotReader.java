@@ -221,8 +221,10 @@ final class SnapshotReader implements SnapshotTransaction {
                       failCall(result, error);
                     })
                 .startCall(firstKeys);
-    session.submitOperation(
+    session.submitRefusableOperation(
         result,
+        StartQueue.CALL_BYTES,
+        deadlineNanos,
         () -> {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();

@@ -21,6 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +84,16 @@ final class TransactionRunner<T extends @Nullable Object> {
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
       Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
-
+      Consumer<DatabaseOverloadedException> refusalHandler = result::completeExceptionally;
       try {
         T value = body.apply(attempt);
         completionTask = () -> commitAttempt(attempt, value, retry);
 
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
+        refusalHandler = refusal -> result.completeExceptionally(Futures.unwrapError(error));
       }
-      session.submitOperation(result, completionTask);
+      attempt.submitOperation(result, completionTask, refusalHandler);
       Futures.awaitCompletion(attemptEnd);
     }
     return result;
@@ -100,7 +102,9 @@ final class TransactionRunner<T extends @Nullable Object> {
   CompletableFuture<TransactionResult<T>> runAsync(
       Function<? super Attempt, CompletionStage<T>> body) {
     context.setBodyClass(body.getClass());
-    session.submitOperation(result, () -> startAttempt(body));
+    int sizeBytes = StartQueue.CALL_BYTES * (context.getOptions().idempotencyKey() == null ? 1 : 2);
+    session.submitRefusableOperation(
+        result, sizeBytes, context.getDeadlineNanos(), () -> startAttempt(body));
     return result;
   }
 

@@ -28,7 +28,7 @@ class SessionLoadTest {
 
   @Test
   void shedsNothingOfFixedConcurrencyAfterSlowCommits() {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     ArrayDeque<CommittingAttempt> attempts = new ArrayDeque<>();
     while (attempts.size() < 1000) {
       attempts.add(new CommittingAttempt(0));
@@ -53,7 +53,7 @@ class SessionLoadTest {
   @ParameterizedTest
   @CsvSource({"0, false", "400, false", "1500, true", "2000, true"})
   void shedsOnlyIfTheCallsContinue(long callSpanMillis, boolean isSheddingExpected) {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     int callCount = 30_000;
     for (int index = 1; index <= callCount; index++) {
       load.markWaiting(
@@ -69,7 +69,7 @@ class SessionLoadTest {
    */
   @Test
   void shedsNoFiniteBurstBesideOtherCalls() {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     for (int millis = 1; millis <= 3000; millis++) {
       long nowNanos = TimeUnit.MILLISECONDS.toNanos(millis);
       for (int index = 0; millis <= 1500 && index < 20; index++) {
@@ -88,7 +88,7 @@ class SessionLoadTest {
   @Test
   void stopsSheddingWithoutAnotherDeferral() {
     ManualEventLoop loop = new ManualEventLoop();
-    SessionLoad load = new SessionLoad(loop);
+    SessionLoad load = createLoad(loop);
     load.addBulkBytes(300 << 20);
     for (int step = 0; step < 20; step++) {
       loop.advanceMillis(100);
@@ -108,7 +108,7 @@ class SessionLoadTest {
   void shedsWithinHalfASecondUnlessItsOwnLoopIsSaturated(
       long iterationMillis, boolean isSheddingExpected) {
     ManualEventLoop loop = new ManualEventLoop();
-    SessionLoad load = new SessionLoad(loop);
+    SessionLoad load = createLoad(loop);
     for (int index = 0; index < 32; index++) {
       load.recordAdmission(Priorities.SCALE);
     }
@@ -127,7 +127,7 @@ class SessionLoadTest {
   @ParameterizedTest
   @CsvSource({"25, true", "1, false"})
   void shedsBacklogThatGrowsInLargeStepsBetweenPauses(int stepCount, boolean isSheddingExpected) {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     for (int period = 0; period <= 10; period++) {
       long nowNanos = TimeUnit.MILLISECONDS.toNanos(250L * period);
       for (int index = 0; period % 2 == 0 && index < stepCount; index++) {
@@ -141,7 +141,7 @@ class SessionLoadTest {
 
   @Test
   void shedsUntilNoAttemptWasDeferredForASecond() {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     for (int step = 0; step <= 6; step++) {
       long nowNanos = TimeUnit.MILLISECONDS.toNanos(500L * step);
       load.markWaiting(new CommittingAttempt(nowNanos));
@@ -157,7 +157,7 @@ class SessionLoadTest {
 
   @Test
   void shedsLargeCommitsOnlyAboveTheBoundOnTheirBytes() {
-    SessionLoad load = new SessionLoad(new ManualEventLoop());
+    SessionLoad load = createLoad(new ManualEventLoop());
     for (int step = 1; step <= 20; step++) {
       long nowNanos = TimeUnit.MILLISECONDS.toNanos(100L * step);
       load.markWaiting(new CommittingAttempt(nowNanos));
@@ -169,5 +169,30 @@ class SessionLoadTest {
 
     load.addBulkBytes(32 << 20);
     assertThat(load.isSheddingBulk()).isTrue();
+  }
+
+  @Test
+  void shedsNoCallsThatOnlyMoveOutOfTheStartQueue() {
+    ManualEventLoop loop = new ManualEventLoop();
+    StartQueue queue = new StartQueue(loop, Long.MAX_VALUE, () -> 0);
+    SessionLoad load = new SessionLoad(loop, queue);
+    for (int index = 0; index < 3000; index++) {
+      CommittingAttempt attempt = new CommittingAttempt(TimeUnit.MILLISECONDS.toNanos(index));
+      queue.addCall(
+          new StartQueue.Call(() -> load.markWaiting(attempt), refusal -> {}),
+          1,
+          loop.getNanosAfterMillis(10_000));
+    }
+    while (queue.getCallCount() > 0) {
+      loop.advanceClocks(Duration.ofMillis(100));
+      loop.runTask();
+      load.recordDeferral(loop.getMonotonicNanos());
+    }
+
+    assertThat(load.isShedding()).isFalse();
+  }
+
+  private static SessionLoad createLoad(ManualEventLoop loop) {
+    return new SessionLoad(loop, new StartQueue(loop, Long.MAX_VALUE, () -> 0));
   }
 }

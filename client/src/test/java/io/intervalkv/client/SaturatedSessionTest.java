@@ -1,0 +1,202 @@
+package io.intervalkv.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.message.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Other threads make calls faster than the session's loop, this thread, starts them. */
+class SaturatedSessionTest extends ScriptedSessionFixture {
+  private int startedBodyCount;
+
+  @Test
+  void runsOtherWorkBeforeAllCallsHaveStarted() {
+    List<CompletableFuture<Boolean>> results = submitTransactions(5000, 10_000);
+    CompletableFuture<Integer> countAtTask =
+        CompletableFuture.supplyAsync(() -> startedBodyCount, loop::execute);
+
+    assertThat(getResult(countAtTask)).isEqualTo(128);
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(true));
+  }
+
+  @Test
+  void refusesShortCallsWithinTheirTimeoutAndNothingOfTheBurstBeforeThem() {
+    List<CompletableFuture<Boolean>> results = new ArrayList<>(submitTransactions(5000, 10_000));
+    List<CompletableFuture<Boolean>> shortResults = submitTransactions(2000, 1000);
+    runUntilBodyCount(128);
+    loop.advanceClocks(Duration.ofMillis(750));
+    runUntilBodyCount(256);
+
+    shortResults.forEach(result -> assertFailure(result, DatabaseOverloadedException.class));
+    results.addAll(submitTransactions(1, 10_000));
+    loop.advanceMillis(1);
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(true));
+    assertThat(startedBodyCount).isEqualTo(results.size());
+  }
+
+  @Test
+  void refusesEachKindOfNewCallWithoutItsLoop() {
+    startShedding();
+    int taskCount = loop.getTaskCount();
+
+    assertFailure(submitTransactions(1, 10_000).get(0), DatabaseOverloadedException.class);
+    assertFailure(
+        callOnOtherThread(
+            () -> database.beginSnapshotTransaction().getAllVersionedAsync(List.of(KEY_1))),
+        DatabaseOverloadedException.class);
+    Transaction transaction = beginWriteOnOtherThread();
+    assertFailure(
+        callOnOtherThread(() -> transaction.getAllVersionedAsync(List.of(KEY_2))),
+        DatabaseOverloadedException.class);
+    assertOverloaded(callOnOtherThread(beginWriteOnOtherThread()::commitAsync));
+    assertThat(loop.getTaskCount()).isEqualTo(taskCount);
+
+    loop.advanceMillis(2000);
+    assertOverloaded(transaction.commitAsync());
+    loop.advanceMillis(2);
+    assertThat(cluster.getCalls(Request.Prepare.class)).isEmpty();
+  }
+
+  @Test
+  void reportsRefusedIdempotentRequestAsUnsettled() {
+    startShedding();
+
+    CompletableFuture<Boolean> result =
+        callOnOtherThread(
+            () ->
+                database.runTransactionAsync(
+                    TransactionOptions.DEFAULT.withIdempotencyKey("scope", "name", VALUE),
+                    new ResultCodec<>(value -> VALUE, bytes -> true),
+                    this::runBody));
+
+    assertFailure(result, UnsettledRequestException.class);
+  }
+
+  @Test
+  void reportsRefusedCommitToItsListenerOnTheLoop() {
+    startShedding();
+    Transaction transaction = beginWriteOnOtherThread();
+    List<Thread> listenerThreads = new ArrayList<>();
+    transaction.setResultListener(result -> listenerThreads.add(Thread.currentThread()));
+
+    CompletableFuture<CommitResult> commit = callOnOtherThread(transaction::commitAsync);
+    loop.advanceMillis(2);
+
+    assertOverloaded(commit);
+    assertThat(listenerThreads).containsExactly(Thread.currentThread());
+  }
+
+  @Test
+  void refusesNeitherARunningTransactionNorAnOutcomeQuery() {
+    Transaction transaction = callOnOtherThread(database::beginTransaction);
+    CompletableFuture<?> read = callOnOtherThread(() -> transaction.getAsync(KEY_1));
+    answerRead(1, createRead(1, 10));
+    getResult(read);
+    transaction.put(KEY_1, VALUE);
+    TransactionId id = transaction.getId();
+    startShedding();
+
+    CompletableFuture<CommitResult> commit = callOnOtherThread(transaction::commitAsync);
+    CompletableFuture<CommitResult> outcome = callOnOtherThread(() -> database.getOutcomeAsync(id));
+    answerState(Request.Prepare.class, 1, createVote(11));
+
+    assertThat(getResult(commit)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(outcome).isNotDone();
+  }
+
+  @Test
+  void keepsTheOrderOfTheCallsOfAQueuedTransaction() {
+    submitTransactions(1000, 10_000);
+    Transaction transaction = beginWriteOnOtherThread();
+    var ownWrite = callOnOtherThread(() -> transaction.getAsync(KEY_1));
+    CompletableFuture<CommitResult> commit = callOnOtherThread(transaction::commitAsync);
+
+    answerState(Request.Prepare.class, 1, createVote(11));
+
+    assertThat(getResult(ownWrite)).contains(VALUE);
+    assertThat(getResult(commit)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
+  void acceptsABurstOneSecondAfterTheLastRefusal() {
+    startShedding();
+    loop.advanceMillis(1000);
+
+    List<CompletableFuture<Boolean>> results = submitTransactions(5000, 10_000);
+    loop.advanceMillis(1);
+
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(true));
+  }
+
+  @Test
+  void failsQueuedCallsBeforeItsLoopMayStop() {
+    List<CompletableFuture<Boolean>> results = submitTransactions(1000, 10_000);
+
+    database.close();
+    CompletableFuture<Boolean> areAllDone =
+        CompletableFuture.supplyAsync(
+            () -> results.stream().allMatch(CompletableFuture::isDone), loop::execute);
+
+    assertThat(getResult(areAllDone)).isTrue();
+    results.forEach(result -> assertFailure(result, IllegalStateException.class));
+  }
+
+  private void startShedding() {
+    for (int step = 0; step < 12; step++) {
+      loop.advanceClocks(Duration.ofMillis(200));
+      submitTransactions(1100, 10_000);
+    }
+  }
+
+  private void runUntilBodyCount(int count) {
+    while (startedBodyCount < count) {
+      loop.runTask();
+    }
+  }
+
+  private List<CompletableFuture<Boolean>> submitTransactions(int count, long timeoutMillis) {
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMillis));
+    return callOnOtherThread(
+        () ->
+            Stream.generate(() -> database.runTransactionAsync(options, this::runBody))
+                .limit(count)
+                .toList());
+  }
+
+  private CompletableFuture<Boolean> runBody(Transaction transaction) {
+    startedBodyCount++;
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private Transaction beginWriteOnOtherThread() {
+    Transaction transaction = callOnOtherThread(database::beginTransaction);
+    transaction.put(KEY_1, VALUE);
+    return transaction;
+  }
+
+  private static <T> T callOnOtherThread(Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, task -> new Thread(task).start()).join();
+  }
+
+  private static void assertFailure(CompletableFuture<?> result, Class<?> expectedType) {
+    assertThat(result).isCompletedExceptionally();
+    assertThat(catchThrowable(result::join).getCause()).isInstanceOf(expectedType);
+  }
+
+  private static void assertOverloaded(CompletableFuture<CommitResult> commit) {
+    assertThat(commit)
+        .isCompletedWithValueMatching(
+            result ->
+                result instanceof CommitResult.Aborted aborted
+                    && aborted.reason() == AbortReason.OVERLOADED);
+  }
+}

@@ -1,0 +1,97 @@
+package io.intervalkv.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.transport.testing.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StartQueueTest {
+  private static final int MAX_CALL_COUNT = 50_000;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final List<Integer> startedIndexes = new ArrayList<>();
+  private int openCallCount = 30_000;
+  private final StartQueue queue = new StartQueue(loop, MAX_CALL_COUNT, () -> openCallCount);
+  private Duration startDuration = Duration.ZERO;
+  private int nextIndex;
+  private int refusedCount;
+
+  @Test
+  void refusesCallsOnlyWhileItsBytesAreInUse() {
+    addCalls(MAX_CALL_COUNT + 7);
+    assertThat(refusedCount).isEqualTo(7);
+
+    loop.advanceMillis(1);
+    addCalls(MAX_CALL_COUNT);
+    assertThat(refusedCount).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 0, true", "0, 1000, 1000, false", "30000, 100, 0, false"})
+  void shedsNeitherAFixedConcurrencyNorCallsBesideABurst(
+      int burstCount, int addedCount, int endedCount, boolean isSheddingExpected) {
+    addCalls(burstCount);
+    for (int step = 0; step < 20; step++) {
+      loop.advanceClocks(Duration.ofMillis(200));
+      openCallCount -= endedCount;
+      addCalls(addedCount);
+    }
+
+    assertThat(refusedCount > 0).isEqualTo(isSheddingExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "200, 1"})
+  void shedsAfterExpiriesOnlyIfItGrewInSteps(int intervalMillis, int expectedShedCount) {
+    for (int step = 0; step < 4; step++) {
+      addCalls(2000);
+      loop.advanceClocks(Duration.ofMillis(intervalMillis + 1));
+    }
+    loop.runTask();
+    loop.advanceClocks(Duration.ofMillis(1500 - 4 * (intervalMillis + 1)));
+    loop.runTask();
+    assertThat(refusedCount).isEqualTo(2000 - 128);
+    assertThat(startedIndexes.get(128)).as("the call with the most time left").isEqualTo(7999);
+
+    addCalls(1);
+    assertThat(refusedCount).isEqualTo(2000 - 128 + expectedShedCount);
+  }
+
+  @Test
+  void refusesNoSingleCallAfterAPause() {
+    addCalls(1);
+    loop.advanceClocks(Duration.ofSeconds(9));
+    loop.runTask();
+
+    assertThat(startedIndexes).containsExactly(0);
+  }
+
+  @Test
+  void endsASliceOfSlowCallsByTime() {
+    startDuration = Duration.ofMillis(1);
+    addCalls(100);
+    loop.runTask();
+
+    assertThat(startedIndexes).containsExactly(0, 1, 2, 3);
+  }
+
+  private void addCalls(int count) {
+    for (int endIndex = nextIndex + count; nextIndex < endIndex; nextIndex++) {
+      int index = nextIndex;
+      Runnable startHandler =
+          () -> {
+            startedIndexes.add(index);
+            loop.advanceClocks(startDuration);
+          };
+      queue.addCall(
+          new StartQueue.Call(startHandler, refusal -> refusedCount++),
+          1,
+          loop.getNanosAfterMillis(2000));
+    }
+  }
+}
