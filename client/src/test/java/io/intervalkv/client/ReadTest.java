@@ -36,6 +36,34 @@ class ReadTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void completesManyConcurrentReadsWhoseCallbacksReadAKnownKey() {
+    var results =
+        IntStream.range(0, 5000)
+            .mapToObj(
+                index ->
+                    transaction.getAsync(KEY_1).thenCompose(value -> transaction.getAsync(KEY_1)))
+            .toList();
+    answerRead(1, createRead(10, 100));
+
+    results.forEach(result -> assertThat(getResult(result)).contains(new byte[] {10}));
+  }
+
+  @Test
+  void completesAnAnsweredReadWhileTheCallbackOfAnotherOneWaitsForAShard() {
+    var dependent =
+        transaction.getAsync(KEY_1).thenCompose(value -> transaction.getAsync(OTHER_KEY_1));
+    var concurrent = transaction.getAsync(KEY_2);
+    answerRead(1, createRead(10, 100));
+    answerRead(2, createRead(10, 20));
+    assertThat(getResult(concurrent)).contains(new byte[] {10});
+
+    answerRead(1, createRead(30, 100));
+    answerRead(2, createRead(25, 30));
+    assertThatThrownBy(() -> getResult(dependent))
+        .hasCauseInstanceOf(TransactionAbortedException.class);
+  }
+
+  @Test
   void concurrentReadsRepeatUntilTheirRangesOverlap() {
     var first = transaction.getAsync(KEY_1);
     var second = transaction.getAsync(KEY_2);

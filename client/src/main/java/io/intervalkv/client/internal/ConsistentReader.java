@@ -191,13 +191,24 @@ final class ConsistentReader {
       if (minValidThrough < readVersion) {
         rereadLaggingData();
       } else if (minValidThrough == Long.MAX_VALUE || tryAcknowledgeView()) {
-        PendingCall<?> call = pendingCalls.remove();
-        updateDeadline();
-        call.completeCall(readVersion, this::forgetUnusedReads);
+        completeCalls();
       } else {
         return;
       }
     }
+  }
+
+  /**
+   * Observes all results before the first callback, whose own read would otherwise delay the other
+   * calls, or complete them recursively.
+   */
+  private void completeCalls() {
+    List<Runnable> completions = new ArrayList<>(pendingCalls.size());
+    while (!pendingCalls.isEmpty()) {
+      completions.add(
+          pendingCalls.remove().prepareCompletion(readVersion, this::forgetUnusedReads));
+    }
+    completions.forEach(Runnable::run);
   }
 
   /** A failed call has not returned these values, so a later read of their keys must be fresh. */

@@ -16,16 +16,15 @@ abstract class PendingCall<T> {
    */
   abstract T observeResult(long viewVersion);
 
-  /** Runs {@code failureHandler} before the callbacks, if the call fails. */
-  final void completeCall(long viewVersion, Runnable failureHandler) {
+  /** Observes the result, or runs {@code failureHandler}. The returned task runs the callbacks. */
+  final Runnable prepareCompletion(long viewVersion, Runnable failureHandler) {
     T value;
     try {
       value = observeResult(viewVersion);
     } catch (CounterException | LimitExceededException exception) {
       failureHandler.run();
-      result.completeExceptionally(exception);
-      return;
+      return () -> result.completeExceptionally(exception);
     }
-    result.complete(value);
+    return () -> result.complete(value);
   }
 }
