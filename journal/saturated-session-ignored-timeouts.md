@@ -11,11 +11,11 @@ each iteration was longer than the previous one, and replies and timers waited f
 **Fix.** New transactions and snapshot reads of other threads wait in a `StartQueue`. The loop takes a slice of it per iteration. The queue has a bound, and sheds
 on the calling thread once it keeps growing. A refused idempotent request is unsettled, as in any overload. The gateway makes its calls on the loop, and `--max-calls` bounds them.
 
-**Result.** A new JVM with 1 GiB on 3 cores, and one node on 2 cores, of a busy machine. Single runs.
+**Result.** A new JVM with 1 GiB on 3 cores, and one node on 2 cores, of a busy machine. Single runs, unless stated.
 
 | Load | Before | After |
 |---|---|---|
-| 80,000 per second for 15 s, timeout 1 s | `OutOfMemoryError` | 231,482 commits, the rest refused, none unknown, the slowest call 992 ms |
+| 80,000 per second for 15 s, timeout 1 s | `OutOfMemoryError` | Two runs: 231,482 and 274,116 commits, 0 and 27 unknown, the slowest call 992 and 1,090 ms |
 | 100,000 updates at once | All commit in 6.8 s | All commit in 4.5 s |
 | 100,000 blind writes at once | All commit in 6.3 s | All commit in 3.3 s |
 | 150,000 updates, 20,000 at a time, the node on 1 core | All commit in 15.6 s | All commit in 14.5 s |

@@ -199,6 +199,32 @@ test('leaves a gateway that cannot reach the cluster', async (context) => {
   assert.deepEqual(await readValues(session, createNames(1)), [undefined]);
 });
 
+for (const trigger of ['close', 'onResolution']) {
+  test(`an outcome stays unknown if ${trigger} fails its resolution`, async (context) => {
+    const { session: directSession } = openSession(context, standby.address);
+    const writeKey = (transaction) => {
+      transaction.put(randomUUID(), '');
+      return transaction;
+    };
+    const { id: transactionId } = await directSession.runTransaction(writeKey);
+    const address = await startFakeGateway(context, (stream) => {
+      stream.on('data', ({ commit }) => {
+        if (commit && trigger === 'close') session.close();
+        stream.write({ transactionId, ...(commit && { error: { code: 'OUTCOME_UNKNOWN' } }) });
+      });
+    });
+    const session = new Session([address, standby.address], {
+      timeoutMs: TIMEOUT_MS,
+      onResolution: () => {
+        throw new Error('onResolution failed');
+      },
+    });
+    context.after(() => session.close());
+
+    await assert.rejects(session.runTransaction(writeKey), { code: 'OUTCOME_UNKNOWN', transactionId });
+  });
+}
+
 test('reports a refused certificate without a retry', async (context) => {
   const address = await startFakeGateway(context, (stream) => {
     stream.emit('error', { code: grpc.status.UNAUTHENTICATED, details: 'the certificate expired' });

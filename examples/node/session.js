@@ -171,8 +171,21 @@ export class Session {
     }
   }
 
-  /** Returns whether the attempt committed. Throws OUTCOME_UNKNOWN if no gateway can tell in time. */
+  /** Returns whether the attempt committed. Any failure, also after `close`, is OUTCOME_UNKNOWN. */
   async resolveOutcome(transactionId) {
+    try {
+      return await this.#queryOutcome(transactionId);
+    } catch (error) {
+      const message = `transaction ${transactionId}: ${error?.message}`;
+      throw new DatabaseError({ code: 'OUTCOME_UNKNOWN', message }, transactionId);
+    }
+  }
+
+  close() {
+    this.#gateways.forEach((gateway) => gateway.close());
+  }
+
+  async #queryOutcome(transactionId) {
     const deadline = Date.now() + this.#timeoutMs;
     for (;;) {
       const gatewayIndex = this.#gatewayIndex;
@@ -190,15 +203,8 @@ export class Session {
         return response.result === 'committed';
       }
       await this.#failOver(gatewayIndex);
-      if (Date.now() >= deadline) {
-        const message = `transaction ${transactionId}: ${response.error.message}`;
-        throw new DatabaseError({ code: 'OUTCOME_UNKNOWN', message }, transactionId);
-      }
+      if (Date.now() >= deadline) throw new Error(response.error.message);
     }
-  }
-
-  close() {
-    this.#gateways.forEach((gateway) => gateway.close());
   }
 
   /** Throws StreamBroken only if no attempt of the stream has committed, or ever will. */
