@@ -16,3 +16,6 @@ A drained node kept 175 of 180 MiB although its rows were compacted. The cursor 
 replicas has none. It is now refreshed each second (`CompactedFileTest`).
 
 **Cost.** An idle loop may compact all of its rows to free little: at most 56 KiB of tables per deleted row, at the paced rate. Writes of 16 MiB cancel that.
+
+**Limit.** No collection starts below 8 MiB per loop (`returnsTheSpaceOfDeletedRowsOnAFullDisk`). The size of its output is unknown, and it writes 3 MiB between two checks of the space.
+A lower limit could thus fill the disk, and a node that still served would stay down until 48 MiB per loop are free.

@@ -11,3 +11,6 @@ the node's records and the scrub. For a table of 0.1.0, the scrub even took the 
 
 **Limit.** RocksDB opens its own files, so a flush or an uncached table without a descriptor still restarts the node. The connection limits leave enough descriptors,
 unless the limit on open files is lowered while the node runs, or the whole system has none.
+
+**Rejected.** Letting RocksDB retry such a flush. `BackgroundErrors` sees only a count of failed jobs, and one atomic flush can report several failed tables, while a failed sync
+of the manifest reports none. Subtracting the first from the count could hide the second, which is worse than a restart.
